@@ -1,0 +1,74 @@
+package object
+
+// Registers is a set of the four registers of a record.
+type Registers uint8
+
+// The registers, in the order of Record.GetVersions.
+const (
+	ContentRegister Registers = 1 << iota
+	HeadersRegister
+	TagsRegister
+	ACLRegister
+	AllRegisters = ContentRegister | HeadersRegister | TagsRegister | ACLRegister
+)
+
+// RegisterCount is the number of registers in a record.
+const RegisterCount = 4
+
+// RegisterNames names the registers in the order of Record.GetVersions.
+var RegisterNames = [RegisterCount]string{"content", "headers", "tags", "acl"}
+
+// Has reports whether the set contains any register of other.
+func (s Registers) Has(other Registers) bool { return s&other != 0 }
+
+// GetVersions returns the versions of content, headers, tags and ACL.
+func (r *Record) GetVersions() [RegisterCount]Version {
+	return [RegisterCount]Version{r.Content.Version, r.Headers.Version, r.Tags.Version, r.ACL.Version}
+}
+
+// GetLatestVersion returns the highest version of any register.
+func (r *Record) GetLatestVersion() Version {
+	return MaxVersion(MaxVersion(r.Content.Version, r.Headers.Version), MaxVersion(r.Tags.Version, r.ACL.Version))
+}
+
+// SetVersions stamps the given registers with version.
+func (r *Record) SetVersions(registers Registers, version Version) {
+	for index, target := range [RegisterCount]*Version{&r.Content.Version, &r.Headers.Version, &r.Tags.Version, &r.ACL.Version} {
+		if registers.Has(1 << index) {
+			*target = version
+		}
+	}
+}
+
+// FindNewerRegisters returns the registers whose version is higher in r than in other.
+func (r *Record) FindNewerRegisters(other *Record) Registers {
+	var newer Registers
+	otherVersions := other.GetVersions()
+	for index, version := range r.GetVersions() {
+		if version.After(otherVersions[index]) {
+			newer |= 1 << index
+		}
+	}
+	return newer
+}
+
+// Merge returns the record that holds the higher version of each register. It
+// is commutative, associative and idempotent. A tombstone keeps metadata that
+// is newer than the delete, because that metadata also governs any content
+// between the two versions that has yet to arrive.
+func Merge(local, remote Record) Record {
+	newer := remote.FindNewerRegisters(&local)
+	if newer.Has(ContentRegister) {
+		local.Content = remote.Content
+	}
+	if newer.Has(HeadersRegister) {
+		local.Headers = remote.Headers
+	}
+	if newer.Has(TagsRegister) {
+		local.Tags = remote.Tags
+	}
+	if newer.Has(ACLRegister) {
+		local.ACL = remote.ACL
+	}
+	return local
+}

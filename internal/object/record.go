@@ -1,0 +1,137 @@
+package object
+
+import (
+	"encoding/hex"
+	"strconv"
+)
+
+//msgp:tuple Key Record Content Part Checksum Headers Tags ACL Pair Grant
+
+// BucketID identifies one incarnation of a bucket. IDs are never reused, so a
+// re-created bucket cannot show its predecessor's objects.
+type BucketID uint64
+
+// UserID is the canonical ID of a user.
+type UserID string
+
+// UploadID identifies a multipart upload.
+type UploadID [16]byte
+
+// Key identifies an object.
+type Key struct {
+	Bucket BucketID
+	Name   string
+}
+
+// Record is the replicated state of one object: four registers, each with the
+// version of the write that set it.
+//
+// Invariant: no metadata register is older than Content, because every write
+// of Content sets all four.
+type Record struct {
+	Content Content
+	Headers Headers
+	Tags    Tags
+	ACL     ACL
+}
+
+// Content describes a body, or is a tombstone if Deleted is set.
+type Content struct {
+	Version  Version
+	Deleted  bool
+	Size     int64
+	MD5      [16]byte // Of the body; for a multipart upload, of the parts' MD5s.
+	Checksum Checksum
+	Owner    UserID
+	// Parts lists the blobs that hold the body. If it is empty, the body is
+	// inline: at most ChunkSize bytes, stored with the record.
+	Parts     []Part
+	InlineCRC uint32    // ComputeCRC of an inline body.
+	Upload    *UploadID // The multipart upload that produced the body, if any.
+}
+
+// Part is one contiguous piece of a body that is not inline.
+type Part struct {
+	Blob     BlobID
+	Size     int64
+	Number   uint16 // The S3 part number; 0 outside a multipart upload.
+	Checksum []byte // Raw digest under Content.Checksum.Algorithm, if any.
+}
+
+// Checksum is the x-amz-checksum-* value of a body.
+type Checksum struct {
+	Algorithm string // S3's name, such as "CRC32"; empty if there is none.
+	Composite bool   // Digest is computed over the parts' digests.
+	Digest    []byte
+}
+
+// Headers holds the stored HTTP headers, with lower-case names.
+type Headers struct {
+	Version Version
+	// ModifiedAt is Last-Modified in Unix milliseconds. It orders nothing.
+	ModifiedAt int64
+	Values     []Pair
+}
+
+// Tags holds the tag set. An empty set has a version too.
+type Tags struct {
+	Version Version
+	Values  []Pair
+}
+
+// Pair is one header or tag.
+type Pair struct {
+	Name, Value string
+}
+
+// ACL holds the grants beyond the owner's implicit full control.
+type ACL struct {
+	Version Version
+	Grants  []Grant
+}
+
+// Grant gives a permission to a user or a group.
+type Grant struct {
+	Grantee    UserID
+	Permission Permission
+}
+
+// Groups that a grant can name. No user ID contains a colon.
+const (
+	AllUsers           UserID = "group:AllUsers"
+	AuthenticatedUsers UserID = "group:AuthenticatedUsers"
+)
+
+// Permission is a set of S3 ACL permissions.
+type Permission uint8
+
+// The S3 ACL permissions.
+const (
+	PermissionRead Permission = 1 << iota
+	PermissionWrite
+	PermissionReadACL
+	PermissionWriteACL
+	PermissionFullControl = PermissionRead | PermissionWrite | PermissionReadACL | PermissionWriteACL
+)
+
+// NewTombstone returns the record that a delete at version writes.
+func NewTombstone(version Version) Record {
+	record := Record{Content: Content{Deleted: true}}
+	record.SetVersions(AllRegisters, version)
+	return record
+}
+
+// IsVisible reports whether the record describes an object that reads return.
+func (r *Record) IsVisible() bool { return !r.Content.Deleted && r.Content.Version != Version{} }
+
+// IsInline reports whether the body is stored with the record.
+func (c *Content) IsInline() bool { return len(c.Parts) == 0 }
+
+// GetETag returns the entity tag without quotation marks.
+func (c *Content) GetETag() string {
+	digest := hex.EncodeToString(c.MD5[:])
+	if c.Upload == nil {
+		return digest
+	}
+	return digest + "-" + strconv.Itoa(len(c.Parts))
+}

@@ -1,0 +1,128 @@
+// Package control holds what both clusters must agree on: the epoch record,
+// membership, placement, buckets and users.
+//
+// The state is one Configuration, replicated by a Raft group with voters in
+// both clusters and at the witness. Every node runs a Client, which follows the
+// Configuration and holds the node's lease. Decisions that depend on time or on
+// the health of nodes are made in package coordinator.
+package control
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// FormatVersion identifies the encoding of a Configuration on disk and on the wire.
+const FormatVersion = 1
+
+// Configuration is a snapshot of the control state. It is immutable once
+// published. It contains secret keys, so its encoding must not be shown to users.
+type Configuration struct {
+	FormatVersion int `json:"format_version"`
+	// Revision rises with every change.
+	Revision uint64 `json:"revision"`
+	// CatalogRevision rises with every change to Buckets, Users or AccessKeys.
+	CatalogRevision uint64 `json:"catalog_revision"`
+
+	// Epoch is the most recently activated epoch. Its owner is the primary.
+	Epoch object.Epoch `json:"epoch"`
+	// Pending is the next epoch while it awaits activation. No lease is granted
+	// or renewed while it is set.
+	Pending *EpochRecord `json:"pending,omitempty"`
+	// Epochs lists the activated epochs in order; the last one is Epoch.
+	Epochs []EpochRecord `json:"epochs"`
+	// DrainedThrough is the highest epoch such that neither it nor an earlier
+	// one is undrained. It is below Epoch.
+	DrainedThrough object.Epoch `json:"drained_through"`
+
+	ShardCount int                        `json:"shard_count"`
+	Nodes      []topology.Node            `json:"nodes"` // Sorted by ID.
+	Clusters   map[topology.Site]*Cluster `json:"clusters"`
+	// Leaving lists the members of Nodes that are removed once they hold no replica.
+	Leaving []topology.NodeID `json:"leaving,omitempty"`
+	// Retired lists removed nodes. Their IDs are never reused.
+	Retired []topology.NodeID `json:"retired,omitempty"`
+
+	// Generation counts the forced failovers, each of which replaces the control group.
+	Generation uint32 `json:"generation"`
+	// Voters is the desired membership of the control group, and InitialVoters
+	// the membership with which this Generation started.
+	Voters        []topology.NodeID `json:"voters"`
+	InitialVoters []topology.NodeID `json:"initial_voters"`
+	// DepartingVoter is no longer in Voters, but may still be in the Raft group.
+	DepartingVoter topology.NodeID `json:"departing_voter,omitempty"`
+
+	Buckets    map[string]*Bucket      `json:"buckets"` // By name.
+	Users      map[object.UserID]*User `json:"users"`
+	AccessKeys map[string]*AccessKey   `json:"access_keys"` // By access key ID.
+
+	Settings Settings `json:"settings"`
+}
+
+// Cluster is the part of a Configuration that describes one cluster.
+type Cluster struct {
+	// Incarnation starts at 1 and rises when the cluster is rebuilt from nothing.
+	Incarnation uint32 `json:"incarnation"`
+	// Rebuilding is set until the peer has copied every record to this
+	// Incarnation. Meanwhile the cluster neither serves nor can be promoted.
+	Rebuilding bool `json:"rebuilding,omitempty"`
+	// Placement lists the desired replicas of each shard, preferred leader first.
+	Placement [][]topology.NodeID `json:"placement"`
+	// InitialPlacement is the Placement with which this Incarnation started.
+	InitialPlacement [][]topology.NodeID `json:"initial_placement"`
+	// Departing names, for each shard that is being moved, the replica that is
+	// no longer in Placement but may still be in the Raft group.
+	Departing map[topology.ShardID]topology.NodeID `json:"departing,omitempty"`
+}
+
+// Settings holds the options that an operator can change at run time.
+type Settings struct {
+	// AutomaticFailover promotes a healthy standby when the primary stops serving.
+	AutomaticFailover bool `json:"automatic_failover"`
+	// RepairDelay is how long a node is unreachable before its replicas and its
+	// control vote are moved to other nodes.
+	RepairDelay time.Duration `json:"repair_delay"`
+}
+
+// ParseConfiguration decodes the JSON form of a Configuration.
+func ParseConfiguration(encoded []byte) (*Configuration, error) {
+	configuration := new(Configuration)
+	if err := json.Unmarshal(encoded, configuration); err != nil {
+		return nil, fmt.Errorf("decode control configuration: %w", err)
+	}
+	if configuration.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("control configuration has format_version %d, expected %d", configuration.FormatVersion, FormatVersion)
+	}
+	return configuration, nil
+}
+
+// GetPrimary returns the cluster that owns Epoch.
+func (c *Configuration) GetPrimary() topology.Site { return topology.GetOwner(c.Epoch) }
+
+// GetNode returns the member with the given ID.
+func (c *Configuration) GetNode(id topology.NodeID) (topology.Node, bool) {
+	index := slices.IndexFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
+	if index < 0 {
+		return topology.Node{}, false
+	}
+	return c.Nodes[index], true
+}
+
+// ListNodes returns the members at site.
+func (c *Configuration) ListNodes(site topology.Site) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool { return node.ID.GetSite() != site })
+}
+
+// GetReplicas returns the desired replicas of shard in cluster, preferred
+// leader first. The caller must not modify the result.
+func (c *Configuration) GetReplicas(cluster topology.Site, shard topology.ShardID) []topology.NodeID {
+	return c.Clusters[cluster].Placement[shard]
+}
+
+// IsRetired reports whether node was removed from the deployment.
+func (c *Configuration) IsRetired(node topology.NodeID) bool { return slices.Contains(c.Retired, node) }

@@ -1,0 +1,130 @@
+package control
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// RootUserName names the user that a new deployment starts with.
+	RootUserName = "root"
+	// DefaultRepairDelay outlasts a reboot, so that one does not move data.
+	DefaultRepairDelay = 5 * time.Minute
+
+	defaultShardsPerNode = 2
+	maxShardCount        = 4096
+)
+
+// InitialOptions describes a new deployment.
+type InitialOptions struct {
+	Nodes      []topology.Node // At least three in each cluster, and one witness.
+	ShardCount int             // Zero selects twice the node count of the larger cluster.
+	RootKey    AccessKey       // From GenerateAccessKey.
+	CreatedAt  time.Time
+
+	DisableAutomaticFailover bool
+	RepairDelay              time.Duration // Zero selects DefaultRepairDelay.
+}
+
+// NewInitialConfiguration returns the first Configuration of a deployment, in
+// which cluster a is the primary. Equal options give equal results.
+func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
+	if options.RootKey.ID == "" || options.RootKey.Secret == "" {
+		return nil, fmt.Errorf("the root access key needs an ID and a secret")
+	}
+	root := &User{ID: deriveUserID(options.RootKey.ID), Name: RootUserName, CreatedAt: options.CreatedAt}
+	rootKey := &AccessKey{ID: options.RootKey.ID, Secret: options.RootKey.Secret, User: root.ID, CreatedAt: options.CreatedAt}
+	c := &Configuration{
+		FormatVersion:   FormatVersion,
+		Revision:        1,
+		CatalogRevision: 1,
+		Epoch:           1,
+		Epochs:          []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
+		Clusters:        map[topology.Site]*Cluster{},
+		Buckets:         map[string]*Bucket{},
+		Users:           map[object.UserID]*User{root.ID: root},
+		AccessKeys:      map[string]*AccessKey{rootKey.ID: rootKey},
+		Settings: Settings{
+			AutomaticFailover: !options.DisableAutomaticFailover,
+			RepairDelay:       cmp.Or(options.RepairDelay, DefaultRepairDelay),
+		},
+	}
+	if err := c.addNodes(options.Nodes); err != nil {
+		return nil, err
+	}
+	if count := len(c.ListNodes(topology.Witness)); count != 1 {
+		return nil, fmt.Errorf("the deployment has %d witnesses, expected 1", count)
+	}
+	nodeCount := max(len(c.ListNodes(topology.ClusterA)), len(c.ListNodes(topology.ClusterB)))
+	c.ShardCount = cmp.Or(options.ShardCount, max(1, defaultShardsPerNode*nodeCount))
+	if c.ShardCount < 1 || c.ShardCount > maxShardCount {
+		return nil, fmt.Errorf("shard count %d is not between 1 and %d", c.ShardCount, maxShardCount)
+	}
+	for _, site := range topology.Clusters {
+		if err := c.placeCluster(site, 1); err != nil {
+			return nil, err
+		}
+	}
+	c.Voters = placement.ChooseVoters(c.Nodes, nil)
+	c.InitialVoters = c.Voters
+	return c, nil
+}
+
+// addNodes adds members whose IDs and peer addresses are not in use.
+func (c *Configuration) addNodes(nodes []topology.Node) error {
+	for _, node := range nodes {
+		site := node.ID.GetSite()
+		switch {
+		case site < topology.ClusterA || site > topology.Witness:
+			return ErrInvalid.WithMessage("the node at %q has no valid ID", node.PeerAddress)
+		case c.IsRetired(node.ID):
+			return ErrInvalid.WithMessage("node ID %s is retired and cannot be reused", node.ID)
+		case node.PeerAddress == "":
+			return ErrInvalid.WithMessage("node %s has no peer address", node.ID)
+		case node.FailureDomain == "" && site != topology.Witness:
+			return ErrInvalid.WithMessage("node %s has no failure domain", node.ID)
+		}
+		for _, member := range c.Nodes {
+			if member.ID == node.ID {
+				return ErrInvalid.WithMessage("node ID %s is already in use", node.ID)
+			}
+			if member.PeerAddress == node.PeerAddress && !slices.Contains(c.Leaving, member.ID) {
+				return ErrInvalid.WithMessage("nodes %s and %s have the same peer address %s", member.ID, node.ID, node.PeerAddress)
+			}
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	slices.SortFunc(c.Nodes, func(x, y topology.Node) int { return cmp.Compare(x.ID, y.ID) })
+	return nil
+}
+
+// placeCluster starts an incarnation of the cluster at site on its current members.
+func (c *Configuration) placeCluster(site topology.Site, incarnation uint32) error {
+	replicas, err := placement.PlaceShards(c.ListNodes(site), c.ShardCount)
+	if err != nil {
+		return ErrInvalid.WithMessage("cluster %s: %v", site, err)
+	}
+	c.Clusters[site] = &Cluster{Incarnation: incarnation, Placement: replicas, InitialPlacement: replicas}
+	return nil
+}
+
+// GenerateAccessKey returns a random credential that belongs to no user yet.
+func GenerateAccessKey() AccessKey {
+	return AccessKey{ID: "EP" + rand.Text()[:18], Secret: Secret((rand.Text() + rand.Text())[:40])}
+}
+
+// deriveUserID returns a canonical user ID in S3's form, 64 hexadecimal digits,
+// from the ID of the user's first access key.
+func deriveUserID(accessKeyID string) object.UserID {
+	digest := sha256.Sum256([]byte(accessKeyID))
+	return object.UserID(hex.EncodeToString(digest[:]))
+}

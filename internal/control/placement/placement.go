@@ -1,0 +1,67 @@
+// Package placement assigns shard replicas and control votes to nodes. Its
+// functions are deterministic and do no I/O.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// ReplicaCount is the number of replicas of a shard in one cluster.
+const ReplicaCount = 3
+
+// PlaceShards returns the replicas of each shard, preferred leader first, in
+// distinct failure domains.
+//
+// The nodes form a ring, and a shard's followers are its leader's successors.
+// A node therefore exchanges Raft messages with about four peers, which gives
+// large batches and few sets of three nodes whose loss destroys a shard.
+func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, error) {
+	if err := CheckDomains(nodes); err != nil {
+		return nil, err
+	}
+	ring := interleaveDomains(nodes)
+	shards := make([][]topology.NodeID, shardCount)
+	for shard := range shards {
+		var domains []string
+		for index := shard; len(domains) < ReplicaCount; index++ {
+			if node := ring[index%len(ring)]; !slices.Contains(domains, node.FailureDomain) {
+				domains = append(domains, node.FailureDomain)
+				shards[shard] = append(shards[shard], node.ID)
+			}
+		}
+	}
+	return shards, nil
+}
+
+// CheckDomains returns an error unless nodes span enough failure domains to hold a shard.
+func CheckDomains(nodes []topology.Node) error {
+	domains := map[string]bool{}
+	for _, node := range nodes {
+		domains[node.FailureDomain] = true
+	}
+	if len(domains) < ReplicaCount {
+		return fmt.Errorf("%d nodes span %d failure domains, expected at least %d", len(nodes), len(domains), ReplicaCount)
+	}
+	return nil
+}
+
+// interleaveDomains orders nodes so that the members of each failure domain are evenly spaced.
+func interleaveDomains(nodes []topology.Node) []topology.Node {
+	sizes := map[string]int{}
+	for _, node := range nodes {
+		sizes[node.FailureDomain]++
+	}
+	ranks := map[string]int{}
+	positions := map[topology.NodeID]float64{}
+	for _, node := range nodes {
+		positions[node.ID] = float64(2*ranks[node.FailureDomain]+1) / float64(sizes[node.FailureDomain])
+		ranks[node.FailureDomain]++
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(x, y topology.Node) int {
+		return cmp.Or(cmp.Compare(positions[x.ID], positions[y.ID]), cmp.Compare(x.FailureDomain, y.FailureDomain))
+	})
+}

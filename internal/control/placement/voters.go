@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// VoterCount is the size of the control group.
+const VoterCount = 5
+
+// ChooseVoters returns the control voters for the available nodes, sorted: the
+// witness and two nodes of each cluster. The votes of a site without enough
+// available nodes go to a cluster that has them, so that the group tolerates a
+// further loss. Members of current keep their votes where possible, and the
+// voters of a cluster are in distinct failure domains where possible.
+func ChooseVoters(available []topology.Node, current []topology.NodeID) []topology.NodeID {
+	var chosen []topology.Node
+	add := func(site topology.Site) bool {
+		node, found := findVoter(available, chosen, current, site)
+		if found && len(chosen) < VoterCount {
+			chosen = append(chosen, node)
+			return true
+		}
+		return false
+	}
+	add(topology.Witness)
+	for range 2 {
+		add(topology.ClusterA)
+		add(topology.ClusterB)
+	}
+	for add(topology.ClusterA) || add(topology.ClusterB) {
+	}
+	voters := make([]topology.NodeID, len(chosen))
+	for index, node := range chosen {
+		voters[index] = node.ID
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+// findVoter returns the best node at site that is not chosen yet.
+func findVoter(available, chosen []topology.Node, current []topology.NodeID, site topology.Site) (best topology.Node, found bool) {
+	bestCost := 0
+	for _, node := range available {
+		if node.ID.GetSite() != site || slices.Contains(chosen, node) {
+			continue
+		}
+		cost := 0
+		if !slices.Contains(current, node.ID) {
+			cost++
+		}
+		for _, voter := range chosen {
+			if voter.ID.GetSite() == site && voter.FailureDomain == node.FailureDomain {
+				cost += 2
+			}
+		}
+		if !found || cost < bestCost {
+			best, bestCost, found = node, cost, true
+		}
+	}
+	return best, found
+}

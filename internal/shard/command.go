@@ -1,0 +1,213 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace topology.NodeID with:uint32
+//msgp:replace object.Epoch with:uint32
+//msgp:replace object.Registers with:uint8
+//msgp:replace object.BucketID with:uint64
+//msgp:replace object.UserID with:string
+//msgp:ignore commandKind
+//msgp:tuple Write RequestID Condition WriteResult StageChunk FenceBucket AdvanceEpoch
+
+// Command is one entry of a shard's log. Its encoding is a kind byte, the
+// fields in MessagePack, then any bodies as raw bytes.
+type Command interface {
+	msgp.MarshalSizer
+	msgp.Unmarshaler
+	getKind() commandKind
+	// apply runs the command and returns its result. An error is a storage failure.
+	apply(*transaction) (any, error)
+}
+
+// commandKind values are part of the storage format.
+type commandKind uint8
+
+const (
+	kindWrite commandKind = iota + 1
+	kindStageChunk
+	kindFenceBucket
+	kindAdvanceEpoch
+	kindMerge
+	kindAcknowledge
+	kindSettleDeferred
+	kindCollectTombstones
+	kindDropBlobs
+	kindExpireUpload
+	kindMarkForCopy
+)
+
+func (*Write) getKind() commandKind             { return kindWrite }
+func (*StageChunk) getKind() commandKind        { return kindStageChunk }
+func (*FenceBucket) getKind() commandKind       { return kindFenceBucket }
+func (*AdvanceEpoch) getKind() commandKind      { return kindAdvanceEpoch }
+func (*Merge) getKind() commandKind             { return kindMerge }
+func (*Acknowledge) getKind() commandKind       { return kindAcknowledge }
+func (*SettleDeferred) getKind() commandKind    { return kindSettleDeferred }
+func (*CollectTombstones) getKind() commandKind { return kindCollectTombstones }
+func (*DropBlobs) getKind() commandKind         { return kindDropBlobs }
+func (*ExpireUpload) getKind() commandKind      { return kindExpireUpload }
+func (*MarkForCopy) getKind() commandKind       { return kindMarkForCopy }
+
+var commandConstructors = [...]func() Command{
+	kindWrite:             func() Command { return new(Write) },
+	kindStageChunk:        func() Command { return new(StageChunk) },
+	kindFenceBucket:       func() Command { return new(FenceBucket) },
+	kindAdvanceEpoch:      func() Command { return new(AdvanceEpoch) },
+	kindMerge:             func() Command { return new(Merge) },
+	kindAcknowledge:       func() Command { return new(Acknowledge) },
+	kindSettleDeferred:    func() Command { return new(SettleDeferred) },
+	kindCollectTombstones: func() Command { return new(CollectTombstones) },
+	kindDropBlobs:         func() Command { return new(DropBlobs) },
+	kindExpireUpload:      func() Command { return new(ExpireUpload) },
+	kindMarkForCopy:       func() Command { return new(MarkForCopy) },
+}
+
+// EncodeCommand returns the encoding of command followed by bodies. A caller
+// that sends a body as a separate part of the same message passes none.
+func EncodeCommand(command Command, bodies ...[]byte) []byte {
+	size := 1 + command.Msgsize()
+	for _, body := range bodies {
+		size += len(body)
+	}
+	data := appendValue(append(make([]byte, 0, size), byte(command.getKind())), command)
+	for _, body := range bodies {
+		data = append(data, body...)
+	}
+	return data
+}
+
+// DecodeCommand returns the command in data and the bodies that follow it,
+// which alias data.
+func DecodeCommand(data []byte) (command Command, bodies []byte, err error) {
+	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
+		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
+	}
+	command = commandConstructors[data[0]]()
+	if bodies, err = command.UnmarshalMsg(data[1:]); err != nil {
+		return nil, nil, fmt.Errorf("decode command of kind %d: %w", data[0], err)
+	}
+	return command, bodies, nil
+}
+
+// appendValue appends the encoding of value to buffer.
+func appendValue(buffer []byte, value msgp.Marshaler) []byte {
+	buffer, err := value.MarshalMsg(buffer)
+	if err != nil { // Generated encoders fail only on dynamic types, and this package has none.
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return buffer
+}
+
+// Operation selects what a Write does.
+type Operation uint8
+
+// The operations of a Write.
+const (
+	// OperationPut sets all four registers from Record. An inline body follows
+	// the command; otherwise every blob of Record.Content.Parts must be staged.
+	// If Record.Content.Upload is set, it completes that upload, and each part
+	// must be the upload's current part of that number.
+	OperationPut Operation = iota + 1
+	// OperationDelete writes a tombstone, whether or not the key has a record.
+	OperationDelete
+	// OperationEdit sets the metadata registers in Registers from Record.
+	OperationEdit
+	// OperationCreateUpload starts the multipart upload UploadID. It keeps
+	// Record (owner, checksum algorithm and metadata) for the completion.
+	OperationCreateUpload
+	// OperationPutPart adds the staged Part to UploadID, replacing one of the same number.
+	OperationPutPart
+	// OperationAbortUpload discards UploadID and its parts.
+	OperationAbortUpload
+)
+
+// Write is a user's change. Its result is a WriteResult.
+type Write struct {
+	Request   RequestID
+	Epoch     object.Epoch // The epoch of the gateway's lease.
+	Revision  uint64       // The gateway's catalog revision.
+	Time      int64        // The gateway's wall clock in Unix milliseconds. It orders nothing.
+	Operation Operation
+	Key       object.Key
+	Condition *Condition     // For OperationPut, OperationDelete and OperationEdit.
+	Record    *object.Record // Its versions are ignored.
+	Registers object.Registers
+	UploadID  *object.UploadID
+	Part      *UploadedPart
+}
+
+// RequestID makes a Write take effect at most once: a repeated request returns
+// the result of the first.
+type RequestID struct {
+	Node     topology.NodeID
+	Session  uint64 // Random; chosen when the gateway starts.
+	Sequence uint64 // Unique within the session and the shard.
+	// OldestPending is the lowest Sequence that the gateway may still send to
+	// this shard. The shard forgets lower ones and refuses them.
+	OldestPending uint64
+}
+
+// Condition is evaluated when the write commits.
+type Condition struct {
+	IfAbsent  bool   // If-None-Match: *
+	IfPresent bool   // If-Match: *
+	IfETag    string // If-Match, without quotation marks.
+	// IfLatestVersion, unless zero, must equal Record.GetLatestVersion. It ties
+	// a write to the record that the gateway read to authorize it.
+	IfLatestVersion object.Version
+}
+
+// WriteStatus says whether a Write took effect, and if not, why.
+type WriteStatus uint8
+
+// Every status but StatusApplied means that the write had no effect.
+const (
+	StatusApplied            WriteStatus = iota
+	StatusEpochSealed                    // The shard has logged a later epoch.
+	StatusBucketFenced                   // Refresh the configuration; retry as a new request.
+	StatusNoSuchKey                      // An edit, IfPresent or IfETag found no object.
+	StatusPreconditionFailed             // IfAbsent or IfETag does not hold.
+	StatusRecordChanged                  // IfLatestVersion does not hold.
+	StatusNoSuchUpload
+	StatusInvalidPart   // A part of the completion has been replaced or is absent.
+	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
+	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
+)
+
+// WriteResult is the result of a Write.
+type WriteResult struct {
+	Status  WriteStatus
+	Version object.Version // Of an applied put, delete or edit.
+}
+
+// StageChunk stores the bytes that follow the command as one chunk of a blob.
+// It is idempotent and has no result.
+type StageChunk struct {
+	Blob object.BlobID
+	// Anchor is the first blob of the body that is being staged: Blob itself,
+	// except when several are staged together. Blobs with one anchor expire together.
+	Anchor object.BlobID
+	Index  uint32
+	CRC    uint32
+}
+
+// FenceBucket makes the shard reject writes to Bucket from gateways whose
+// catalog revision is at most Revision. Offers still merge. It has no result.
+type FenceBucket struct {
+	Bucket   object.BucketID
+	Revision uint64
+}
+
+// AdvanceEpoch seals every epoch below Epoch. It has no result.
+type AdvanceEpoch struct {
+	Epoch object.Epoch
+}

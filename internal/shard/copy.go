@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:tuple CopyProgress MarkForCopy
+
+// CopyProgress tracks the copy of every record to a peer that started empty.
+type CopyProgress struct {
+	PeerIncarnation uint64
+	IsScanning      bool       // Some records have yet to be marked dirty.
+	NextKey         object.Key // Where the scan resumes.
+	EndPosition     uint64     // The copy is complete when no entry is left below it.
+}
+
+// MarkForCopy marks records dirty for a new incarnation of the peer. A higher
+// PeerIncarnation than the shard's starts a scan; the same one continues it,
+// provided that From is where the scan stopped. It has no result.
+type MarkForCopy struct {
+	PeerIncarnation uint64
+	From            object.Key
+	Entries         []DirtyEntry // Only Key and Size are set.
+	IsLast          bool
+}
+
+func (m *MarkForCopy) apply(tx *transaction) (any, error) {
+	progress := &tx.state.Copy
+	if m.PeerIncarnation > progress.PeerIncarnation {
+		*progress = CopyProgress{PeerIncarnation: m.PeerIncarnation, IsScanning: true}
+	}
+	if m.PeerIncarnation < progress.PeerIncarnation || !progress.IsScanning || m.From != progress.NextKey {
+		return nil, nil
+	}
+	for _, entry := range m.Entries {
+		tx.enqueueDirty(entry)
+		progress.NextKey = object.Key{Bucket: entry.Key.Bucket, Name: entry.Key.Name + "\x00"}
+	}
+	progress.IsScanning, progress.EndPosition = !m.IsLast, tx.state.Dirty.Tail
+	return nil, nil
+}
+
+// PlanCopy returns the next command of the copy to peerIncarnation, with at
+// most limit records, or nil if every record has been marked.
+func (s *Shard) PlanCopy(peerIncarnation uint64, limit int) (*MarkForCopy, error) {
+	progress := s.published.Load().Copy
+	command := &MarkForCopy{PeerIncarnation: peerIncarnation, From: progress.NextKey}
+	if peerIncarnation > progress.PeerIncarnation {
+		// The scan reads only after its start is committed: a record that the
+		// previous incarnation acknowledges until then must not be missed.
+		command.From = object.Key{}
+		return command, nil
+	}
+	if peerIncarnation < progress.PeerIncarnation || !progress.IsScanning {
+		return nil, nil
+	}
+	err := s.ScanRecords(command.From, func(key object.Key, record *object.Record) bool {
+		command.Entries = append(command.Entries, DirtyEntry{Key: key, Size: record.Content.Size})
+		return len(command.Entries) < limit
+	})
+	command.IsLast = len(command.Entries) < limit
+	return command, err
+}

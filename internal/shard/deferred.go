@@ -1,0 +1,86 @@
+package shard
+
+//msgp:tuple DeferredEntry SettleDeferred SettledEntry
+
+// A dirty entry is deferred when its object cannot be settled by an offer
+// alone. It keeps its position, holds back the shipped version, and is cleared
+// individually, so that a large or unshippable object blocks no other.
+
+// Priority selects one of the two deferred lists.
+type Priority uint8
+
+// The priorities, in the order in which they are shipped.
+const (
+	PriorityUrgent Priority = iota // The object has an unshipped permission edit.
+	PriorityNormal
+	PriorityCount = 2
+)
+
+func (p Priority) getPrefix() byte {
+	if p == PriorityUrgent {
+		return prefixDeferredUrgent
+	}
+	return prefixDeferredNormal
+}
+
+// DeferredEntry is a dirty entry that waits for its content to be shipped.
+type DeferredEntry struct {
+	Priority Priority
+	Entry    DirtyEntry
+}
+
+func (tx *transaction) addDeferred(deferred *DeferredEntry) {
+	tx.state.DeferredCount++
+	tx.setValue(tx.makePositionKey(deferred.Priority.getPrefix(), deferred.Entry.Position), &deferred.Entry)
+}
+
+// SettleDeferred clears deferred entries whose records the peer has durably
+// merged. It ignores those that are already cleared, and has no result.
+type SettleDeferred struct {
+	Entries []SettledEntry
+}
+
+// SettledEntry identifies a deferred entry and says how it was settled.
+type SettledEntry struct {
+	Priority   Priority
+	Position   uint64
+	Settlement Settlement
+}
+
+func (s *SettleDeferred) apply(tx *transaction) (any, error) {
+	var tally Tally
+	for _, settled := range s.Entries {
+		var entry DirtyEntry
+		rowKey := tx.makePositionKey(settled.Priority.getPrefix(), settled.Position)
+		found, err := getValue(tx.batch, rowKey, &entry)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			tx.batch.Delete(rowKey)
+			tx.state.DeferredCount--
+			tally.Add(&entry, settled.Settlement)
+		}
+	}
+	tx.addTally(&tally)
+	return nil, nil
+}
+
+// GetDeferredCount returns the number of deferred entries.
+func (s *Shard) GetDeferredCount() uint64 { return s.published.Load().DeferredCount }
+
+// ListDeferred returns up to limit entries of priority, starting at position
+// from. Entries are added in increasing order of position.
+func (s *Shard) ListDeferred(priority Priority, from uint64, limit int) ([]DirtyEntry, error) {
+	floor, prefix := &s.deferredFloors[priority], priority.getPrefix()
+	// Every entry that is deferred after this point has a position from head on.
+	head, start := s.published.Load().Dirty.Head, floor.Load()
+	entries, err := s.listEntries(prefix, max(from, start), []byte{prefix + 1}, limit)
+	if err == nil && from <= start {
+		if len(entries) > 0 {
+			head = entries[0].Position
+		}
+		floor.Store(head)
+	}
+	return entries, err
+}

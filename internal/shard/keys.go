@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// The first byte of a row key selects its kind. Integers are big-endian, so
+// rows sort numerically. This layout is part of the storage format.
+const (
+	prefixState            = 'S' // -> state
+	prefixReferencedBlob   = 'b' // blob -> blobState
+	prefixChunk            = 'c' // blob, index -> the chunk as the body
+	prefixDirty            = 'd' // position -> DirtyEntry
+	prefixDeferredUrgent   = 'e' // position -> DirtyEntry
+	prefixDeferredNormal   = 'f' // position -> DirtyEntry
+	prefixFence            = 'g' // bucket -> FenceBucket
+	prefixSuperseded       = 'k' // epoch, index -> SupersededKey
+	prefixUpload           = 'm' // bucket, name, 0, upload -> Upload
+	prefixRecord           = 'o' // bucket, name -> storedRecord, with an inline body
+	prefixPart             = 'p' // upload, part number -> UploadedPart
+	prefixSession          = 's' // node -> sessionList
+	prefixTombstone        = 't' // position -> tombstoneEntry
+	prefixUnreferencedBlob = 'u' // blob -> blobState
+)
+
+// objectKeyHeaderSize is the length of the prefix and the bucket ID.
+const objectKeyHeaderSize = 1 + 8
+
+var stateKey = []byte{prefixState}
+
+func appendPositionKey(buffer []byte, prefix byte, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, prefix), position)
+}
+
+func decodePositionKey(rowKey []byte) uint64 { return binary.BigEndian.Uint64(rowKey[1:]) }
+
+func appendObjectKey(buffer []byte, prefix byte, key object.Key) []byte {
+	return append(appendPositionKey(buffer, prefix, uint64(key.Bucket)), key.Name...)
+}
+
+func makeRecordKey(key object.Key) []byte {
+	return appendObjectKey(make([]byte, 0, objectKeyHeaderSize+len(key.Name)), prefixRecord, key)
+}
+
+func decodeRecordKey(rowKey []byte) object.Key {
+	return object.Key{Bucket: object.BucketID(decodePositionKey(rowKey)), Name: string(rowKey[objectKeyHeaderSize:])}
+}
+
+func makeBlobKey(prefix byte, blob object.BlobID) []byte { return append([]byte{prefix}, blob[:]...) }
+
+func makeChunkKey(blob object.BlobID, index uint32) []byte {
+	return binary.BigEndian.AppendUint32(makeBlobKey(prefixChunk, blob), index)
+}
+
+func makeUploadKey(key object.Key, upload object.UploadID) []byte {
+	return append(append(appendObjectKey(nil, prefixUpload, key), 0), upload[:]...)
+}
+
+func makePartKey(upload object.UploadID, number uint16) []byte {
+	return binary.BigEndian.AppendUint16(append([]byte{prefixPart}, upload[:]...), number)
+}
+
+func makeSupersededKey(epoch object.Epoch, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendPositionKey(nil, prefixSuperseded, uint64(epoch)), index)
+}
+
+// makeUpperBound returns the lowest row key above every key that starts with prefix.
+func makeUpperBound(prefix []byte) []byte {
+	end := len(prefix) - 1
+	for prefix[end] == 0xff { // The first byte is a letter, so the loop ends.
+		end--
+	}
+	return append(prefix[:end:end], prefix[end]+1)
+}

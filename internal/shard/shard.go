@@ -1,0 +1,91 @@
+// Package shard is the replicated state machine of one shard: records, the
+// dirty list, tombstones, blobs and multipart uploads. It does no network I/O
+// and reads no clock.
+//
+// Each command is defined beside its apply method. The read methods of Shard
+// return applied state; a caller that needs a linearizable read waits for the
+// group's read index first.
+package shard
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:ignore Shard
+
+// Shard is one replica of a shard. It implements multiraft.StateMachine.
+type Shard struct {
+	cluster topology.Site
+	table   atomic.Pointer[rowstore.Table]
+
+	// Only Load, Apply and Publish, which never run concurrently, use these.
+	state    state
+	sessions map[topology.NodeID]*sessionList
+	fences   map[object.BucketID]uint64
+	buffers  buffers
+
+	published atomic.Pointer[state] // Immutable; never ahead of the table.
+	// deferredFloors holds, per priority, a position below which no deferred
+	// entry exists, so that a search skips the rows already deleted.
+	deferredFloors [PriorityCount]atomic.Uint64
+
+	readMutex   sync.Mutex
+	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.
+}
+
+// New returns a replica in cluster. Load must be called before any other method.
+func New(cluster topology.Site) *Shard {
+	shard := &Shard{cluster: cluster}
+	shard.published.Store(new(newState()))
+	return shard
+}
+
+// Load reads the state that the replica caches in memory from table.
+func (s *Shard) Load(table *rowstore.Table) error {
+	s.table.Store(table)
+	s.state = newState()
+	s.sessions = map[topology.NodeID]*sessionList{}
+	if _, err := getValue(table, stateKey, &s.state); err != nil {
+		return err
+	}
+	if err := s.loadFences(); err != nil {
+		return err
+	}
+	s.Publish()
+	return nil
+}
+
+// Apply runs committed commands, writing their effects to batch.
+func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
+	tx := transaction{Shard: s, batch: batch}
+	for index := range commands {
+		entry := &commands[index]
+		command, bodies, err := DecodeCommand(entry.Data)
+		if err != nil {
+			return err
+		}
+		tx.bodies = entry.Location.Slice(uint32(len(entry.Data)-len(bodies)), uint32(len(bodies)))
+		if entry.Result, err = command.apply(&tx); err != nil {
+			return fmt.Errorf("apply %T: %w", command, err)
+		}
+	}
+	tx.saveSessions()
+	tx.setValue(stateKey, &s.state)
+	return nil
+}
+
+// Publish makes the state of the last Apply visible to readers.
+func (s *Shard) Publish() { s.published.Store(s.state.clone()) }
+
+// GetEpoch returns the highest epoch that the shard has logged.
+func (s *Shard) GetEpoch() object.Epoch { return s.published.Load().Version.Epoch }
+
+// GetRevision returns the highest catalog revision that any command has carried.
+func (s *Shard) GetRevision() uint64 { return s.published.Load().Revision }

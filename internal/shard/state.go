@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:tuple state queue
+
+// state is the fixed-size part of a shard, rewritten with every batch.
+type state struct {
+	Version  object.Version // The logged epoch and the last sequence issued in it.
+	Revision uint64
+
+	Dirty queue
+	// Claimed divides the dirty list. Invariant: Dirty.Head <= Claimed <=
+	// Dirty.Tail. A worker may have read the record of an entry below Claimed,
+	// so only entries from Claimed on can absorb a new change.
+	Claimed       uint64
+	OldestDirty   Mark   // Of the entry at Dirty.Head, if there is one.
+	DeferredCount uint64 // Entries that wait for their content to be shipped.
+	Accounts      []Account
+
+	Tombstones queue
+	Stable     object.Version // No tombstone above it has been collected. It only rises.
+
+	Copy CopyProgress
+}
+
+// queue is a sequence of rows at consecutive positions, starting from 1.
+// Invariant: Trimmed <= Head <= Tail.
+type queue struct {
+	Trimmed uint64 // Rows below it have been deleted.
+	Head    uint64 // The first live position.
+	Tail    uint64 // The next position to assign.
+}
+
+// trimInterval is the number of consumed rows that one range deletion removes.
+// Every range deletion slows reads until it is compacted, so they are rare.
+const trimInterval = 1 << 15
+
+func newState() state {
+	empty := queue{Trimmed: 1, Head: 1, Tail: 1}
+	return state{Dirty: empty, Claimed: 1, Tombstones: empty}
+}
+
+func (s *state) clone() *state {
+	clone := *s
+	clone.Accounts = slices.Clone(s.Accounts)
+	return &clone
+}
+
+// observe records the epoch and catalog revision that a command carries.
+func (s *state) observe(epoch object.Epoch, revision uint64) {
+	if epoch > s.Version.Epoch {
+		s.Version = object.Version{Epoch: epoch}
+	}
+	s.Revision = max(s.Revision, revision)
+}
+
+func (c *AdvanceEpoch) apply(tx *transaction) (any, error) {
+	tx.state.observe(c.Epoch, 0)
+	return nil, nil
+}
+
+func (q *queue) isEmpty() bool { return q.Head == q.Tail }
+
+// advanceQueue consumes the rows of q below head.
+func (tx *transaction) advanceQueue(q *queue, prefix byte, head uint64) {
+	q.Head = head
+	if q.Head-q.Trimmed >= trimInterval {
+		tx.batch.DeleteRange(appendPositionKey(nil, prefix, q.Trimmed), appendPositionKey(nil, prefix, q.Head))
+		q.Trimmed = q.Head
+	}
+}

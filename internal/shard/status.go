@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:tuple Status
+
+// Status summarizes a shard's replication state. Callers must not modify Accounts.
+type Status struct {
+	Version object.Version // The logged epoch and the last sequence issued in it.
+	// Shipped is the version through which the peer has merged everything that
+	// this shard has issued or can still issue. Epoch e is drained on this shard
+	// if its owner's Shipped is at or above e.GetEndVersion().
+	Shipped object.Version
+	Stable  object.Version // Tombstones at or below it are collected.
+
+	BacklogObjects  int64 // Dirty and deferred entries; an object can have several.
+	BacklogBytes    int64
+	DeferredObjects int64 // The part of BacklogObjects that waits for its content to be shipped.
+	OldestChange    Mark  // Of the backlog; zero if there is none.
+	Accounts        []Account
+
+	Tombstones int64 // An upper bound.
+
+	// PeerIncarnation is the incarnation of the other cluster that the shard
+	// ships to. That cluster holds a complete copy unless IsCopying is set.
+	PeerIncarnation uint64
+	IsCopying       bool
+}
+
+// GetStatus returns the status of the applied state.
+func (s *Shard) GetStatus() (Status, error) {
+	// Entries move from the dirty list to a deferred list, so reading the lists
+	// in that order misses none.
+	state := s.published.Load()
+	status := Status{
+		Version:         state.Version,
+		Stable:          state.Stable,
+		DeferredObjects: int64(state.DeferredCount),
+		Accounts:        state.Accounts,
+		Tombstones:      int64(state.Tombstones.Tail - state.Tombstones.Head),
+		PeerIncarnation: state.Copy.PeerIncarnation,
+	}
+	for _, account := range state.Accounts {
+		status.BacklogObjects += account.BacklogObjects
+		status.BacklogBytes += account.BacklogBytes
+	}
+
+	oldest := DirtyEntry{Position: state.Dirty.Head, Mark: state.OldestDirty}
+	for priority := Priority(0); priority < PriorityCount && state.DeferredCount > 0; priority++ {
+		entries, err := s.ListDeferred(priority, 0, 1)
+		if err != nil {
+			return Status{}, err
+		}
+		if len(entries) > 0 && entries[0].Position < oldest.Position {
+			oldest = entries[0]
+		}
+	}
+	hasBacklog := oldest.Position < state.Dirty.Tail
+	if hasBacklog {
+		status.OldestChange = oldest.Mark
+	}
+
+	status.IsCopying = state.Copy.IsScanning || oldest.Position < state.Copy.EndPosition
+	switch {
+	case status.IsCopying: // The peer may lack any record, so Shipped stays zero.
+	case hasBacklog:
+		status.Shipped = oldest.Mark.Version.GetPrevious()
+	case topology.GetOwner(state.Version.Epoch) == s.cluster:
+		status.Shipped = state.Version
+	default:
+		status.Shipped = state.Version.Epoch.GetEndVersion()
+	}
+	return status, nil
+}

@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:ignore transaction buffers
+
+// transaction is the context of one call of Shard.Apply.
+type transaction struct {
+	*Shard
+	batch           *rowstore.Batch
+	bodies          segmentlog.Location // The current command's bodies.
+	changedSessions []topology.NodeID
+}
+
+// buffers are reused for encoding, because a batch copies what it is given.
+type buffers struct {
+	key, value []byte
+}
+
+// rowReader is a table, or a batch that also sees its own writes.
+type rowReader interface {
+	Get(key []byte) (rowstore.Row, bool, error)
+}
+
+// getValue decodes the row at key into value, and reports whether it exists.
+func getValue(reader rowReader, key []byte, value msgp.Unmarshaler) (bool, error) {
+	row, found, err := reader.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	return true, decodeValue(key, row, value)
+}
+
+func decodeValue(key []byte, row rowstore.Row, value msgp.Unmarshaler) error {
+	if _, err := value.UnmarshalMsg(row.Value); err != nil {
+		return fmt.Errorf("decode row %q: %w", key, err)
+	}
+	return nil
+}
+
+// getPosition decodes the row of a queue at position, which must exist.
+func (tx *transaction) getPosition(prefix byte, position uint64, value msgp.Unmarshaler) error {
+	found, err := getValue(tx.batch, tx.makePositionKey(prefix, position), value)
+	if err == nil && !found {
+		return fmt.Errorf("queue %c has no row at position %d", prefix, position)
+	}
+	return err
+}
+
+// makePositionKey returns a key that is valid until the next call.
+func (tx *transaction) makePositionKey(prefix byte, position uint64) []byte {
+	tx.buffers.key = appendPositionKey(tx.buffers.key[:0], prefix, position)
+	return tx.buffers.key
+}
+
+func (tx *transaction) setValue(key []byte, value msgp.Marshaler) {
+	tx.setRow(key, value, rowstore.Body{})
+}
+
+func (tx *transaction) setRow(key []byte, value msgp.Marshaler, body rowstore.Body) {
+	tx.buffers.value = appendValue(tx.buffers.value[:0], value)
+	tx.batch.Set(key, tx.buffers.value, body)
+}
+
+// takeBody consumes the next size bytes of the current command's bodies.
+func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
+	if size < 0 || size > int64(tx.bodies.Length) {
+		return rowstore.Body{}, fmt.Errorf("body of %d bytes exceeds the %d bytes left in the command", size, tx.bodies.Length)
+	}
+	if size == 0 {
+		return rowstore.Body{}, nil
+	}
+	body := rowstore.Body{Location: tx.bodies.Slice(0, uint32(size)), CRC: crc}
+	tx.bodies = tx.bodies.Slice(uint32(size), tx.bodies.Length-uint32(size))
+	return body, nil
+}
+
+// scanValues decodes each row in [lower, upper) and passes it to visit, until
+// visit returns false. The row key is valid only during the call.
+func scanValues[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](table *rowstore.Table, lower, upper []byte, visit func(rowKey []byte, value *T) bool) (err error) {
+	iterator, err := table.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value := new(T)
+		if err := decodeValue(iterator.Key(), iterator.Row(), P(value)); err != nil {
+			return err
+		}
+		if !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+)
+
+func (w *Write) apply(tx *transaction) (any, error) {
+	session, err := tx.openSession(w.Request)
+	if err != nil {
+		return nil, err
+	}
+	if result, found := session.findResult(w.Request.Sequence); found {
+		return result, nil
+	}
+	status, err := w.execute(tx)
+	result := WriteResult{Status: status}
+	if status == StatusApplied && w.Operation <= OperationEdit {
+		result.Version = tx.state.Version
+	}
+	session.addResult(w.Request.Sequence, result)
+	return result, err
+}
+
+func (w *Write) execute(tx *transaction) (WriteStatus, error) {
+	if w.Epoch < tx.state.Version.Epoch {
+		return StatusEpochSealed, nil
+	}
+	tx.state.observe(w.Epoch, w.Revision)
+	if revision, fenced := tx.fences[w.Key.Bucket]; fenced && w.Revision <= revision {
+		return StatusBucketFenced, nil
+	}
+	switch w.Operation {
+	case OperationPut, OperationDelete, OperationEdit:
+		return w.changeRecord(tx)
+	case OperationCreateUpload:
+		tx.createUpload(w)
+		return StatusApplied, nil
+	case OperationPutPart:
+		return tx.putPart(w.Key, *w.UploadID, w.Part)
+	case OperationAbortUpload:
+		return tx.removeUpload(w.Key, *w.UploadID, nil)
+	}
+	return 0, fmt.Errorf("unknown operation %d", w.Operation)
+}
+
+// changeRecord issues the next version to a put, delete or edit. A write is a
+// merge with a record whose written registers carry that version.
+func (w *Write) changeRecord(tx *transaction) (WriteStatus, error) {
+	row, err := loadRecord(tx.batch, w.Key)
+	if err != nil {
+		return 0, err
+	}
+	if w.Operation == OperationEdit && !row.Record.IsVisible() {
+		return StatusNoSuchKey, nil
+	}
+	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
+		return status, nil
+	}
+
+	change, registers := object.NewTombstone(object.Version{}), object.AllRegisters
+	var body rowstore.Body
+	switch w.Operation { //nolint:exhaustive // A delete needs only the tombstone.
+	case OperationEdit:
+		change, registers = *w.Record, w.Registers&^object.ContentRegister
+	case OperationPut:
+		change = *w.Record
+		var status WriteStatus
+		if body, status, err = tx.attachContent(w.Key, &change.Content); err != nil || status != StatusApplied {
+			return status, err
+		}
+	}
+
+	tx.state.Version.Sequence++
+	change.SetVersions(object.AllRegisters, object.Version{})
+	change.SetVersions(registers, tx.state.Version)
+	if err := tx.markDirty(row, &change, w.Time); err != nil {
+		return 0, err
+	}
+	return StatusApplied, tx.replaceRecord(row, new(object.Merge(row.Record, change)), body)
+}
+
+// attachContent takes ownership of the bytes of an uploaded body: the inline
+// body, the parts of a multipart upload, or staged blobs.
+func (tx *transaction) attachContent(key object.Key, content *object.Content) (rowstore.Body, WriteStatus, error) {
+	if content.IsInline() {
+		body, err := tx.takeBody(content.Size, content.InlineCRC)
+		return body, StatusApplied, err
+	}
+	if content.Upload != nil {
+		status, err := tx.removeUpload(key, *content.Upload, content.Parts)
+		return rowstore.Body{}, status, err
+	}
+	status, err := tx.referenceBlobs(content.Parts)
+	return rowstore.Body{}, status, err
+}
+
+// evaluate returns StatusApplied if the condition, which may be nil, holds for record.
+func (c *Condition) evaluate(record *object.Record) WriteStatus {
+	switch {
+	case c == nil:
+	case (c.IfPresent || c.IfETag != "") && !record.IsVisible():
+		return StatusNoSuchKey
+	case c.IfAbsent && record.IsVisible(), c.IfETag != "" && c.IfETag != record.Content.GetETag():
+		return StatusPreconditionFailed
+	case c.IfLatestVersion != object.Version{} && c.IfLatestVersion != record.GetLatestVersion():
+		return StatusRecordChanged
+	}
+	return StatusApplied
+}
+
+func (f *FenceBucket) apply(tx *transaction) (any, error) {
+	tx.state.observe(0, f.Revision)
+	if f.Revision >= tx.fences[f.Bucket] {
+		tx.fences[f.Bucket] = f.Revision
+		tx.setValue(tx.makePositionKey(prefixFence, uint64(f.Bucket)), f)
+	}
+	return nil, nil
+}
+
+func (s *Shard) loadFences() error {
+	s.fences = map[object.BucketID]uint64{}
+	return scanValues(s.table.Load(), []byte{prefixFence}, []byte{prefixFence + 1}, func(_ []byte, fence *FenceBucket) bool {
+		s.fences[fence.Bucket] = fence.Revision
+		return true
+	})
+}

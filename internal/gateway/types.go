@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"io"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// S3's limits on bodies and multipart uploads.
+const (
+	MaxBodySize  = 5 << 30
+	MinPartSize  = 5 << 20
+	MaxPartCount = 10000
+)
+
+// UnknownSize is the Body.Size of a body that ends at io.EOF.
+const UnknownSize = -1
+
+// Body is the payload of PutObject or UploadPart. An error from Reader or
+// Finish is returned unchanged, and the write stores nothing.
+type Body struct {
+	Size   int64
+	Reader BodyReader
+}
+
+// BodyReader reads a payload and computes its digests.
+type BodyReader interface {
+	io.Reader
+	// Finish is called once, after the last byte and before the write is
+	// committed. It verifies the client's digests and any trailer.
+	Finish() (Digests, error)
+}
+
+// Digests holds the digests of a Body.
+type Digests struct {
+	MD5      [16]byte
+	Checksum object.Checksum
+}
+
+// Metadata holds the values that a new object starts with.
+type Metadata struct {
+	Owner   object.UserID
+	Headers []object.Pair
+	Tags    []object.Pair
+	Grants  []object.Grant
+}
+
+// Condition is evaluated when a write is applied. The zero Condition always holds.
+type Condition struct {
+	// IfMatch is an ETag without quotation marks, or "*". It fails with
+	// ErrNoSuchKey if there is no object, and otherwise with ErrPreconditionFailed.
+	IfMatch string
+	// IfAbsent is If-None-Match: *. It fails with ErrPreconditionFailed.
+	IfAbsent bool
+	// Observed is a record that the caller read and based a decision on, such
+	// as an authorization. The write fails with ErrRecordChanged unless the
+	// content and ACL registers still have the same versions.
+	Observed *object.Record
+}
+
+// Edit replaces the metadata registers named in Registers.
+type Edit struct {
+	Registers object.Registers // Must not contain object.ContentRegister.
+	Headers   []object.Pair
+	Tags      []object.Pair
+	Grants    []object.Grant
+}
+
+// WriteResult describes an acknowledged write.
+type WriteResult struct {
+	Version    object.Version
+	ETag       string          // Without quotation marks; set by PutObject and CompleteUpload.
+	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
+	ModifiedAt int64           // Unix milliseconds; set if the write replaced the headers.
+}
+
+// Deletion names one object of DeleteObjects.
+type Deletion struct {
+	Name      string
+	Condition Condition
+}
+
+// DeletionResult is the outcome of one Deletion.
+type DeletionResult struct {
+	Version object.Version
+	Err     error
+}
+
+// Upload describes a multipart upload in progress.
+type Upload struct {
+	ID          object.UploadID
+	Name        string
+	InitiatedAt int64 // Unix milliseconds.
+	Metadata    Metadata
+	Checksum    object.Checksum // Algorithm and Composite only.
+}
+
+// UploadedPart describes one part of an Upload.
+type UploadedPart struct {
+	Number     uint16
+	Size       int64
+	MD5        [16]byte
+	Checksum   []byte // Raw digest, if the part has one.
+	ModifiedAt int64  // Unix milliseconds.
+}
+
+// PartPage is the result of ListParts.
+type PartPage struct {
+	Upload      Upload
+	Parts       []UploadedPart
+	IsTruncated bool
+}
+
+// PartReference names one part in a Completion.
+type PartReference struct {
+	Number uint16
+	MD5    [16]byte
+}
+
+// Completion holds the arguments of CompleteUpload.
+type Completion struct {
+	Parts     []PartReference
+	Condition Condition
+	// ComputeChecksum receives the stored parts that Parts selects, in order,
+	// and returns the object's checksum. Its error is returned unchanged.
+	ComputeChecksum func(upload *Upload, parts []UploadedPart) (object.Checksum, error)
+}
+
+// ListQuery selects one page of objects or uploads.
+type ListQuery struct {
+	Prefix    string
+	Delimiter string
+	// StartAfter excludes every key up to and including it, and also the
+	// common prefix that contains it.
+	StartAfter string
+	// StartAfterUpload makes ListUploads resume within the key StartAfter.
+	StartAfterUpload *object.UploadID
+	// Limit bounds entries and common prefixes together; at most 1000.
+	Limit int
+}
+
+// ListedObject is one entry of an ObjectPage.
+type ListedObject struct {
+	Name       string
+	Size       int64
+	ETag       string // Without quotation marks.
+	ModifiedAt int64  // Unix milliseconds.
+	Owner      object.UserID
+}
+
+// ObjectPage is the result of ListObjects.
+type ObjectPage struct {
+	Objects        []ListedObject
+	CommonPrefixes []string
+	IsTruncated    bool
+	LastName       string // The StartAfter of the next page.
+}
+
+// ListedUpload is one entry of an UploadPage.
+type ListedUpload struct {
+	Name        string
+	ID          object.UploadID
+	InitiatedAt int64 // Unix milliseconds.
+	Owner       object.UserID
+}
+
+// UploadPage is the result of ListUploads.
+type UploadPage struct {
+	Uploads        []ListedUpload
+	CommonPrefixes []string
+	IsTruncated    bool
+	LastName       string           // The StartAfter of the next page.
+	LastUpload     *object.UploadID // The StartAfterUpload of the next page.
+}

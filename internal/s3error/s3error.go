@@ -1,0 +1,120 @@
+// Package s3error defines the errors of the S3 protocol: a code that clients
+// act on, its HTTP status, and a message for people.
+package s3error
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+)
+
+// Code is an S3 error code.
+type Code string
+
+// The codes that the server sends.
+const (
+	AccessDenied                      Code = "AccessDenied"
+	AccessForbidden                   Code = "AccessForbidden"
+	AuthorizationHeaderMalformed      Code = "AuthorizationHeaderMalformed"
+	AuthorizationQueryParametersError Code = "AuthorizationQueryParametersError"
+	BadDigest                         Code = "BadDigest"
+	BucketAlreadyExists               Code = "BucketAlreadyExists"
+	BucketAlreadyOwnedByYou           Code = "BucketAlreadyOwnedByYou"
+	BucketNotEmpty                    Code = "BucketNotEmpty"
+	ConditionalRequestConflict        Code = "ConditionalRequestConflict"
+	ContentSHA256Mismatch             Code = "XAmzContentSHA256Mismatch"
+	EntityTooLarge                    Code = "EntityTooLarge"
+	EntityTooSmall                    Code = "EntityTooSmall"
+	IncompleteBody                    Code = "IncompleteBody"
+	InsufficientStorage               Code = "InsufficientStorage"
+	InternalError                     Code = "InternalError"
+	InvalidAccessKeyID                Code = "InvalidAccessKeyId"
+	InvalidArgument                   Code = "InvalidArgument"
+	InvalidBucketName                 Code = "InvalidBucketName"
+	InvalidDigest                     Code = "InvalidDigest"
+	InvalidPart                       Code = "InvalidPart"
+	InvalidPartNumber                 Code = "InvalidPartNumber"
+	InvalidPartOrder                  Code = "InvalidPartOrder"
+	InvalidPolicyDocument             Code = "InvalidPolicyDocument"
+	InvalidRange                      Code = "InvalidRange"
+	InvalidRequest                    Code = "InvalidRequest"
+	InvalidTag                        Code = "InvalidTag"
+	InvalidURI                        Code = "InvalidURI"
+	KeyTooLong                        Code = "KeyTooLongError"
+	MalformedACL                      Code = "MalformedACLError"
+	MalformedPOSTRequest              Code = "MalformedPOSTRequest"
+	MalformedTrailer                  Code = "MalformedTrailerError"
+	MalformedXML                      Code = "MalformedXML"
+	MaxMessageLengthExceeded          Code = "MaxMessageLengthExceeded"
+	MetadataTooLarge                  Code = "MetadataTooLarge"
+	MethodNotAllowed                  Code = "MethodNotAllowed"
+	MissingContentLength              Code = "MissingContentLength"
+	NoSuchBucket                      Code = "NoSuchBucket"
+	NoSuchBucketPolicy                Code = "NoSuchBucketPolicy"
+	NoSuchCORSConfiguration           Code = "NoSuchCORSConfiguration"
+	NoSuchKey                         Code = "NoSuchKey"
+	NoSuchUpload                      Code = "NoSuchUpload"
+	NotImplemented                    Code = "NotImplemented"
+	ObjectLockConfigurationNotFound   Code = "ObjectLockConfigurationNotFoundError"
+	OperationAborted                  Code = "OperationAborted"
+	PreconditionFailed                Code = "PreconditionFailed"
+	RequestHeaderSectionTooLarge      Code = "RequestHeaderSectionTooLarge"
+	RequestTimeTooSkewed              Code = "RequestTimeTooSkewed"
+	RequestTimeout                    Code = "RequestTimeout"
+	ServiceUnavailable                Code = "ServiceUnavailable"
+	SignatureDoesNotMatch             Code = "SignatureDoesNotMatch"
+	SlowDown                          Code = "SlowDown"
+	TooManyBuckets                    Code = "TooManyBuckets"
+)
+
+// GetStatus returns the HTTP status that accompanies the code.
+func (c Code) GetStatus() int {
+	switch c {
+	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
+		return http.StatusForbidden
+	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, ObjectLockConfigurationNotFound:
+		return http.StatusNotFound
+	case MethodNotAllowed:
+		return http.StatusMethodNotAllowed
+	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, ConditionalRequestConflict, OperationAborted:
+		return http.StatusConflict
+	case MissingContentLength:
+		return http.StatusLengthRequired
+	case PreconditionFailed:
+		return http.StatusPreconditionFailed
+	case InvalidPartNumber, InvalidRange:
+		return http.StatusRequestedRangeNotSatisfiable
+	case InternalError:
+		return http.StatusInternalServerError
+	case NotImplemented:
+		return http.StatusNotImplemented
+	case ServiceUnavailable, SlowDown:
+		return http.StatusServiceUnavailable
+	case InsufficientStorage:
+		return http.StatusInsufficientStorage
+	default:
+		return http.StatusBadRequest
+	}
+}
+
+// Error is an error that is sent to the client as it is. Message must not
+// contain a secret key or a valid signature.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+// New returns an Error with a message formatted as by fmt.Sprintf.
+func New(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// GetCode returns the code of the Error in err's chain, or "" if there is none.
+func GetCode(err error) Code {
+	if protocolError, ok := errors.AsType[*Error](err); ok {
+		return protocolError.Code
+	}
+	return ""
+}

@@ -1,0 +1,200 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// maxQueueSize bounds the bytes that wait for one connection's writer. A
+	// dialer refuses requests above it; an acceptor stops reading requests.
+	maxQueueSize = 32 << 20
+	// maxRetainedQueueSize bounds the capacity that a drained queue keeps.
+	maxRetainedQueueSize = 2 << 20
+)
+
+// connection is one TLS session with its send queue. Senders append frames to
+// the queue and one writer goroutine drains it, so frames that are queued
+// together share one TLS record and one system call.
+type connection struct {
+	transport *Transport
+	link      *link           // The owner of a dialed connection; nil for an accepted one.
+	context   context.Context // Canceled by close, which also closes the socket.
+	cancel    context.CancelFunc
+	calls     callTable
+	// hasReceived is set by every socket read and cleared by the monitor.
+	hasReceived atomic.Bool
+
+	mutex         sync.Mutex
+	queueFilled   sync.Cond
+	queueDrained  sync.Cond
+	queue         []byte
+	queuedCallID  uint64 // The highest call ID that entered the queue.
+	writtenCallID uint64 // Calls above this ID have not left the queue.
+	hasSent       bool   // A frame was queued since the last monitor tick.
+	isEstablished bool
+	refusal       error // If set, new requests fail with it.
+	isClosed      bool
+	liveness      liveness
+}
+
+func newConnection(t *Transport, owner *link) *connection {
+	c := &connection{transport: t, link: owner}
+	c.context, c.cancel = context.WithCancel(t.context)
+	c.queueFilled.L, c.queueDrained.L = &c.mutex, &c.mutex
+	return c
+}
+
+// sendRequest queues a message, or a call if call.done is set.
+func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte) (callHandle, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refusal != nil {
+		return callHandle{}, c.refusal
+	}
+	if len(c.queue) >= maxQueueSize {
+		return callHandle{}, ErrQueueFull
+	}
+	header := frameHeader{kind: frameMessage, method: method}
+	if call.done != nil {
+		header.kind = frameCall
+		header.callID, _ = c.calls.add(call) // The table of a connection is never closed.
+		c.queuedCallID = header.callID
+	}
+	c.enqueueLocked(header, parts)
+	return callHandle{table: &c.calls, id: header.callID}, nil
+}
+
+// sendFrame queues a frame regardless of maxQueueSize.
+func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.enqueueLocked(header, parts)
+	}
+}
+
+func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
+	c.queue = appendFrame(c.queue, header, parts)
+	c.hasSent = true
+	c.transport.counters.framesSent.Add(1)
+	c.queueFilled.Signal()
+}
+
+// serve runs the writer and the reader of a completed handshake until either fails.
+func (c *connection) serve(s *session) error {
+	c.mutex.Lock()
+	c.isEstablished = true
+	c.liveness = liveness{}
+	if !c.isClosed {
+		c.refusal = nil
+	}
+	c.mutex.Unlock()
+	if !c.transport.startGoroutine(func() { c.close(c.writeFrames(s)) }) {
+		return ErrClosed
+	}
+	return c.readFrames(s)
+}
+
+func (c *connection) writeFrames(s *session) error {
+	var batch []byte
+	for {
+		c.mutex.Lock()
+		for len(c.queue) == 0 && !c.isClosed {
+			c.queueFilled.Wait()
+		}
+		if c.isClosed {
+			c.mutex.Unlock()
+			return nil
+		}
+		batch, c.queue = c.queue, batch[:0]
+		c.writtenCallID = c.queuedCallID
+		c.queueDrained.Signal()
+		c.mutex.Unlock()
+
+		if err := s.write(batch); err != nil {
+			return err
+		}
+		if cap(batch) > maxRetainedQueueSize {
+			batch = nil
+		}
+	}
+}
+
+func (c *connection) readFrames(s *session) error {
+	reader := frameReader{source: s.tls}
+	for {
+		header, payload, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		c.transport.counters.framesReceived.Add(1)
+		isRequest := header.kind == frameMessage || header.kind == frameCall
+		switch {
+		case header.kind == frameKeepalive:
+		case isRequest != (c.link == nil):
+			return fmt.Errorf("frame kind %d arrived in the wrong direction", header.kind)
+		case isRequest:
+			c.serveRequest(s.peer, header, payload)
+		default:
+			c.calls.complete(header.callID, header.kind, payload)
+		}
+	}
+}
+
+func (c *connection) serveRequest(from topology.NodeID, header frameHeader, payload []byte) {
+	c.mutex.Lock()
+	for len(c.queue) >= maxQueueSize {
+		c.queueDrained.Wait()
+	}
+	c.mutex.Unlock()
+	c.transport.dispatch(header.method, &Request{
+		From: from, Payload: payload, transport: c.transport, connection: c, callID: header.callID,
+	})
+}
+
+// close ends the connection and fails its calls. Only the first cause counts.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return
+	}
+	c.isClosed = true
+	wasEstablished := c.isEstablished
+	failCalls := c.discardQueueLocked(cause)
+	c.queueFilled.Signal()
+	c.queueDrained.Signal()
+	c.mutex.Unlock()
+
+	c.cancel()
+	if c.link != nil {
+		c.link.detach(c, wasEstablished, cause)
+	}
+	failCalls()
+}
+
+// discardQueueLocked drops the queued frames and refuses new requests. The
+// returned function fails the pending calls and must run without the mutex.
+func (c *connection) discardQueueLocked(cause error) (failCalls func()) {
+	if c.link != nil {
+		cause = fmt.Errorf("connection to %s: %w", c.link.node.ID, cause)
+	}
+	c.queue, c.refusal = nil, newNotSentError(cause)
+	calls, writtenCallID, refusal := c.calls.removeAll(), c.writtenCallID, c.refusal
+	return func() {
+		for _, id := range slices.Sorted(maps.Keys(calls)) {
+			if id > writtenCallID {
+				calls[id].done(nil, refusal)
+			} else {
+				calls[id].done(nil, cause)
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Access is the set of certificate kinds that may call a method.
+type Access uint8
+
+// The certificate kinds.
+const (
+	AccessNodes Access = 1 << iota
+	AccessOperator
+	AccessAll = AccessNodes | AccessOperator
+)
+
+// Handler serves a request. It runs on the connection's reader, or on the
+// caller's goroutine for a local request, and must not block.
+type Handler func(*Request)
+
+type registration struct {
+	access  Access
+	handler Handler
+}
+
+// Request is a received message or call.
+type Request struct {
+	From    topology.NodeID // Authenticated by certificate; Operator for the operator.
+	Payload []byte          // Owned by the handler.
+
+	transport  *Transport
+	connection *connection // Nil for a local request.
+	callID     uint64      // Zero for a one-way message.
+}
+
+// Handle registers the handler of a method that only nodes may call.
+func (t *Transport) Handle(method Method, handler Handler) {
+	t.HandleWithAccess(method, AccessNodes, handler)
+}
+
+// HandleWithAccess registers the handler of a method. It panics if the method
+// already has one.
+func (t *Transport) HandleWithAccess(method Method, access Access, handler Handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	handlers := maps.Clone(*t.handlers.Load())
+	if _, found := handlers[method]; found {
+		panic(fmt.Sprintf("transport: method %d is registered twice", method))
+	}
+	handlers[method] = registration{access: access, handler: handler}
+	t.handlers.Store(&handlers)
+}
+
+func (t *Transport) dispatch(method Method, request *Request) {
+	registered, found := (*t.handlers.Load())[method]
+	required := AccessNodes
+	if request.From == Operator {
+		required = AccessOperator
+	}
+	switch {
+	case !found:
+		request.refuse(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
+	case registered.access&required == 0:
+		request.refuse(fmt.Errorf("certificate %q may not call method %d", getCertificateName(request.From), method))
+	default:
+		registered.handler(request)
+	}
+}
+
+// Reply answers a call. It may run on any goroutine and never blocks. It does
+// nothing for a one-way message, and the caller ignores all but the first answer.
+func (r *Request) Reply(parts ...[]byte) {
+	if err := checkPayloadSize(getPayloadSize(parts)); err != nil {
+		r.answer(frameUnknown, []byte(err.Error()))
+		return
+	}
+	r.answer(frameReply, parts...)
+}
+
+// ReplyError answers a call with an error, which the caller receives as an *Error.
+func (r *Request) ReplyError(err error) { r.answer(frameError, encodeError(err)) }
+
+// GetContext returns a context that is canceled once a reply can no longer be delivered.
+func (r *Request) GetContext() context.Context {
+	if r.connection == nil {
+		return r.transport.context
+	}
+	return r.connection.context
+}
+
+// refuse tells the caller that the request had no effect.
+func (r *Request) refuse(reason error) { r.answer(frameRefusal, []byte(reason.Error())) }
+
+func (r *Request) answer(kind frameKind, parts ...[]byte) {
+	switch {
+	case r.callID == 0:
+	case r.connection == nil:
+		r.transport.local.complete(r.callID, kind, slices.Concat(parts...))
+	default:
+		r.connection.sendFrame(frameHeader{kind: kind, callID: r.callID}, parts)
+	}
+}
+
+// HandleJSON registers a handler that may block: each request gets a goroutine.
+// The handler must return once ctx is canceled, because Close waits for it.
+func HandleJSON[Input, Output any](t *Transport, method Method, access Access, handler func(ctx context.Context, from topology.NodeID, input Input) (Output, error)) {
+	serve := func(request *Request) ([]byte, error) {
+		var input Input
+		if err := json.Unmarshal(request.Payload, &input); err != nil {
+			return nil, fmt.Errorf("decode request of method %d: %w", method, err)
+		}
+		output, err := handler(request.GetContext(), request.From, input)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(output)
+	}
+	t.HandleWithAccess(method, access, func(request *Request) {
+		isStarted := t.startGoroutine(func() {
+			if reply, err := serve(request); err != nil {
+				request.ReplyError(err)
+			} else {
+				request.Reply(reply)
+			}
+		})
+		if !isStarted {
+			request.refuse(ErrClosed)
+		}
+	})
+}
+
+// CallJSON calls a method that was registered with HandleJSON.
+func CallJSON[Output any](ctx context.Context, t *Transport, to topology.NodeID, lane Lane, method Method, input any) (Output, error) {
+	var output Output
+	payload, err := json.Marshal(input)
+	if err != nil {
+		return output, newNotSentError(err)
+	}
+	reply, err := t.Call(ctx, to, lane, method, payload)
+	if err != nil {
+		return output, err
+	}
+	if err := json.Unmarshal(reply, &output); err != nil {
+		return output, fmt.Errorf("decode reply of method %d from %s: %w", method, to, err)
+	}
+	return output, nil
+}

@@ -1,0 +1,117 @@
+// Package multiraft hosts many Raft groups on one node, for any state machine.
+//
+// The groups share one segment log, one row store and one frame per peer and
+// round. A single goroutine, the Raft loop, owns all protocol state and never
+// waits for the disk, the network or a state machine. Each group applies its
+// committed commands on a goroutine of its own.
+package multiraft
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// GroupID identifies a Raft group. Shard i is group i.
+type GroupID uint32
+
+// ControlGroup is the first ID of the range reserved for control groups, whose
+// messages use transport.LaneControl. Generation g is ControlGroup+g.
+const ControlGroup GroupID = 1 << 31
+
+// IsControl reports whether id is in the range of control groups.
+func (id GroupID) IsControl() bool { return id >= ControlGroup }
+
+func (id GroupID) String() string {
+	if id.IsControl() {
+		return "control" + strconv.Itoa(int(id-ControlGroup))
+	}
+	return "shard" + strconv.Itoa(int(id))
+}
+
+// Errors passed to the callbacks of Group.Propose and Group.ReadIndex.
+var (
+	// ErrNotLeader means that the request had no effect and belongs on the leader.
+	ErrNotLeader = errors.New("multiraft: replica is not the leader")
+	// ErrOverloaded means that the request had no effect because too many are outstanding.
+	ErrOverloaded = errors.New("multiraft: too many outstanding requests")
+	// ErrOutcomeUnknown means that the command may or may not be applied.
+	ErrOutcomeUnknown = errors.New("multiraft: outcome of the proposal is unknown")
+)
+
+// Command is one committed proposal.
+type Command struct {
+	// Data is immutable. Retaining it after Apply also retains its whole Raft entry.
+	Data []byte
+	// Location is the durable position of Data in the local log.
+	Location segmentlog.Location
+	// Result is set by Apply and passed to the proposer's callback.
+	Result any
+	// IsLocal reports whether a proposer on this node awaits Result.
+	IsLocal bool
+}
+
+// StateMachine is the replicated state of one group. Its methods are never
+// called concurrently. Row keys that start with byte 0 belong to the host.
+type StateMachine interface {
+	// Load reads the state from table, at open and after a snapshot install.
+	Load(table *rowstore.Table) error
+	// Apply writes the effects of commands to batch, deterministically. The host
+	// adds its applied index to batch and commits it. An error is fatal.
+	Apply(batch *rowstore.Batch, commands []Command) error
+	// Publish runs after the batch is committed and before proposers' callbacks.
+	Publish()
+}
+
+// Assignment is the desired membership of one group.
+type Assignment struct {
+	ID GroupID
+	// Replicas are the desired voters. The first is the preferred leader.
+	Replicas []topology.NodeID
+	// InitialReplicas are the voters with which the group was created. They must
+	// be the same on every node for the whole life of the group.
+	InitialReplicas []topology.NodeID
+}
+
+// Status is an immutable view of one replica.
+type Status struct {
+	Leader   topology.NodeID `json:"leader"` // Zero if unknown.
+	IsLeader bool            `json:"is_leader"`
+	Term     uint64          `json:"term"`
+	// Voters and Learners are the membership that this replica has applied.
+	Voters   []topology.NodeID `json:"voters"`
+	Learners []topology.NodeID `json:"learners,omitempty"`
+	// Recovering is true while the replica may not vote: its peers have not yet
+	// confirmed its disk, or the disk is old or empty and has not caught up.
+	Recovering bool `json:"recovering"`
+	// IsStale is true if the whole group has lost committed entries, as after a
+	// restore of every replica from old disks. A stale replica takes no part in Raft.
+	IsStale bool `json:"is_stale,omitempty"`
+}
+
+// EntryID identifies a Raft log entry.
+type EntryID struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// isBefore reports whether a log that ends at e is less up to date than one that ends at other.
+func (e EntryID) isBefore(other EntryID) bool {
+	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+}
+
+// Marks holds, for each group of a node, a committed entry that is durable on
+// the node's disk. A disk that lacks such an entry is old or empty.
+type Marks map[GroupID]EntryID
+
+// Merge raises each mark of m to the corresponding mark of other.
+func (m Marks) Merge(other Marks) {
+	for id, mark := range other {
+		if m[id].isBefore(mark) {
+			m[id] = mark
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package segmentlog
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	spaceCheckInterval     = 100 * time.Millisecond
+	maxDefaultReserveBytes = 2 << 30
+)
+
+// spaceMonitor caches the free space of the log's file system. It measures on
+// demand, so an idle log costs nothing.
+type spaceMonitor struct {
+	fs           vfs.FS
+	directory    string
+	reserveBytes uint64 // Zero selects the default.
+
+	checkedAt      atomic.Pointer[time.Time]
+	availableBytes atomic.Uint64
+	isFull         atomic.Bool
+}
+
+func (m *spaceMonitor) isBelowReserve() bool {
+	if checkedAt := m.checkedAt.Load(); checkedAt == nil || time.Since(*checkedAt) >= spaceCheckInterval {
+		m.refresh()
+	}
+	return m.isFull.Load()
+}
+
+// refresh measures the free space. A file system that cannot report it keeps
+// its previous state.
+func (m *spaceMonitor) refresh() {
+	m.checkedAt.Store(new(time.Now()))
+	usage, err := m.fs.GetDiskUsage(m.directory)
+	if err != nil {
+		return
+	}
+	m.availableBytes.Store(usage.AvailBytes)
+	m.isFull.Store(usage.AvailBytes < cmp.Or(m.reserveBytes, min(usage.TotalBytes/20, maxDefaultReserveBytes)))
+}

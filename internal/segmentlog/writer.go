@@ -1,0 +1,150 @@
+package segmentlog
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// confirmationDelay is the idle time after which the writer records that its
+// last group commit completed, so that later damage to that commit is not
+// mistaken for a torn write.
+const confirmationDelay = time.Second
+
+// writer is the goroutine that performs group commits.
+type writer struct {
+	log *Log
+
+	file       vfs.File // The segment being written; nil before the first commit.
+	segment    uint32
+	lastCommit time.Time
+
+	extents   []extent
+	callbacks []func()
+}
+
+func (w *writer) run() {
+	err := errors.Join(w.commitUntilClosed(), w.closeFile())
+	close(w.log.writerStopped)
+	if err != nil {
+		w.log.options.OnFatal(err)
+	}
+}
+
+func (w *writer) commitUntilClosed() error {
+	l := w.log
+	idleTimer := time.NewTimer(confirmationDelay)
+	defer idleTimer.Stop()
+	idleTimer.Stop()
+	isTimerRunning := false
+	for {
+		select {
+		case <-l.wakeWriter:
+			if !isTimerRunning {
+				idleTimer.Reset(confirmationDelay)
+				isTimerRunning = true
+			}
+			time.Sleep(l.options.SyncInterval - time.Since(w.lastCommit))
+		case <-idleTimer.C:
+			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
+				idleTimer.Reset(remaining)
+				continue
+			}
+			isTimerRunning = false
+			w.appendConfirmation()
+		}
+
+		l.mutex.Lock()
+		isClosing := l.isClosing
+		l.mutex.Unlock()
+		if err := w.commit(); err != nil {
+			return err
+		}
+		if isClosing {
+			w.appendConfirmation()
+			return w.commit()
+		}
+	}
+}
+
+func (w *writer) appendConfirmation() {
+	w.log.mutex.Lock()
+	defer w.log.mutex.Unlock()
+	w.log.appendLocked(recordHeader{recordType: recordConfirmation}, nil)
+}
+
+// commit makes everything appended so far durable and runs the callbacks that
+// wait for it.
+func (w *writer) commit() error {
+	l := w.log
+	l.mutex.Lock()
+	durablePosition := l.durablePosition.Load()
+	l.tail.evict(durablePosition)
+	w.extents = l.tail.appendExtents(w.extents[:0], durablePosition)
+	w.callbacks, l.callbacks = l.callbacks, w.callbacks[:0]
+	l.mutex.Unlock()
+
+	if len(w.extents) > 0 {
+		w.lastCommit = time.Now()
+		if err := w.writeExtents(); err != nil {
+			return fmt.Errorf("write segment %d in %s: %w", w.segment, l.options.Directory, err)
+		}
+		l.syncCount.Add(1)
+		l.syncNanoseconds.Add(int64(time.Since(w.lastCommit)))
+	}
+	for _, callback := range w.callbacks {
+		callback()
+	}
+	clear(w.callbacks)
+	return nil
+}
+
+func (w *writer) writeExtents() error {
+	l := w.log
+	length := 0
+	for _, extent := range w.extents {
+		length += len(extent.data)
+		segment, offset := splitPosition(extent.position)
+		if segment != w.segment {
+			if err := w.startSegment(segment, extent.data[:segmentHeaderSize]); err != nil {
+				return err
+			}
+		}
+		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
+			return err
+		}
+		l.segments.setSize(segment, offset+uint32(len(extent.data)))
+	}
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	l.durablePosition.Store(w.extents[len(w.extents)-1].getEndPosition())
+	l.pendingBytes.Add(-int64(length))
+	l.writtenBytes.Add(uint64(length))
+	return nil
+}
+
+// startSegment completes the current segment before it creates the next, so
+// only the newest segment can have a torn tail.
+func (w *writer) startSegment(segment uint32, header []byte) error {
+	if w.file != nil {
+		if err := errors.Join(w.file.SyncData(), w.closeFile()); err != nil {
+			return err
+		}
+	}
+	w.segment = segment
+	file, err := w.log.segments.create(segment, header)
+	w.file = file
+	return err
+}
+
+func (w *writer) closeFile() error {
+	file := w.file
+	if file == nil {
+		return nil
+	}
+	w.file = nil
+	return file.Close()
+}

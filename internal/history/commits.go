@@ -1,0 +1,166 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// commit is a write that certainly took effect: it was acknowledged, or a read saw its version.
+type commit struct {
+	version   Version
+	registers object.Registers // That it certainly set.
+	known     object.Registers // Whose entry in values is known.
+	values    Values
+	// operation is the acknowledged write or, if isRevealed, the first read to end that saw the version.
+	operation  *Operation
+	isRevealed bool
+	// issued holds the latest version of each register among this and the earlier commits of the same cluster.
+	issued Versions
+}
+
+func (c *commit) isDelete() bool { return !c.isRevealed && c.operation.Kind.IsDelete() }
+
+func isSuccessfulRead(operation *Operation) bool {
+	return !operation.Kind.IsWrite() && operation.Outcome == Succeeded
+}
+
+func compareCommitVersion(c commit, version Version) int { return cmp.Compare(c.version, version) }
+
+// collectCommits fills commits and deletes, and checks that everything read has a write behind it.
+func (c *keyChecker) collectCommits() {
+	c.commits = c.commits[:0]
+	for _, write := range c.answered {
+		if write.IsAcknowledgedWrite() && write.Kind != BatchDelete {
+			registers := write.Kind.GetWrittenRegisters()
+			c.commits = append(c.commits, commit{
+				version: write.GetLatestVersion(), registers: registers, known: registers, values: write.Values, operation: write,
+			})
+		}
+	}
+	slices.SortFunc(c.commits, func(x, y commit) int { return cmp.Compare(x.version, y.version) })
+	for _, read := range c.answered {
+		if isSuccessfulRead(read) {
+			c.attributeRead(read)
+		}
+	}
+	c.matchRevealedCommits()
+
+	c.deletes = c.deletes[:0]
+	var issued [2]Versions // By the parity of the epoch.
+	for index := range c.commits {
+		current := &c.commits[index]
+		if index > 0 && current.version == c.commits[index-1].version {
+			c.addViolation(RuleVersionOrder, "%v has the version of %v", current.operation, c.commits[index-1].operation)
+		}
+		if current.isDelete() {
+			c.deletes = append(c.deletes, current)
+		}
+		clusterIssued := &issued[current.version.GetEpoch()%2]
+		clusterIssued.raiseRegisters(current.registers, current.version)
+		current.issued = *clusterIssued
+	}
+}
+
+func (v *Versions) raiseRegisters(registers object.Registers, version Version) {
+	for index := range v {
+		if registers.Has(1 << index) {
+			v[index] = max(v[index], version)
+		}
+	}
+}
+
+// attributeRead finds the commit behind each register of read, and adds those that were not acknowledged.
+func (c *keyChecker) attributeRead(read *Operation) {
+	for index, version := range read.Versions {
+		register := object.Registers(1) << index
+		position, found := slices.BinarySearchFunc(c.commits, version, compareCommitVersion)
+		if !found {
+			c.commits = slices.Insert(c.commits, position, commit{version: version, operation: read, isRevealed: true})
+		}
+		source := &c.commits[position]
+		if source.isRevealed {
+			source.reveal(read, index)
+		}
+		if !source.registers.Has(register) || source.isDelete() || !source.isRevealed && source.operation.Start > read.End ||
+			read.Observed.Has(register) && read.Values[index] != source.values[index] {
+			c.addViolation(RuleProvenance, "the %s register of %v does not come from %v", object.RegisterNames[index], read, source.operation)
+			return
+		}
+	}
+}
+
+// reveal records what read shows about an unacknowledged commit in the register at index.
+func (c *commit) reveal(read *Operation, index int) {
+	register := object.Registers(1) << index
+	c.registers |= register
+	if index == ContentIndex {
+		c.registers = object.AllRegisters
+	}
+	if read.Observed.Has(register) && !c.known.Has(register) {
+		c.known |= register
+		c.values[index] = read.Values[index]
+	}
+	if read.End < c.operation.End {
+		c.operation = read
+	}
+}
+
+// canBe reports whether write can be the request behind a revealed commit.
+func (c *commit) canBe(write *Operation) bool {
+	for index, value := range c.values {
+		if c.known.Has(1<<index) && write.Values[index] != value {
+			return false
+		}
+	}
+	return !write.Kind.IsDelete() && c.registers&^write.Kind.GetWrittenRegisters() == 0 &&
+		write.Start <= c.operation.End && write.Cluster == topology.GetOwner(c.version.GetEpoch())
+}
+
+// matchRevealedCommits gives each revealed commit its own write of unknown
+// outcome, by augmenting paths. A commit without one is a refused write that took
+// effect, a write that took effect twice, or data that nobody wrote.
+func (c *keyChecker) matchRevealedCommits() {
+	assigned := make([]*commit, len(c.unversioned))
+	visited := make([]bool, len(c.unversioned))
+	var assign func(*commit) bool
+	assign = func(revealed *commit) bool {
+		for index, write := range c.unversioned {
+			if !visited[index] && revealed.canBe(write) {
+				visited[index] = true
+				if assigned[index] == nil || assign(assigned[index]) {
+					assigned[index] = revealed
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for index := range c.commits {
+		revealed := &c.commits[index]
+		if clear(visited); !revealed.isRevealed || assign(revealed) {
+			continue
+		}
+		if culprit := slices.IndexFunc(c.refused, revealed.canBe); culprit >= 0 {
+			c.addViolation(RuleProvenance, "version %v in %v can come only from a refused write, such as %v", revealed.version, revealed.operation, c.refused[culprit])
+		} else {
+			c.addViolation(RuleProvenance, "no write accounts for version %v in %v", revealed.version, revealed.operation)
+		}
+	}
+}
+
+// hasUnversionedDelete reports whether a delete without a known version that began before deadline can have a version above floor.
+func (c *keyChecker) hasUnversionedDelete(floor Version, deadline time.Duration) bool {
+	return slices.ContainsFunc(c.unversioned, func(write *Operation) bool {
+		lastEpoch := c.highestEpoch
+		if write.Outcome == Succeeded {
+			lastEpoch = write.Epoch
+		} else if topology.GetOwner(lastEpoch) != write.Cluster {
+			lastEpoch--
+		}
+		return write.Kind.IsDelete() && write.Start <= deadline && lastEpoch >= floor.GetEpoch()
+	})
+}

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// getClaimedEpoch returns the epoch whose lease the reply claims, or zero.
+func getClaimedEpoch(operation *Operation) object.Epoch {
+	switch {
+	case operation.IsAcknowledgedWrite() && operation.Kind != BatchDelete:
+		return operation.GetLatestVersion().GetEpoch()
+	case operation.IsAcknowledgedWrite(), operation.Outcome.IsAnswer() && operation.IsPrimary:
+		return operation.Epoch
+	}
+	return 0
+}
+
+// checkFencing checks, across all keys, that once a client has been served in an
+// epoch, no client is served in a lower one. It returns the highest epoch in any reply.
+func checkFencing(history *History, options Options, report *Report) (highestEpoch object.Epoch) {
+	firstServed := map[object.Epoch]*Operation{}
+	for operation := range history.All() {
+		epoch := getClaimedEpoch(operation)
+		highestEpoch = max(highestEpoch, epoch, operation.Epoch)
+		if first := firstServed[epoch]; first == nil || operation.End < first.End {
+			firstServed[epoch] = operation
+		}
+	}
+	// fences[e] is the first reply that was served in any epoch above e.
+	fences := map[object.Epoch]*Operation{}
+	var fence *Operation
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(firstServed))) {
+		fences[epoch] = fence
+		if first := firstServed[epoch]; fence == nil || first.End < fence.End {
+			fence = first
+		}
+	}
+	for operation := range history.All() {
+		epoch := getClaimedEpoch(operation)
+		switch fence := fences[epoch]; {
+		case epoch == 0:
+		case topology.GetOwner(epoch) != operation.Cluster:
+			report.addViolation(RuleFencing, operation.Key, "%v: the other cluster owns epoch %d", operation, epoch)
+		case fence == nil:
+		case operation.Start > fence.End:
+			report.addViolation(RuleFencing, operation.Key, "%v began after %v", operation, fence)
+		case options.MaxReplyDelay > 0 && operation.End > fence.End+options.MaxReplyDelay:
+			report.addViolation(RuleFencing, operation.Key, "%v ended over %v after %v", operation, options.MaxReplyDelay, fence)
+		}
+	}
+	return highestEpoch
+}

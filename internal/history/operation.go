@@ -1,0 +1,197 @@
+// Package history records what clients sent and received, and checks the record
+// against the guarantees P1 to P4 of docs/guarantees.md. It sees only requests
+// and replies, and shares no merge logic with the server.
+package history
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Kind is the type of an S3 request.
+type Kind uint8
+
+// The request types. Writes precede reads.
+const (
+	Put             Kind = iota // With no tags and a private ACL.
+	PutWithMetadata             // With tags and a canned ACL.
+	MultipartPut
+	Copy // From another key.
+	Delete
+	BatchDelete // DeleteObjects, whose reply carries no version.
+	PutTags
+	DeleteTags
+	PutACL
+	ReplaceHeaders // CopyObject onto itself.
+	Get
+	Head
+	GetTags
+	GetACL
+)
+
+var kindNames = [...]string{
+	"Put", "PutWithMetadata", "MultipartPut", "Copy", "Delete", "BatchDelete",
+	"PutTags", "DeleteTags", "PutACL", "ReplaceHeaders", "Get", "Head", "GetTags", "GetACL",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// IsWrite reports whether the request changes an object.
+func (k Kind) IsWrite() bool { return k < Get }
+
+// IsUpload reports whether the request stores a body.
+func (k Kind) IsUpload() bool { return k < Delete }
+
+// IsDelete reports whether the request deletes an object.
+func (k Kind) IsDelete() bool { return k == Delete || k == BatchDelete }
+
+// IsEdit reports whether the request changes only metadata, of an object that must exist.
+func (k Kind) IsEdit() bool { return k > BatchDelete && k < Get }
+
+// GetWrittenRegisters returns the registers that the request sets.
+func (k Kind) GetWrittenRegisters() object.Registers {
+	switch {
+	case k.IsUpload(), k.IsDelete():
+		return object.AllRegisters
+	case k == PutTags, k == DeleteTags:
+		return object.TagsRegister
+	case k == PutACL:
+		return object.ACLRegister
+	case k == ReplaceHeaders:
+		return object.HeadersRegister | object.ACLRegister
+	}
+	return 0
+}
+
+// Outcome classifies a reply.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Succeeded  Outcome = iota
+	NotFound           // NoSuchKey: a read or an edit found no object.
+	Refused            // A refusal, or never sent: it must have had no effect.
+	Unknown            // Status 500, a timeout or a broken connection: it may take effect at any later time.
+	Unexpected         // Any other reply, which is a violation.
+)
+
+func (o Outcome) String() string {
+	return [...]string{"succeeded", "not found", "refused", "unknown", "unexpected"}[o]
+}
+
+// IsAnswer reports whether the request was executed.
+func (o Outcome) IsAnswer() bool { return o <= NotFound }
+
+// Version is an object.Version packed into one integer with the same order.
+type Version uint64
+
+const sequenceBits = 44
+
+// PackVersion converts version, whose epoch must be below 2^20 and whose sequence below 2^44.
+func PackVersion(version object.Version) Version {
+	return Version(version.Epoch)<<sequenceBits | Version(version.Sequence)
+}
+
+// GetEpoch returns the epoch of the version.
+func (v Version) GetEpoch() object.Epoch { return object.Epoch(v >> sequenceBits) }
+
+func (v Version) String() string {
+	return fmt.Sprintf("%d.%d", v.GetEpoch(), uint64(v)%(1<<sequenceBits))
+}
+
+// Value stands for the contents of a register. Bodies, headers and tags hold the
+// unique number of the write that set them, and an ACL holds the index of a canned
+// ACL. Zero is a deleted body, no tags, or a private ACL.
+type Value uint32
+
+// CorruptValue stands for contents that no write produces.
+const CorruptValue Value = math.MaxUint32
+
+// The indexes of the registers in Operation.Versions and Operation.Values.
+const (
+	ContentIndex = iota
+	HeadersIndex
+	TagsIndex
+	ACLIndex
+)
+
+// Versions holds one version per register.
+type Versions [object.RegisterCount]Version
+
+// Values holds one value per register.
+type Values [object.RegisterCount]Value
+
+// Operation is one request and its reply. It has no pointers, so a history of
+// any length costs the garbage collector nothing.
+type Operation struct {
+	// Start precedes the first byte sent and End follows the last byte received.
+	// Both are readings of History.GetTime.
+	Start, End time.Duration
+	// Versions holds, for a successful read, the version of every register and,
+	// for a successful write, its version in the registers that it set.
+	Versions Versions
+	// Values holds what a write sent, or what a read returned in Observed.
+	Values Values
+	Key    uint32       // Keys are numbered densely from zero.
+	Epoch  object.Epoch // From the reply.
+	// DelayMicroseconds is the time from the scheduled send time to Start.
+	DelayMicroseconds uint32
+	Status            uint16 // The HTTP status, or zero if there was no reply.
+	Node              uint16 // The index of the node in Cluster.
+	Kind              Kind
+	Outcome           Outcome
+	Observed          object.Registers
+	Cluster           topology.Site // To which the request was sent.
+	IsPrimary         bool          // The reply names the role "primary".
+	IsDrained         bool          // The reply says that no older epoch is undrained.
+	IsFinal           bool          // A read made after all writes ended and replication finished.
+}
+
+// GetLatestVersion returns the version of a successful write, or the highest one that a read saw.
+func (o *Operation) GetLatestVersion() Version {
+	return max(o.Versions[ContentIndex], o.Versions[HeadersIndex], o.Versions[TagsIndex], o.Versions[ACLIndex])
+}
+
+// SetWriteVersion records the version with which a write was acknowledged.
+func (o *Operation) SetWriteVersion(version Version) {
+	for index := range o.Versions {
+		if o.Kind.GetWrittenRegisters().Has(1 << index) {
+			o.Versions[index] = version
+		}
+	}
+}
+
+// IsAcknowledgedWrite reports whether the operation is a write that succeeded.
+func (o *Operation) IsAcknowledgedWrite() bool { return o.Kind.IsWrite() && o.Outcome == Succeeded }
+
+// GetLatency returns the time from the scheduled send time to the reply.
+func (o *Operation) GetLatency() time.Duration { return o.End - o.GetScheduledTime() }
+
+// GetScheduledTime returns the time at which the request was due.
+func (o *Operation) GetScheduledTime() time.Duration {
+	return o.Start - time.Duration(o.DelayMicroseconds)*time.Microsecond
+}
+
+func (o *Operation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%v key %d at %v%d [%v, %v] %v (status %d, epoch %d, primary %t, drained %t)",
+		o.Kind, o.Key, o.Cluster, o.Node, o.Start, o.End, o.Outcome, o.Status, o.Epoch, o.IsPrimary, o.IsDrained)
+	for index, name := range object.RegisterNames {
+		hasValue := (o.Observed | o.Kind.GetWrittenRegisters()).Has(1 << index)
+		if hasValue || o.Versions[index] != 0 {
+			text.WriteString(" " + name)
+		}
+		if hasValue {
+			fmt.Fprintf(&text, "=%d", o.Values[index])
+		}
+		if o.Versions[index] != 0 {
+			fmt.Fprintf(&text, "@%v", o.Versions[index])
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,133 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// floor is a lower bound on the state of a key, with the operations that prove it.
+type floor struct {
+	versions Versions
+	proofs   [object.RegisterCount]*Operation
+	// isPresent is set if the content at the bound is a body, so that only a later delete explains an absence.
+	isPresent bool
+}
+
+func newFloor(versions Versions, proof *Operation, isPresent bool) floor {
+	return floor{versions: versions, proofs: [...]*Operation{proof, proof, proof, proof}, isPresent: isPresent}
+}
+
+func (f *floor) raise(other *floor) {
+	if other.versions[ContentIndex] > f.versions[ContentIndex] {
+		f.isPresent = other.isPresent
+	} else if other.versions[ContentIndex] == f.versions[ContentIndex] {
+		f.isPresent = f.isPresent || other.isPresent
+	}
+	for index, version := range other.versions {
+		if version > f.versions[index] {
+			f.versions[index], f.proofs[index] = version, other.proofs[index]
+		}
+	}
+}
+
+// completion is what an operation proves about its cluster from its End on.
+type completion struct {
+	operation *Operation
+	floor     floor
+}
+
+// checkRealTimeOrder sweeps over the answers in time and keeps, for each cluster,
+// the floor that the operations ended so far have proved. An operation that
+// begins later must respect the floor of its own cluster, and that of the other
+// cluster too if it is a write or a read from a drained primary.
+func (c *keyChecker) checkRealTimeOrder() {
+	var floors [topology.ClusterB + 1]floor
+	c.completions = c.completions[:0]
+	for _, operation := range c.answered {
+		c.completions = slices.DeleteFunc(c.completions, func(pending completion) bool {
+			hasEnded := pending.operation.End < operation.Start
+			if hasEnded {
+				floors[pending.operation.Cluster].raise(&pending.floor)
+			}
+			return hasEnded
+		})
+		bound := floors[operation.Cluster]
+		if operation.IsAcknowledgedWrite() || operation.IsPrimary && operation.IsDrained {
+			bound.raise(&floors[operation.Cluster.GetPeer()])
+		}
+		var proved floor
+		switch {
+		case operation.Outcome == NotFound:
+			proved = c.checkAbsence(operation, &bound)
+		case operation.Kind == BatchDelete:
+			proved = newFloor(Versions{ContentIndex: bound.versions[ContentIndex]}, operation, false)
+			if bound.isPresent {
+				proved.versions[ContentIndex]++
+			}
+		case operation.Kind.IsWrite():
+			c.checkWriteOrder(operation, &bound)
+			proved = newFloor(operation.Versions, operation, operation.Kind.IsUpload())
+		default:
+			c.checkRead(operation, &bound)
+			proved = newFloor(operation.Versions, operation, true)
+		}
+		c.completions = append(c.completions, completion{operation, proved})
+	}
+}
+
+func (c *keyChecker) checkWriteOrder(write *Operation, bound *floor) {
+	for index, version := range bound.versions {
+		// The floor that an absence proves is a bound, which the version of a concurrent write may equal.
+		proof := bound.proofs[index]
+		if version > write.GetLatestVersion() || version == write.GetLatestVersion() && proof.Versions[index] == version {
+			c.addViolation(RuleVersionOrder, "%v is not ordered after %v", write, proof)
+			return
+		}
+	}
+}
+
+func (c *keyChecker) checkRead(read *Operation, bound *floor) {
+	for index, version := range read.Versions {
+		if version < bound.versions[index] {
+			c.addViolation(RuleFreshness, "the %s register of %v is behind %v", object.RegisterNames[index], read, bound.proofs[index])
+			return
+		}
+	}
+	// A record travels whole, so a read that shows a write shows all earlier writes of the same cluster.
+	for _, version := range read.Versions {
+		position, found := slices.BinarySearchFunc(c.commits, version, compareCommitVersion)
+		if !found {
+			return
+		}
+		for index, issued := range c.commits[position].issued {
+			if read.Versions[index] < issued {
+				c.addViolation(RuleAtomicity, "%v shows version %v without the %s register of version %v", read, version, object.RegisterNames[index], issued)
+				return
+			}
+		}
+	}
+}
+
+// checkAbsence finds the lowest delete that explains why operation found no object, and returns the floor that this proves.
+func (c *keyChecker) checkAbsence(operation *Operation, bound *floor) floor {
+	content := bound.versions[ContentIndex]
+	if !bound.isPresent {
+		return floor{}
+	}
+	if c.hasUnversionedDelete(content, operation.End) {
+		return newFloor(Versions{ContentIndex: content + 1}, operation, false)
+	}
+	position, _ := slices.BinarySearchFunc(c.deletes, content, func(deletion *commit, version Version) int {
+		return cmp.Compare(deletion.version, version)
+	})
+	for _, deletion := range c.deletes[position:] {
+		if deletion.operation.Start <= operation.End {
+			return newFloor(deletion.operation.Versions, operation, false)
+		}
+	}
+	c.addViolation(RuleFreshness, "no delete explains %v after %v", operation, bound.proofs[ContentIndex])
+	return floor{}
+}

@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/history"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	finalReadAttemptCount  = 100
+	finalReadRetryInterval = 100 * time.Millisecond
+)
+
+// ReadFinalState reads every key that was ever written, on both clusters. Call it
+// after all writes have ended and both backlogs are empty. A read that gets no
+// answer is repeated on the next node.
+func (d *Driver) ReadFinalState(ctx context.Context, concurrency int) error {
+	registers := d.findWrittenRegisters()
+	var nextKey atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range concurrency {
+		group.Go(func() error {
+			for key := nextKey.Add(1) - 1; key < int64(len(registers)); key = nextKey.Add(1) - 1 {
+				if err := d.readFinalKey(ctx, uint32(key), registers[key]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// findWrittenRegisters returns, by key, the content register if any write was
+// sent, and the other registers for which a write sent a value other than zero.
+func (d *Driver) findWrittenRegisters() []object.Registers {
+	var registers []object.Registers
+	for operation := range d.history.All() {
+		if !operation.Kind.IsWrite() {
+			continue
+		}
+		for int(operation.Key) >= len(registers) {
+			registers = append(registers, 0)
+		}
+		registers[operation.Key] |= object.ContentRegister
+		for index, value := range operation.Values {
+			if value != 0 {
+				registers[operation.Key] |= 1 << index
+			}
+		}
+	}
+	return registers
+}
+
+// readFinalKey uses one Get for the body, the headers and all four versions, and
+// reads tags and ACL only if some write could have left a value other than zero there.
+func (d *Driver) readFinalKey(ctx context.Context, key uint32, registers object.Registers) error {
+	kinds := [object.RegisterCount]history.Kind{history.Get, history.Head, history.GetTags, history.GetACL}
+	for _, cluster := range topology.Clusters {
+		unread := registers
+		for index, kind := range kinds {
+			if !unread.Has(1 << index) {
+				continue
+			}
+			read, err := d.executeUntilAnswered(ctx, Request{Kind: kind, Key: key, Cluster: cluster, Node: int(key), IsFinal: true})
+			if err != nil {
+				return err
+			}
+			if read.Outcome == history.NotFound {
+				break
+			}
+			unread &^= read.Observed
+		}
+	}
+	return nil
+}
+
+func (d *Driver) executeUntilAnswered(ctx context.Context, request Request) (history.Operation, error) {
+	for attempt := 1; ctx.Err() == nil; attempt++ {
+		operation := d.Execute(request)
+		if operation.Outcome.IsAnswer() {
+			return operation, nil
+		}
+		if attempt == finalReadAttemptCount {
+			return history.Operation{}, fmt.Errorf("final read got no answer in %d attempts: %s", attempt, operation.String())
+		}
+		request.Node++
+		time.Sleep(finalReadRetryInterval)
+	}
+	return history.Operation{}, ctx.Err()
+}

@@ -1,0 +1,20 @@
+// Command epochstore runs and operates an S3-compatible object store on two clusters.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal cancels ctx. Restoring the default handlers lets a second one end the process.
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "epochstore:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+)
+
+// version is set by the linker in release builds.
+var version string
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "epochstore",
+		Short:         "An S3-compatible object store that fails over between two clusters without losing writes",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+
+	// Evaluation and development.
+
+	// Deployment.
+
+	// Operation.
+
+	// Measurement and testing.
+
+	return root
+}
+
+// getVersion returns the release version, or else the module version that the Go toolchain recorded.
+func getVersion() string {
+	if information, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return information.Main.Version
+	}
+	return version
+}
+
+// addConfigFlag adds --config to command and its subcommands. The returned function loads the file
+// that the flag, or else EPOCHSTORE_CONFIG, names.
+func addConfigFlag(command *cobra.Command) (loadConfig func() (*config.File, error)) {
+	path := command.PersistentFlags().String("config", "", "configuration `file` (default $EPOCHSTORE_CONFIG)")
+	return func() (*config.File, error) {
+		if *path != "" {
+			return config.Load(*path)
+		}
+		if environmentPath := os.Getenv("EPOCHSTORE_CONFIG"); environmentPath != "" {
+			return config.Load(environmentPath)
+		}
+		return nil, errors.New("no configuration file: pass --config or set EPOCHSTORE_CONFIG")
+	}
+}

@@ -1,0 +1,85 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// DefaultPort is the S3 port of a host that names none.
+const DefaultPort = 9000
+
+var hostNamePattern = regexp.MustCompile(`^\w([\w.-]*[\w.])?$`)
+
+func isHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostNamePattern.MatchString(host)
+}
+
+// NewNode returns a node that serves S3 on port, its peers on port+1 and the console on port+2.
+func NewNode(id topology.NodeID, host string, port int, failureDomain string) Node {
+	node := Node{
+		Name:          id,
+		FailureDomain: failureDomain,
+		PeerAddress:   net.JoinHostPort(host, strconv.Itoa(port+1)),
+		AdminAddress:  net.JoinHostPort(host, strconv.Itoa(port+2)),
+	}
+	if id.GetSite() != topology.Witness {
+		node.S3Address = net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	return node
+}
+
+// LoadHosts reads a host list. Each line is "SITE HOST[:PORT] [FAILURE_DOMAIN]", separated by white
+// space or commas, and "#" starts a comment. Nodes are numbered in the order of their lines.
+func LoadHosts(path string) ([]Node, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the host list: %w", err)
+	}
+	var nodes []Node
+	nodeCounts := map[topology.Site]int{}
+	for index, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.FieldsFunc(line, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		if len(fields) == 0 {
+			continue
+		}
+		node, err := parseHost(fields, nodeCounts)
+		if err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", path, index+1, err)
+		}
+		nodeCounts[node.Name.GetSite()]++
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+func parseHost(fields []string, nodeCounts map[topology.Site]int) (Node, error) {
+	if len(fields) < 2 || len(fields) > 3 {
+		return Node{}, fmt.Errorf("found %d fields, expected SITE HOST[:PORT] [FAILURE_DOMAIN]", len(fields))
+	}
+	var site topology.Site
+	if err := site.UnmarshalText([]byte(strings.ToLower(fields[0]))); err != nil {
+		return Node{}, err
+	}
+	host, port := strings.ToLower(fields[1]), DefaultPort
+	if !isHost(host) {
+		if !isHostPort(host) {
+			return Node{}, fmt.Errorf("%q is not HOST or HOST:PORT", fields[1])
+		}
+		var portText string
+		host, portText, _ = net.SplitHostPort(host)
+		port, _ = strconv.Atoi(portText)
+	}
+	// Case is ignored, so that "Rack1" and "rack1" cannot pass for two failure domains.
+	failureDomain := strings.ToLower(strings.Join(fields[2:], ""))
+	return NewNode(topology.NewNodeID(site, nodeCounts[site]), host, port, cmp.Or(failureDomain, host)), nil
+}

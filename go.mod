@@ -69,4 +69,7 @@ require (
 	gopkg.in/ini.v1 v1.67.3 // indirect
 )
 
-tool github.com/tinylib/msgp
+tool (
+	github.com/epochstore/epochstore/cmd/epochstore
+	github.com/tinylib/msgp
+)

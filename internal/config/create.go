@@ -33,6 +33,8 @@ type CreateOptions struct {
 	Region        string
 	Domain        string
 	HTTPS         bool // Serve S3 with a certificate from the deployment's authority.
+	// ManualFailover sets automatic_failover to false.
+	ManualFailover bool
 }
 
 // Create writes the configuration, credentials and certificates of a new deployment.
@@ -53,6 +55,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.S3.Region = cmp.Or(options.Region, file.S3.Region)
 	file.S3.Domain = options.Domain
 	file.Nodes = options.Nodes
+	file.AutomaticFailover = !options.ManualFailover
 	if options.HTTPS {
 		file.S3.CertificateFile, file.S3.KeyFile = pki.GetPaths(file.CertificateDirectory, s3Identity)
 	}

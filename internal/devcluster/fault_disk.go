@@ -1,0 +1,84 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Each disk fault first kills the node, and leaves it stopped.
+
+// WipeNode deletes the data directory of node id.
+func (c *Cluster) WipeNode(id topology.NodeID) error {
+	c.KillNode(id)
+	return os.RemoveAll(c.GetConfig().GetDataDirectory(id))
+}
+
+// CopyDisk saves a copy of the data directory of node id for RollBackDisk. It replaces an earlier copy.
+func (c *Cluster) CopyDisk(id topology.NodeID) error {
+	c.KillNode(id)
+	return replaceDirectory(c.getPath(copyDirectory, id.String()), c.GetConfig().GetDataDirectory(id))
+}
+
+// RollBackDisk replaces the data directory of node id with the copy that CopyDisk saved.
+func (c *Cluster) RollBackDisk(id topology.NodeID) error {
+	source := c.getPath(copyDirectory, id.String())
+	if _, err := os.Stat(source); err != nil {
+		return fmt.Errorf("node %s has no disk copy: %w", id, err)
+	}
+	c.KillNode(id)
+	return replaceDirectory(c.GetConfig().GetDataDirectory(id), source)
+}
+
+func replaceDirectory(destination, source string) error {
+	if err := os.RemoveAll(destination); err != nil {
+		return err
+	}
+	return os.CopyFS(destination, os.DirFS(source))
+}
+
+// CorruptDisk inverts one byte, chosen by seed, in the log of node id.
+func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
+	c.KillNode(id)
+	var paths []string
+	root := filepath.Join(c.GetConfig().GetDataDirectory(id), "log")
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, index := range random.Perm(len(paths)) {
+		if isCorrupted, err := corruptFile(paths[index], random); isCorrupted || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("node %s has no log data to corrupt", id)
+}
+
+// corruptFile inverts a random byte before the zeros that fill the unused end of a segment.
+func corruptFile(path string, random *rand.Rand) (isCorrupted bool, err error) {
+	content, err := os.ReadFile(path)
+	for len(content) > 0 && content[len(content)-1] == 0 {
+		content = content[:len(content)-1]
+	}
+	if err != nil || len(content) == 0 {
+		return false, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return false, err
+	}
+	offset := random.IntN(len(content))
+	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+	return true, errors.Join(err, file.Close())
+}

@@ -1,0 +1,163 @@
+// Package testcluster starts small deployments of real processes for tests.
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/pki"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	defaultNodeCount = 3
+	// Timeout bounds each wait of a test. It is far above any expected duration.
+	Timeout = 2 * time.Minute
+	// failureLogBytes is how much of the end of each node's log a failed test prints.
+	failureLogBytes = 3000
+)
+
+// buildBinary compiles the command into the build cache, which concurrent test processes share.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	var diagnostics strings.Builder
+	command := exec.Command("go", "tool", "-n", "github.com/epochstore/epochstore/cmd/epochstore")
+	command.Stderr = &diagnostics
+	path, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("build epochstore: %w\n%s", err, &diagnostics)
+	}
+	return strings.TrimSpace(string(path)), nil
+})
+
+// GetBinary returns the path of the epochstore executable, built from the current sources.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Cluster is a development cluster that belongs to a test.
+type Cluster struct {
+	*devcluster.Cluster
+	t      testing.TB
+	binary string
+}
+
+// Start runs a cluster until the test ends, by default with three nodes per cluster on free ports in a
+// temporary directory. The test fails if a node has crashed at its end.
+func Start(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	options.NodeCount = cmp.Or(options.NodeCount, defaultNodeCount)
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	if options.Binary == "" {
+		options.Binary = GetBinary(t)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	started, err := devcluster.Start(ctx, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := &Cluster{Cluster: started, t: t, binary: options.Binary}
+	t.Cleanup(cluster.finishTest)
+	return cluster
+}
+
+func (c *Cluster) finishTest() {
+	if err := c.FindCrashes(); err != nil {
+		c.t.Error(err)
+	}
+	if err := c.Stop(); err != nil {
+		c.t.Error(err)
+	}
+	if !c.t.Failed() {
+		return
+	}
+	for _, id := range c.ListNodes(topology.ClusterA, topology.ClusterB, topology.Witness) {
+		if log, err := os.ReadFile(c.GetLogPath(id)); err == nil {
+			c.t.Logf("log of node %s:\n%s", id, log[max(0, len(log)-failureLogBytes):])
+		}
+	}
+}
+
+// TryCommand runs epochstore with arguments against the cluster and returns its standard output.
+// The error includes its standard error.
+func (c *Cluster) TryCommand(arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	var diagnostics strings.Builder
+	command := exec.CommandContext(ctx, c.binary, arguments...)
+	command.Env = append(os.Environ(), c.GetEnvironment()...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("epochstore %s: %w\n%s%s", strings.Join(arguments, " "), err, output, &diagnostics)
+	}
+	return string(output), err
+}
+
+// RunCommand is TryCommand, but fails the test on an error.
+func (c *Cluster) RunCommand(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.TryCommand(arguments...)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return output
+}
+
+// NewTransport returns an HTTP transport that trusts the cluster's certificate authority.
+func (c *Cluster) NewTransport() *http.Transport {
+	c.t.Helper()
+	roots, err := pki.LoadRoots(c.GetConfig().GetCertificateDirectory())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	transport := &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
+		MaxIdleConnsPerHost: 64,
+		DisableCompression:  true,
+	}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+// NewClient returns an S3 client of the root user for endpoint. It does not retry.
+func (c *Cluster) NewClient(endpoint string) *minio.Client {
+	c.t.Helper()
+	address, err := url.Parse(endpoint)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	file := c.GetConfig()
+	client, err := minio.New(address.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(file.Root.AccessKey, file.Root.SecretKey, ""),
+		Secure:     address.Scheme == "https",
+		Region:     file.S3.Region,
+		Transport:  c.NewTransport(),
+		MaxRetries: 1,
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return client
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
@@ -24,19 +23,48 @@ func (t *Transport) Call(ctx context.Context, to topology.NodeID, lane Lane, met
 	if err := ctx.Err(); err != nil {
 		return nil, newNotSentError(err)
 	}
-	results := make(chan callResult, 1)
-	handle, err := t.submit(to, lane, method, newPendingCall(0, sendResultTo(results)), parts)
+	call, err := t.Start(to, lane, method, parts...)
 	if err != nil {
 		return nil, err
 	}
+	return call.Wait(ctx, 0)
+}
+
+// StartedCall is a call whose reply one goroutine can wait for repeatedly.
+type StartedCall struct {
+	handle  callHandle
+	results chan callResult // Holds at most one ErrStillPending and the result.
+}
+
+// Start sends a request without waiting. An error wraps ErrNotSent. Otherwise
+// the caller must Wait until the call ends, or Cancel it.
+func (t *Transport) Start(to topology.NodeID, lane Lane, method Method, parts ...[]byte) (*StartedCall, error) {
+	results := make(chan callResult, 2)
+	handle, err := t.submit(to, lane, method, pendingCall{done: sendResultTo(results), waiter: results}, parts)
+	if err != nil {
+		return nil, err
+	}
+	return &StartedCall{handle: handle, results: results}, nil
+}
+
+// Wait returns the call's result. If timeout is positive and elapses first, it
+// returns ErrStillPending at most 100 ms later and the call stays valid. Any
+// other return ends the call.
+func (c *StartedCall) Wait(ctx context.Context, timeout time.Duration) ([]byte, error) {
+	if timeout > 0 {
+		c.handle.table.setDeadline(c.handle.id, time.Now().Add(timeout))
+	}
 	select {
-	case result := <-results:
+	case result := <-c.results:
 		return result.payload, result.err
 	case <-ctx.Done():
-		handle.table.remove(handle.id)
-		return nil, fmt.Errorf("call to %s: %w", to, ctx.Err())
+		c.Cancel()
+		return nil, ctx.Err()
 	}
 }
+
+// Cancel ends the call and discards its reply. The request may still take effect.
+func (c *StartedCall) Cancel() { c.handle.table.remove(c.handle.id) }
 
 // CallWithTimeout is Call without the cost of a context and a timer. It returns
 // ErrTimeout at most 100 ms after timeout has elapsed.
@@ -50,7 +78,7 @@ func (t *Transport) CallWithTimeout(to topology.NodeID, lane Lane, method Method
 // CallAsync is CallWithTimeout with a callback. done runs exactly once, possibly
 // before CallAsync returns, and must not block.
 func (t *Transport) CallAsync(to topology.NodeID, lane Lane, method Method, timeout time.Duration, done func(reply []byte, err error), parts ...[]byte) {
-	if _, err := t.submit(to, lane, method, newPendingCall(max(timeout, 1), done), parts); err != nil {
+	if _, err := t.submit(to, lane, method, pendingCall{done: done, deadline: time.Now().Add(timeout)}, parts); err != nil {
 		done(nil, err)
 	}
 }
@@ -105,96 +133,4 @@ type callResult struct {
 
 func sendResultTo(results chan<- callResult) func([]byte, error) {
 	return func(payload []byte, err error) { results <- callResult{payload, err} }
-}
-
-type pendingCall struct {
-	done     func(reply []byte, err error)
-	deadline time.Time // Zero if the call has no timeout.
-}
-
-func newPendingCall(timeout time.Duration, done func([]byte, error)) pendingCall {
-	call := pendingCall{done: done}
-	if timeout > 0 {
-		call.deadline = time.Now().Add(timeout)
-	}
-	return call
-}
-
-type callHandle struct {
-	table *callTable
-	id    uint64
-}
-
-// callTable holds the calls that await a reply. Whoever removes a call runs its
-// callback, outside every lock of this package.
-type callTable struct {
-	mutex    sync.Mutex
-	calls    map[uint64]pendingCall
-	lastID   uint64
-	isClosed bool
-}
-
-// add returns the call's ID, or false if the table is closed. IDs rise from 1.
-func (t *callTable) add(call pendingCall) (uint64, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isClosed {
-		return 0, false
-	}
-	if t.calls == nil {
-		t.calls = map[uint64]pendingCall{}
-	}
-	t.lastID++
-	t.calls[t.lastID] = call
-	return t.lastID, true
-}
-
-func (t *callTable) remove(id uint64) (pendingCall, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	call, found := t.calls[id]
-	delete(t.calls, id)
-	return call, found
-}
-
-// complete delivers a reply frame, unless the call has already ended.
-func (t *callTable) complete(id uint64, kind frameKind, payload []byte) {
-	if call, found := t.remove(id); found {
-		call.done(decodeReply(kind, payload))
-	}
-}
-
-// expire fails the calls whose deadline has passed and returns how many remain.
-func (t *callTable) expire(now time.Time) int {
-	var expired []pendingCall
-	t.mutex.Lock()
-	for id, call := range t.calls {
-		if !call.deadline.IsZero() && !now.Before(call.deadline) {
-			expired = append(expired, call)
-			delete(t.calls, id)
-		}
-	}
-	remaining := len(t.calls)
-	t.mutex.Unlock()
-	for _, call := range expired {
-		call.done(nil, ErrTimeout)
-	}
-	return remaining
-}
-
-// removeAll empties the table and returns the calls by ID.
-func (t *callTable) removeAll() map[uint64]pendingCall {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	calls := t.calls
-	t.calls = nil
-	return calls
-}
-
-// close is removeAll, after which add fails.
-func (t *callTable) close() map[uint64]pendingCall {
-	t.mutex.Lock()
-	t.isClosed = true
-	t.mutex.Unlock()
-	return t.removeAll()
 }

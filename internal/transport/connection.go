@@ -71,6 +71,12 @@ func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte
 	return callHandle{table: &c.calls, id: header.callID}, nil
 }
 
+func (c *connection) isRefusing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.refusal != nil
+}
+
 // sendFrame queues a frame regardless of maxQueueSize.
 func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 	c.mutex.Lock()

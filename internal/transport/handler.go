@@ -67,7 +67,7 @@ func (t *Transport) dispatch(method Method, request *Request) {
 	case !found:
 		request.refuse(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
 	case registered.access&required == 0:
-		request.refuse(fmt.Errorf("certificate %q may not call method %d", getCertificateName(request.From), method))
+		request.refuse(fmt.Errorf("certificate %q may not call method %d", GetCertificateName(request.From), method))
 	default:
 		registered.handler(request)
 	}

@@ -129,6 +129,13 @@ func (l *link) detach(c *connection, wasEstablished bool, cause error) {
 // resetBackoff lets the next request dial at once and wait for the handshake.
 func (l *link) resetBackoff() {
 	l.mutex.Lock()
+	c := l.connection
+	l.mutex.Unlock()
+	if c != nil && c.isRefusing() {
+		// The kernel may be backing off between this dial's SYN packets.
+		c.close(errPeerSilent)
+	}
+	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.failedAt, l.redialDelay = time.Time{}, 0
 }

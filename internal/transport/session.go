@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -40,9 +41,10 @@ func newTLSConfig(base *tls.Config) *tls.Config {
 	return config
 }
 
-func getCertificateName(id topology.NodeID) string {
+// GetCertificateName returns the name in the certificate of a node or the Operator.
+func GetCertificateName(id topology.NodeID) string {
 	if id == Operator {
-		return OperatorName
+		return pki.Operator
 	}
 	return id.String()
 }
@@ -56,7 +58,7 @@ func (s *session) handshake(ctx context.Context) (err error) {
 	if state.NegotiatedProtocol != protocolName {
 		return fmt.Errorf("peer does not speak wire format %q", protocolName)
 	}
-	if name := state.PeerCertificates[0].Subject.CommonName; name != OperatorName {
+	if name := state.PeerCertificates[0].Subject.CommonName; name != pki.Operator {
 		s.peer, err = topology.ParseNodeID(name)
 	}
 	return err
@@ -89,7 +91,7 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 		return nil, err
 	}
 	if s.peer != node.ID {
-		return nil, fmt.Errorf("address %s presented certificate %q, expected %q", node.PeerAddress, getCertificateName(s.peer), node.ID)
+		return nil, fmt.Errorf("address %s presented certificate %q, expected %q", node.PeerAddress, GetCertificateName(s.peer), node.ID)
 	}
 	greeting := []byte{byte(lane)}
 	if err := s.write(greeting); err != nil {

@@ -23,9 +23,6 @@ import (
 // Operator is the identity of a process that holds the operator certificate.
 const Operator topology.NodeID = 0
 
-// OperatorName is the CommonName of the operator certificate.
-const OperatorName = "operator"
-
 // MaxPayloadSize is the largest payload of a message, a call or a reply.
 const MaxPayloadSize = 64 << 20
 

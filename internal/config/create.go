@@ -20,7 +20,7 @@ import (
 const FileName = "epochstore.toml"
 
 const (
-	shardsPerNode = 1
+	shardsPerNode = 2
 	s3Identity    = "s3"
 )
 

@@ -66,8 +66,8 @@ func parseHost(fields []string, nodeCounts map[topology.Site]int) (Node, error) 
 	if len(fields) < 2 || len(fields) > 3 {
 		return Node{}, fmt.Errorf("found %d fields, expected SITE HOST[:PORT] [FAILURE_DOMAIN]", len(fields))
 	}
-	var site topology.Site
-	if err := site.UnmarshalText([]byte(strings.ToLower(fields[0]))); err != nil {
+	site, err := topology.ParseSite(strings.ToLower(fields[0]))
+	if err != nil {
 		return Node{}, err
 	}
 	host, port := strings.ToLower(fields[1]), DefaultPort

@@ -81,6 +81,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.lock, err = lockDirectory(c.options.Directory); err != nil {
 		return err
 	}
+	if err := writeJSON(c.getPath(supervisorFile), supervisorState{PID: os.Getpid()}); err != nil {
+		return err
+	}
 	listener, err := c.openDeployment()
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/faultinject"
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -22,6 +23,7 @@ import (
 // The entries of a cluster's directory, besides those of config.Create.
 const (
 	settingsFile   = "dev.json"
+	supervisorFile = "supervisor.json"
 	lockFile       = "dev.lock"
 	faultTableFile = "faults"
 	logDirectory   = "logs"
@@ -121,6 +123,16 @@ func LoadEnvironment(directory string) ([]string, error) {
 		return nil, err
 	}
 	return buildEnvironment(file, basePort), nil
+}
+
+// OpenNode returns the configuration and the fault table for a node of the cluster in directory.
+func OpenNode(directory string) (*config.File, *faultinject.Table, error) {
+	file, _, err := loadDirectory(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	faults, err := faultinject.OpenTable(filepath.Join(directory, faultTableFile))
+	return file, faults, err
 }
 
 func buildEnvironment(file *config.File, basePort int) []string {

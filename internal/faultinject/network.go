@@ -1,7 +1,9 @@
 package faultinject
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"time"
 
@@ -11,31 +13,25 @@ import (
 // pollInterval is how often a blocked dial or a cut connection looks for the end of the cut.
 const pollInterval = 20 * time.Millisecond
 
-// Network opens the peer connections of one node. Each end of a connection applies the faults to
-// the bytes that it writes. A dialing node sends its site as the first byte, so that the accepting
-// end knows which link it writes to. Connections without that byte, such as an operator's, have no faults.
+// Network opens the peer connections of one node. Each end of a connection between two sites applies
+// the faults to the bytes that it writes. A dialing node sends its site as the first byte, so that the
+// accepting end knows which link it writes to. Connections inside a site are not wrapped.
 type Network struct {
 	Table *Table
 	Site  topology.Site
-	// FindSite returns the site of the node with the peer address.
-	FindSite func(address string) (topology.Site, error)
 }
 
-// Dial connects to the node at address. It blocks while the link is cut in either direction.
-func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	remoteSite, err := n.FindSite(address)
-	if err != nil {
-		return nil, err
-	}
-	outbound, inbound := &n.Table.state.links[n.Site][remoteSite], &n.Table.state.links[remoteSite][n.Site]
-	for outbound.isCut.Load() || inbound.isCut.Load() {
+// Dial connects to node. It blocks while the link is cut in either direction.
+func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error) {
+	remoteSite := node.ID.GetSite()
+	for n.Table.isCut(n.Site, remoteSite) || n.Table.isCut(remoteSite, n.Site) {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-time.After(pollInterval):
 		}
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", node.PeerAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -43,29 +39,81 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 		_ = socket.Close()
 		return nil, err
 	}
-	dialed := newConnection(socket, n)
-	dialed.link.Store(outbound)
-	return dialed, nil
+	return n.wrapSocket(socket, remoteSite), nil
+}
+
+func (n Network) wrapSocket(socket net.Conn, remoteSite topology.Site) net.Conn {
+	if remoteSite == n.Site {
+		return socket
+	}
+	return &connection{Conn: socket, link: &n.Table.state.links[n.Site][remoteSite], closed: make(chan struct{})}
 }
 
 // Listen accepts peer connections on address.
-func (n *Network) Listen(address string) (net.Listener, error) {
+func (n Network) Listen(address string) (net.Listener, error) {
 	socket, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return &listener{Listener: socket, network: n}, nil
+	l := &listener{Listener: socket, network: n, identified: make(chan net.Conn)}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	go l.acceptSockets()
+	return l, nil
 }
 
+// listener reads the first byte of each connection before Accept returns it.
 type listener struct {
 	net.Listener
-	network *Network
+	network    Network
+	identified chan net.Conn
+	ctx        context.Context // Ends when the socket fails or closes.
+	cancel     context.CancelCauseFunc
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	select {
+	case accepted := <-l.identified:
+		return accepted, nil
+	case <-l.ctx.Done():
+		return nil, context.Cause(l.ctx)
 	}
-	return newConnection(socket, l.network), nil
 }
+
+func (l *listener) acceptSockets() {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			l.cancel(err)
+			return
+		}
+		go l.identifySocket(socket)
+	}
+}
+
+func (l *listener) identifySocket(socket net.Conn) {
+	keepOpen := context.AfterFunc(l.ctx, func() { _ = socket.Close() })
+	defer keepOpen()
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(socket, first); err != nil {
+		_ = socket.Close()
+		return
+	}
+	// An operator starts with a TLS record, whose first byte is no site, and is subject to no fault.
+	var accepted net.Conn = &operatorConnection{socket, io.MultiReader(bytes.NewReader(first), socket)}
+	if site := topology.Site(first[0]); site < siteCount {
+		accepted = l.network.wrapSocket(socket, site)
+	}
+	select {
+	case l.identified <- accepted:
+	case <-l.ctx.Done():
+		_ = socket.Close()
+	}
+}
+
+// operatorConnection restores the byte that the listener consumed.
+type operatorConnection struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *operatorConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }

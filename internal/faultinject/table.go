@@ -61,6 +61,8 @@ func (t *Table) Close() error { return unix.Munmap(t.memory) }
 // Cut discards all traffic that site from sends to site to.
 func (t *Table) Cut(from, to topology.Site) { t.state.links[from][to].isCut.Store(true) }
 
+func (t *Table) isCut(from, to topology.Site) bool { return t.state.links[from][to].isCut.Load() }
+
 // Heal ends every cut.
 func (t *Table) Heal() {
 	for from := range siteCount {

@@ -54,18 +54,27 @@ func ParseCluster(name string) (Site, error) {
 	return 0, fmt.Errorf("cluster %q is neither a nor b", name)
 }
 
+// ParseSite parses "a", "b" or "witness".
+func ParseSite(name string) (Site, error) {
+	for site := ClusterA; site <= Witness; site++ {
+		if name == site.String() {
+			return site, nil
+		}
+	}
+	return 0, fmt.Errorf("site %q is not a, b or witness", name)
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (s Site) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Site) UnmarshalText(text []byte) error {
-	for site, name := range siteNames {
-		if name == string(text) {
-			*s = Site(site)
-			return nil
-		}
+func (s *Site) UnmarshalText(text []byte) (err error) {
+	if len(text) == 0 {
+		*s = 0
+		return nil
 	}
-	return fmt.Errorf("site %q is not a, b or witness", text)
+	*s, err = ParseSite(string(text))
+	return err
 }
 
 // NodeID identifies a process by site and index, as in "a3" or "witness0".

@@ -71,7 +71,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		if err != nil {
 			return err
 		}
-		tx.bodies = entry.Location.Slice(uint32(len(entry.Data)-len(bodies)), uint32(len(bodies)))
+		tx.bodies = entry.Location.Slice(len(entry.Data)-len(bodies), len(bodies))
 		if entry.Result, err = command.apply(&tx); err != nil {
 			return fmt.Errorf("apply %T: %w", command, err)
 		}

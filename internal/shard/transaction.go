@@ -79,8 +79,8 @@ func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
 	if size == 0 {
 		return rowstore.Body{}, nil
 	}
-	body := rowstore.Body{Location: tx.bodies.Slice(0, uint32(size)), CRC: crc}
-	tx.bodies = tx.bodies.Slice(uint32(size), tx.bodies.Length-uint32(size))
+	body := rowstore.Body{Location: tx.bodies.Slice(0, int(size)), CRC: crc}
+	tx.bodies = tx.bodies.Slice(int(size), int(tx.bodies.Length)-int(size))
 	return body, nil
 }
 

@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+const (
+	// roundInterval is the shortest time between two claims. Changes coalesce and
+	// batches grow with it, and it adds to the replication lag.
+	roundInterval = 100 * time.Millisecond
+	// batchLength limits how long one batch delays a user's write at the receiver.
+	batchLength = 128
+	// maxBatchesInFlight keeps a link with a long round trip full.
+	maxBatchesInFlight = 8
+	// maxAttachedBodySize is the largest body that travels with its first offer.
+	maxAttachedBodySize = 8 << 10
+	// acknowledgeInterval bounds the work that a new leader repeats.
+	acknowledgeInterval = 100 * time.Millisecond
+	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
+	copyBatchLength = 4096
+)
+
+// offerBatch is a run of consecutive dirty entries on its way to the peer.
+type offerBatch struct {
+	end      uint64 // The position after the last entry.
+	merge    shard.Merge
+	bodies   [][]byte
+	entries  []*shard.DirtyEntry // The entry of each offer.
+	deferred []shard.DeferredEntry
+	missing  []*shard.DirtyEntry // Entries whose records have been collected.
+
+	outcomes []shard.Outcome
+	answered chan struct{} // Closed when outcomes is set.
+}
+
+func (w *worker) runOfferLane(ctx context.Context) {
+	for w.waitForPeer(ctx) == nil {
+		start := time.Now()
+		isCopying, err := w.runRound(ctx)
+		delay := roundInterval - time.Since(start)
+		if err != nil && ctx.Err() == nil {
+			w.logger.Debug("round of offers failed", "error", err)
+			delay = retryDelay
+		} else if isCopying {
+			delay = 0
+		}
+		if sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// runRound ships every claimed entry. Its last acknowledgement claims the
+// entries of the next round.
+func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
+	copyCommand, err := w.shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
+	if copyCommand != nil && err == nil {
+		isCopying, err = true, w.commit(ctx, copyCommand)
+	}
+	head, claimed, tail := w.shard.GetDirtyRange()
+	if err != nil || head == tail {
+		return isCopying, err
+	}
+	if head == claimed {
+		if err := w.commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
+			return isCopying, err
+		}
+		head, claimed, _ = w.shard.GetDirtyRange()
+	}
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	batches := make(chan *offerBatch, maxBatchesInFlight-1)
+	tasks.Go(func() error { return w.acknowledgeBatches(ctx, head, claimed, batches) })
+	tasks.Go(func() error {
+		defer close(batches)
+		return w.sendBatches(ctx, head, claimed, tasks, batches)
+	})
+	return isCopying, tasks.Wait()
+}
+
+// sendBatches reads the entries in [from, to) in order, and sends them without
+// waiting for earlier answers.
+func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
+	_, _, paidTail := w.shard.GetDirtyRange()
+	// Shipping as fast as users write is part of the foreground load and is never
+	// paced, so the backlog cannot grow. Only catching up beyond that is.
+	credit := int64(maxBatchesInFlight * batchLength)
+	for from < to {
+		end := min(from+batchLength, to)
+		_, _, tail := w.shard.GetDirtyRange()
+		credit, paidTail = credit+int64(tail-paidTail)-int64(end-from), tail
+		if credit < 0 {
+			if err := w.pacer.wait(ctx, float64(-credit)*costOfSending); err != nil {
+				return err
+			}
+			credit = 0
+		}
+
+		batch, err := w.readBatch(from, end)
+		if err != nil {
+			return err
+		}
+		select {
+		case batches <- batch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		tasks.Go(func() error { return w.sendBatch(ctx, batch) })
+		from = end
+	}
+	return nil
+}
+
+// readBatch reads the current record of each entry in [from, to). An object
+// that cannot be read is deferred, so that it blocks no other.
+func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
+	entries, err := w.shard.ListDirty(from, to)
+	if err != nil {
+		return nil, err
+	}
+	batch := &offerBatch{end: to, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(entries))}
+	batch.merge.Offers = make([]shard.Offer, 0, len(entries))
+	epoch := w.shard.GetEpoch()
+	for index := range entries {
+		entry := &entries[index]
+		record, body, err := w.shard.ReadObject(entry.Key, func(record *object.Record) bool {
+			return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
+		})
+		switch {
+		case err != nil:
+			batch.deferred = append(batch.deferred, shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry})
+		case record == nil:
+			batch.missing = append(batch.missing, entry)
+		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && w.findChanges(entry, record).Has(object.ContentRegister):
+			// Nothing supersedes content of the current epoch, so the answer is known.
+			batch.deferred = append(batch.deferred, deferEntry(entry, record))
+		default:
+			batch.entries = append(batch.entries, entry)
+			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
+			if body != nil {
+				batch.bodies = append(batch.bodies, body)
+			}
+		}
+	}
+	return batch, nil
+}
+
+func (w *worker) sendBatch(ctx context.Context, batch *offerBatch) (err error) {
+	if len(batch.entries) > 0 {
+		if batch.outcomes, err = w.sendOffers(ctx, transport.LaneReplication, &batch.merge, batch.bodies); err != nil {
+			return err
+		}
+	}
+	close(batch.answered)
+	return nil
+}
+
+// acknowledgeBatches clears the entries in [from, to) as their answers arrive.
+func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batches <-chan *offerBatch) error {
+	command, lastCommit := &shard.Acknowledge{From: from}, time.Now()
+	for batch := range batches {
+		select {
+		case <-batch.answered:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		w.addBatch(command, batch)
+		if batch.end < to && time.Since(lastCommit) < acknowledgeInterval {
+			continue
+		}
+		if err := w.commit(ctx, command); err != nil {
+			return err
+		}
+		for _, deferred := range command.Deferred {
+			signal(w.deferredWake[deferred.Priority])
+		}
+		command, lastCommit = &shard.Acknowledge{From: batch.end}, time.Now()
+	}
+	return nil
+}
+
+// addBatch extends command over an answered batch.
+func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
+	command.To = batch.end
+	command.Deferred = append(command.Deferred, batch.deferred...)
+	for _, entry := range batch.missing {
+		command.Tally.Add(entry, shard.Settlement{})
+	}
+	for index, entry := range batch.entries {
+		record := &batch.merge.Offers[index].Record
+		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
+			command.Deferred = append(command.Deferred, deferEntry(entry, record))
+		} else {
+			command.Tally.Add(entry, w.describeSettlement(entry, record, outcome))
+		}
+	}
+}
+
+func deferEntry(entry *shard.DirtyEntry, record *object.Record) shard.DeferredEntry {
+	if record.ACL.Version.After(record.Content.Version) {
+		return shard.DeferredEntry{Priority: shard.PriorityUrgent, Entry: *entry}
+	}
+	return shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry}
+}
+
+// findChanges returns the registers of record that entry stands for. The answer
+// selects bodies to attach and feeds the drain report; convergence never depends on it.
+func (w *worker) findChanges(entry *shard.DirtyEntry, record *object.Record) object.Registers {
+	if entry.Mark.Version == (object.Version{}) {
+		return object.AllRegisters
+	}
+	var changed object.Registers
+	for index, version := range record.GetVersions() {
+		if topology.GetOwner(version.Epoch) == w.cluster && !entry.Mark.Version.After(version) {
+			changed |= 1 << index
+		}
+	}
+	return changed
+}
+
+// describeSettlement says what became of the changes of entry, given the
+// peer's answer to the offer of record.
+func (w *worker) describeSettlement(entry *shard.DirtyEntry, record *object.Record, outcome shard.Outcome) shard.Settlement {
+	changed := w.findChanges(entry, record)
+	settlement := shard.Settlement{Applied: changed &^ outcome.GetSuperseded(), Superseded: changed & outcome.GetSuperseded()}
+	if changed == 0 {
+		// The peer's later writes arrived here first and replaced every change.
+		// Which registers had changed is no longer known.
+		settlement.Superseded = object.ContentRegister
+	}
+	return settlement
+}

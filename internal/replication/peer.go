@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+const (
+	heartbeatInterval = 500 * time.Millisecond
+	heartbeatTimeout  = 2 * time.Second
+	// requestTimeout allows for the receiver's pacing and for a slow link. The
+	// router notices a failed peer much sooner.
+	requestTimeout = 2 * time.Minute
+)
+
+// callPeer sends a request to the leader of the same shard in the other cluster.
+func (w *worker) callPeer(ctx context.Context, lane transport.Lane, method transport.Method, shipped object.Version, payload ...[]byte) ([]byte, error) {
+	identity := w.identity
+	identity.Shipped = shipped
+	encoded, err := identity.MarshalMsg(nil)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.id}
+	return w.options.Router.Call(ctx, address, lane, method, append([][]byte{encoded}, payload...)...)
+}
+
+// sendOffers offers records to the peer and returns the outcome of each.
+func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
+	// Read after the records, the epoch and the revision cover all of them.
+	merge.Epoch, merge.Revision = w.shard.GetEpoch(), w.shard.GetRevision()
+	reply, err := w.callPeer(ctx, lane, methodOffer, object.Version{}, append([][]byte{shard.EncodeCommand(merge)}, bodies...)...)
+	if err != nil {
+		return nil, err
+	}
+	if len(reply) != len(merge.Offers) {
+		return nil, fmt.Errorf("peer answered %d of %d offers", len(reply), len(merge.Offers))
+	}
+	outcomes := make([]shard.Outcome, len(reply))
+	for index, outcome := range reply {
+		outcomes[index] = shard.Outcome(outcome)
+	}
+	w.counters.offersSent.Add(uint64(len(outcomes)))
+	for _, body := range bodies {
+		w.counters.bodyBytesSent.Add(uint64(len(body)))
+	}
+	return outcomes, nil
+}
+
+// exchangeProgress logs the current epoch, which ends the older ones on this
+// shard, and reports the shipped version to the peer.
+func (w *worker) exchangeProgress(ctx context.Context) error {
+	if epoch := w.options.GetConfiguration().Epoch; epoch > w.shard.GetEpoch() {
+		if err := w.commit(ctx, &shard.AdvanceEpoch{Epoch: epoch}); err != nil {
+			return err
+		}
+	}
+	return w.sendHeartbeat(ctx)
+}
+
+// getShippedVersion returns the shard's shipped version for this worker's peer.
+func (w *worker) getShippedVersion() (object.Version, error) {
+	status, err := w.shard.GetStatus()
+	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) {
+		return object.Version{}, err
+	}
+	return status.Shipped, nil
+}
+
+func (w *worker) sendHeartbeat(ctx context.Context) error {
+	shipped, err := w.getShippedVersion()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	_, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{}))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isPeerDown = err != nil
+	return err
+}
+
+// waitForPeer returns once the last heartbeat has succeeded. While the peer is
+// down, the lanes therefore read nothing from the disk.
+func (w *worker) waitForPeer(ctx context.Context) error {
+	if err := acquire(ctx, w.peerProbe); err != nil {
+		return err
+	}
+	defer func() { <-w.peerProbe }()
+	w.mutex.Lock()
+	isPeerDown := w.isPeerDown
+	w.mutex.Unlock()
+	for isPeerDown && w.sendHeartbeat(ctx) != nil {
+		if err := sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+	}
+	return nil
+}

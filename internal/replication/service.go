@@ -1,0 +1,173 @@
+// Package replication ships each shard's changes to the same shard of the other
+// cluster, and merges what that shard ships. Both directions always run,
+// whatever the roles, so a drain after a failover is ordinary replication.
+//
+// The leader of a shard runs a worker with two lanes. The offer lane goes
+// through the dirty list in order and settles every object that needs no large
+// body. It defers the others to the content lane.
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// Options configures a Service.
+type Options struct {
+	Transport        *transport.Transport
+	Router           *shardrpc.Router
+	Server           *shardrpc.Server
+	Host             *multiraft.Host
+	GetConfiguration func() *control.Configuration
+	IsDiskFull       func() bool
+	Now              func() time.Time // The wall clock, for the expiry of multipart uploads.
+	Logger           *slog.Logger
+}
+
+// Service is the replication of one node.
+type Service struct {
+	options       Options
+	cluster       topology.Site
+	pacer         *pacer
+	contentWindow *contentWindow
+	retrySlots    chan struct{} // One element per deferred entry that awaits a retry.
+	counters      counters
+
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	wake       chan struct{}
+
+	mutex   sync.RWMutex
+	workers map[topology.ShardID]*worker
+}
+
+// reconcileInterval bounds the delay before workers follow a change of the configuration.
+const reconcileInterval = 500 * time.Millisecond
+
+// Start registers the handlers and runs a worker for each shard that the node leads.
+func Start(options Options) *Service {
+	s := &Service{
+		options:       options,
+		cluster:       options.Transport.GetSelf().GetSite(),
+		pacer:         newPacer(),
+		contentWindow: newContentWindow(),
+		retrySlots:    make(chan struct{}, maxRetryingEntries),
+		wake:          make(chan struct{}, 1),
+		workers:       map[topology.ShardID]*worker{},
+	}
+	s.context, s.cancel = context.WithCancel(context.Background())
+	s.handle(methodOffer, (*worker).receiveOffers)
+	s.handle(methodFindChunks, (*worker).findChunks)
+	s.handle(methodStageChunk, (*worker).stageChunk)
+	s.goroutines.Go(s.run)
+	return s
+}
+
+// Close stops every worker and waits for it.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// NotifyLeadershipChange makes the workers follow the node's leaderships. It does not block.
+func (s *Service) NotifyLeadershipChange() { signal(s.wake) }
+
+// ObserveWriteLatency reports the latency of a user's small write through this
+// node, from which the node paces a drain.
+func (s *Service) ObserveWriteLatency(latency time.Duration) { s.pacer.observeLatency(latency) }
+
+// Repair ships the current record of key, even if the peer would take it for a
+// collected tombstone. The node must lead the key's shard.
+func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Key) error {
+	w := s.getWorker(id)
+	if w == nil {
+		return multiraft.ErrNotLeader
+	}
+	_, _, err := w.shipObject(ctx, shipment{key: key, restoresMissing: true})
+	return err
+}
+
+func (s *Service) getWorker(id topology.ShardID) *worker {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.workers[id]
+}
+
+func (s *Service) run() {
+	ticker := time.NewTicker(reconcileInterval)
+	defer ticker.Stop()
+	for {
+		s.reconcileWorkers()
+		select {
+		case <-s.context.Done():
+			return
+		case <-s.wake:
+		case <-ticker.C:
+		}
+	}
+}
+
+// reconcileWorkers keeps one worker for each led shard. A worker serves one
+// term and one incarnation of the peer, so none of its memory can be outdated.
+func (s *Service) reconcileWorkers() {
+	clusters := s.options.GetConfiguration().Clusters
+	identity := header{SenderIncarnation: clusters[s.cluster].Incarnation, ReceiverIncarnation: clusters[s.cluster.GetPeer()].Incarnation}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, w := range s.workers {
+		if status := w.group.GetStatus(); !status.IsLeader || status.Term != w.term || w.identity != identity {
+			w.cancel()
+			delete(s.workers, id)
+		}
+	}
+	for _, group := range s.options.Host.ListGroups() {
+		id, status := topology.ShardID(group.GetID()), group.GetStatus()
+		if status.IsLeader && !group.GetID().IsControl() && s.workers[id] == nil {
+			s.workers[id] = s.startWorker(group, status.Term, identity)
+		}
+	}
+}
+
+// Statistics holds the counters of a Service since it started.
+type Statistics struct {
+	OffersSent       uint64
+	OffersReceived   uint64
+	OffersSuperseded uint64 // Received, and settled without a log write.
+	BodyBytesSent    uint64
+	ShippingFailures uint64 // Failed attempts to ship a deferred object.
+	// RetryingObjects is the number of objects whose last attempt failed. They stay in the backlog.
+	RetryingObjects int
+	// PacedRate is the limit on background work, in objects per second, or 0 if there is none.
+	PacedRate float64
+}
+
+type counters struct {
+	offersSent, offersReceived, offersSuperseded, bodyBytesSent, shippingFailures atomic.Uint64
+}
+
+// GetStatistics returns the current counters.
+func (s *Service) GetStatistics() Statistics {
+	return Statistics{
+		OffersSent:       s.counters.offersSent.Load(),
+		OffersReceived:   s.counters.offersReceived.Load(),
+		OffersSuperseded: s.counters.offersSuperseded.Load(),
+		BodyBytesSent:    s.counters.bodyBytesSent.Load(),
+		ShippingFailures: s.counters.shippingFailures.Load(),
+		RetryingObjects:  len(s.retrySlots),
+		PacedRate:        s.pacer.getRate(),
+	}
+}

@@ -3,10 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/object"
@@ -14,8 +11,8 @@ import (
 )
 
 const (
-	finalReadAttemptCount  = 100
-	finalReadRetryInterval = 100 * time.Millisecond
+	maxAttemptCount = 100
+	retryInterval   = 100 * time.Millisecond
 )
 
 // ReadFinalState reads every key that was ever written, on both clusters. Call it
@@ -23,19 +20,9 @@ const (
 // answer is repeated on the next node.
 func (d *Driver) ReadFinalState(ctx context.Context, concurrency int) error {
 	registers := d.findWrittenRegisters()
-	var nextKey atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for range concurrency {
-		group.Go(func() error {
-			for key := nextKey.Add(1) - 1; key < int64(len(registers)); key = nextKey.Add(1) - 1 {
-				if err := d.readFinalKey(ctx, uint32(key), registers[key]); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return RunClosedLoop(ctx, concurrency, EnumerateKeys(0, len(registers)), func(request Request) error {
+		return d.readFinalKey(ctx, request.Key, registers[request.Key])
+	})
 }
 
 // findWrittenRegisters returns, by key, the content register if any write was
@@ -69,7 +56,7 @@ func (d *Driver) readFinalKey(ctx context.Context, key uint32, registers object.
 			if !unread.Has(1 << index) {
 				continue
 			}
-			read, err := d.executeUntilAnswered(ctx, Request{Kind: kind, Key: key, Cluster: cluster, Node: int(key), IsFinal: true})
+			read, err := d.ExecuteUntilAnswered(ctx, Request{Kind: kind, Key: key, Cluster: cluster, Node: int(key), IsFinal: true})
 			if err != nil {
 				return err
 			}
@@ -82,17 +69,18 @@ func (d *Driver) readFinalKey(ctx context.Context, key uint32, registers object.
 	return nil
 }
 
-func (d *Driver) executeUntilAnswered(ctx context.Context, request Request) (history.Operation, error) {
+// ExecuteUntilAnswered repeats request, as a new operation on the next node, until it gets an answer.
+func (d *Driver) ExecuteUntilAnswered(ctx context.Context, request Request) (history.Operation, error) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		operation := d.Execute(request)
 		if operation.Outcome.IsAnswer() {
 			return operation, nil
 		}
-		if attempt == finalReadAttemptCount {
-			return history.Operation{}, fmt.Errorf("final read got no answer in %d attempts: %s", attempt, operation.String())
+		if attempt == maxAttemptCount {
+			return history.Operation{}, fmt.Errorf("request got no answer in %d attempts: %s", attempt, operation.String())
 		}
 		request.Node++
-		time.Sleep(finalReadRetryInterval)
+		time.Sleep(retryInterval)
 	}
 	return history.Operation{}, ctx.Err()
 }

@@ -1,0 +1,83 @@
+package shardrpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// chunkBuffers holds the buffers that chunks are read into. A reply copies its payload.
+var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
+
+// handlePropose commits the encoded shard.Command in the payload.
+func handlePropose(request Request) {
+	request.Group.Propose(request.Payload, func(result any, err error) {
+		if err != nil {
+			request.ReplyError(err)
+		} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
+			request.Reply(EncodeMessage(&writeResult))
+		} else {
+			request.Reply()
+		}
+	})
+}
+
+// handleProposeUpload is handlePropose for the commands that a full disk refuses.
+func (s *Server) handleProposeUpload(request Request) {
+	if s.isDiskFull() {
+		request.ReplyError(ErrDiskFull)
+		return
+	}
+	handlePropose(request)
+}
+
+func handleReadObject(request Request) error {
+	var input objectRequest
+	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
+		return fmt.Errorf("decode object request: %w", err)
+	}
+	record, body, err := request.Shard.ReadObject(input.Key, func(*object.Record) bool { return input.NeedsBody })
+	if err != nil {
+		return err
+	}
+	request.Reply(EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record}), body)
+	return nil
+}
+
+func handleReadChunk(request Request) error {
+	var input ChunkRequest
+	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
+		return fmt.Errorf("decode chunk request: %w", err)
+	}
+	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	defer chunkBuffers.Put(buffer)
+	chunk, crc, err := request.Shard.ReadChunk(input.Anchor, input.Blob, input.Index, buffer[:])
+	if err != nil {
+		return err
+	}
+	request.Reply(binary.BigEndian.AppendUint32(nil, crc), chunk)
+	return nil
+}
+
+func handleReadUpload(request Request) (err error) {
+	var input UploadRequest
+	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
+		return fmt.Errorf("decode upload request: %w", err)
+	}
+	// The parts are read first: an upload that exists afterwards had not yet lost them.
+	var reply UploadReply
+	if input.PartLimit > 0 {
+		if reply.Parts, err = request.Shard.ListParts(input.ID, input.AfterPart, input.PartLimit); err != nil {
+			return err
+		}
+	}
+	if reply.Upload, err = request.Shard.GetUpload(input.Key, input.ID); err != nil {
+		return err
+	}
+	reply.Revision = request.Shard.GetRevision()
+	request.Reply(EncodeMessage(&reply))
+	return nil
+}

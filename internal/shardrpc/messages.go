@@ -1,0 +1,116 @@
+package shardrpc
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace topology.ShardID with:uint32
+//msgp:replace topology.NodeID with:uint32
+//msgp:replace object.BucketID with:uint64
+//msgp:replace object.UserID with:string
+//msgp:tuple objectRequest ObjectReply ChunkRequest UploadRequest UploadReply
+//msgp:tuple ListQuery ListPosition ListEntry listRequest listReply redirect
+
+type objectRequest struct {
+	Key       object.Key
+	NeedsBody bool
+}
+
+// ObjectReply is the result of Router.ReadObject.
+type ObjectReply struct {
+	Revision uint64         // The highest catalog revision that the shard has seen.
+	Record   *object.Record // May be a tombstone; nil if the key has no record.
+	Body     []byte         `msg:"-"` // The inline body, which follows the message.
+}
+
+// ChunkRequest names a chunk for Router.ReadChunk.
+type ChunkRequest struct {
+	Anchor object.BlobID // The first blob of the content being read.
+	Blob   object.BlobID
+	Index  uint32
+}
+
+// UploadRequest selects a multipart upload and a range of its parts.
+type UploadRequest struct {
+	Key       object.Key
+	ID        object.UploadID
+	AfterPart uint16
+	PartLimit int
+}
+
+// UploadReply is the result of Router.ReadUpload.
+type UploadReply struct {
+	Revision uint64
+	Upload   *shard.Upload // Nil if the upload does not exist.
+	Parts    []shard.UploadedPart
+}
+
+// ListQuery selects the objects or the multipart uploads of a bucket.
+type ListQuery struct {
+	Bucket    object.BucketID
+	IsUploads bool
+	Prefix    string
+	Delimiter string
+	// After excludes every entry up to it, and the common prefix that contains it.
+	After ListPosition
+	Limit int
+}
+
+// ListPosition orders the entries of a listing.
+type ListPosition struct {
+	Name   string
+	Upload *object.UploadID // Nil sorts after every upload of Name.
+}
+
+// Compare orders positions by name, then by upload ID.
+func (p ListPosition) Compare(other ListPosition) int {
+	switch {
+	case p.Name != other.Name:
+		return strings.Compare(p.Name, other.Name)
+	case p.Upload != nil && other.Upload != nil:
+		return bytes.Compare(p.Upload[:], other.Upload[:])
+	}
+	return cmp.Compare(other.countUploads(), p.countUploads())
+}
+
+func (p ListPosition) countUploads() int {
+	if p.Upload == nil {
+		return 0
+	}
+	return 1
+}
+
+// ListEntry is an object, an upload or a common prefix.
+type ListEntry struct {
+	Position ListPosition
+	IsPrefix bool
+	Size     int64
+	ETag     string
+	Time     int64 // Last-Modified of an object or the start of an upload, in Unix milliseconds.
+	Owner    object.UserID
+}
+
+// listRequest asks one node for a merged page of the shards that it leads.
+type listRequest struct {
+	Shards []topology.ShardID
+	Query  ListQuery
+}
+
+type listReply struct {
+	Revision  uint64
+	Entries   []ListEntry
+	HasMore   bool
+	Redirects []redirect // The shards that Entries does not cover.
+}
+
+type redirect struct {
+	Shard  topology.ShardID
+	Leader topology.NodeID
+}

@@ -1,0 +1,179 @@
+package shardrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+const (
+	// defaultTimeout applies to a call whose context has no deadline. It spans
+	// several elections.
+	defaultTimeout = 6 * time.Second
+	// immediateAttempts is the number of attempts that need no delay between
+	// them: one for each replica.
+	immediateAttempts = 3
+	retryDelay        = 25 * time.Millisecond
+)
+
+var errLeaderChanged = errors.New("another replica became the leader")
+
+// Router sends requests to shard leaders. It is safe for concurrent use.
+type Router struct {
+	transport        *transport.Transport
+	getConfiguration func() *control.Configuration
+	routes           [topology.Witness + 1][]route // By cluster and shard.
+	ticker           sharedTicker
+	waiters          sync.Pool // Of *waiter.
+	retryCount       atomic.Uint64
+}
+
+// NewRouter returns the Router of a node. A transport can have only one.
+func NewRouter(t *transport.Transport, getConfiguration func() *control.Configuration) *Router {
+	r := &Router{transport: t, getConfiguration: getConfiguration}
+	r.waiters.New = func() any { return newWaiter() }
+	for _, cluster := range topology.Clusters {
+		r.routes[cluster] = newRoutes(cluster, getConfiguration().ShardCount)
+	}
+	t.Handle(methodAnnounceLeader, r.handleAnnouncement)
+	return r
+}
+
+// GetRetryCount returns the number of attempts that did not reach a working leader.
+func (r *Router) GetRetryCount() uint64 { return r.retryCount.Load() }
+
+// Call sends the concatenation of parts to the handler that Server.Handle
+// registered for method on the leader of address, and returns its reply. It
+// follows changes of leader until the deadline of ctx, or for defaultTimeout.
+//
+// The error is ErrOutcomeUnknown if any attempt may have had an effect.
+// Otherwise it is ErrUnavailable, ErrOverloaded or the handler's error.
+func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane, method transport.Method, parts ...[]byte) ([]byte, error) {
+	target := r.getRoute(address)
+	var storage [4][]byte
+	call := attempt{lane: lane, method: method, deadline: getDeadline(ctx)}
+	parts = append(append(storage[:0], target.header), parts...)
+	mayHaveEffect := false
+	for attemptCount := 1; ; attemptCount++ {
+		call.node = r.getLeader(target)
+		reply, err := r.runAttempt(ctx, call, []*route{target}, parts)
+		if err == nil {
+			return reply, nil
+		}
+		failure := classifyFailure(err)
+		mayHaveEffect = mayHaveEffect || failure.mayHaveEffect
+		switch {
+		case !failure.isRefusal:
+			r.replaceLeader(target, call.node, failure.leader)
+		case !mayHaveEffect:
+			return nil, failure.refusal
+		}
+		// The cause is formatted, not wrapped: it describes only the last attempt.
+		if !r.waitBeforeRetry(ctx, attemptCount, call.deadline) {
+			if mayHaveEffect {
+				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
+			}
+			return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrUnavailable, call.node, err.Error())
+		}
+	}
+}
+
+func getDeadline(ctx context.Context) time.Time {
+	if deadline, found := ctx.Deadline(); found {
+		return deadline
+	}
+	return time.Now().Add(defaultTimeout)
+}
+
+// waitBeforeRetry reports whether there is time for another attempt.
+func (r *Router) waitBeforeRetry(ctx context.Context, attemptCount int, deadline time.Time) bool {
+	r.retryCount.Add(1)
+	if attemptCount%immediateAttempts == 0 {
+		time.Sleep(retryDelay)
+	}
+	return ctx.Err() == nil && time.Until(deadline) > retryDelay
+}
+
+// failure describes a failed attempt.
+type failure struct {
+	mayHaveEffect bool
+	leader        topology.NodeID // As named by a replica that does not lead.
+	isRefusal     bool            // The leader refused the request; another replica would not help.
+	refusal       error
+}
+
+func classifyFailure(err error) failure {
+	var remote *transport.Error
+	switch {
+	case errors.Is(err, transport.ErrQueueFull):
+		return failure{isRefusal: true, refusal: ErrOverloaded}
+	case errors.Is(err, transport.ErrNotSent), errors.Is(err, ErrUnavailable):
+		return failure{}
+	case errors.Is(err, ErrOutcomeUnknown), !errors.As(err, &remote):
+		return failure{mayHaveEffect: true}
+	case remote.Code == codeNotLeader:
+		leader, _ := topology.ParseNodeID(remote.Message) // Zero if the replica knows no leader.
+		return failure{leader: leader}
+	}
+	return failure{isRefusal: true, refusal: err}
+}
+
+// attempt is one transmission of a request.
+type attempt struct {
+	node     topology.NodeID
+	lane     transport.Lane
+	method   transport.Method
+	deadline time.Time
+}
+
+// runAttempt sends a request to the presumed leader of routes and waits for the
+// reply. It does not repeat a slow request, which would add to an overload.
+// Instead it probes the other replicas, and gives up once one of them leads.
+func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, parts [][]byte) ([]byte, error) {
+	w := r.waiters.Get().(*waiter)
+	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
+	for tickCount := 0; ; tickCount++ {
+		current := r.ticker.getTick()
+		select {
+		case result := <-w.results:
+			r.waiters.Put(w) // An abandoned waiter is not reused: its result may still arrive.
+			return result.reply, result.err
+		case <-current.ended:
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if tickCount == 0 { // The first tick may have ended at once.
+			continue
+		}
+		for _, route := range routes {
+			if r.getLeader(route) != call.node {
+				return nil, errLeaderChanged
+			}
+			r.probeLeader(route, call.node, current)
+		}
+	}
+}
+
+type callResult struct {
+	reply []byte
+	err   error
+}
+
+// waiter receives the result of one attempt.
+type waiter struct {
+	results  chan callResult
+	complete func(reply []byte, err error)
+}
+
+func newWaiter() *waiter {
+	results := make(chan callResult, 1)
+	return &waiter{results: results, complete: func(reply []byte, err error) { results <- callResult{reply, err} }}
+}

@@ -30,6 +30,8 @@ type connection struct {
 	calls     callTable
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
+	// isAwaitingBytes is set by every request and cleared by every socket read.
+	isAwaitingBytes atomic.Bool
 
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
@@ -37,7 +39,7 @@ type connection struct {
 	queue         []byte
 	queuedCallID  uint64 // The highest call ID that entered the queue.
 	writtenCallID uint64 // Calls above this ID have not left the queue.
-	hasSent       bool   // A frame was queued since the last monitor tick.
+	hasSent       bool   // An acceptor queued a frame since the last monitor tick.
 	isEstablished bool
 	refusal       error // If set, new requests fail with it.
 	isClosed      bool
@@ -67,6 +69,7 @@ func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte
 		header.callID, _ = c.calls.add(call) // The table of a connection is never closed.
 		c.queuedCallID = header.callID
 	}
+	c.isAwaitingBytes.Store(true)
 	c.enqueueLocked(header, parts)
 	return callHandle{table: &c.calls, id: header.callID}, nil
 }

@@ -33,6 +33,7 @@ func TestSilentPeerIsDetectedThenFailsFast(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 
+				synctest.Wait()
 				network.Heal()
 				_ = callEcho(caller, a1, transport.LaneRequest) // Starts a dial if none is in progress.
 				synctest.Wait()
@@ -119,6 +120,7 @@ func TestWitnessRelaysOnlyControlTraffic(t *testing.T) {
 		requireUnknownOutcome(t, callEcho(caller, b0, transport.LaneControl))
 		requireErrorIs(t, callEcho(caller, b0, transport.LaneControl), transport.ErrNotSent)
 
+		synctest.Wait()
 		network.Heal()
 		requireNoError(t, relay.Close())
 		_ = callEcho(caller, b0, transport.LaneControl)

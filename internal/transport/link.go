@@ -121,7 +121,9 @@ func (l *link) detach(c *connection, wasEstablished bool, cause error) {
 	l.connection = nil
 	l.failure = fmt.Errorf("%w: connection to %s: %w", ErrNotSent, l.node.ID, cause)
 	l.failedAt = time.Now()
-	if !wasEstablished {
+	if wasEstablished || errors.Is(cause, errPeerSilent) {
+		l.redialDelay = 0 // Only a dial that fails quickly needs a backoff.
+	} else {
 		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
 	}
 }

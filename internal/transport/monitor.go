@@ -79,7 +79,7 @@ func (c *connection) checkPeer(now time.Time) {
 	switch {
 	case c.isEstablished && hasReceived:
 		c.liveness.silentTicks = 0
-	case !c.isEstablished || c.hasSent || pendingCallCount > 0 || c.liveness.silentTicks > 0:
+	case !c.isEstablished || c.isAwaitingBytes.Load() || pendingCallCount > 0:
 		c.liveness.silentTicks++
 	}
 	silentTicks := c.liveness.silentTicks
@@ -87,11 +87,11 @@ func (c *connection) checkPeer(now time.Time) {
 	case c.isClosed:
 	case c.isEstablished && silentTicks == keepaliveTicks:
 		// The acceptor may owe no acknowledgement; a probe makes it owe one.
+		c.isAwaitingBytes.Store(true)
 		c.enqueueLocked(frameHeader{kind: frameKeepalive}, nil)
 	case !c.isEstablished && silentTicks == refusalTicks:
 		failCalls = c.discardQueueLocked(errPeerSilent)
 	}
-	c.hasSent = false
 	c.mutex.Unlock()
 
 	failCalls()

@@ -33,6 +33,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	size, err := s.Conn.Read(buffer)
 	if size > 0 {
 		s.owner.hasReceived.Store(true)
+		s.owner.isAwaitingBytes.Store(false)
 		s.owner.transport.counters.bytesReceived.Add(uint64(size))
 	}
 	return size, err

@@ -50,8 +50,8 @@ func validateNodes(nodes []Node) error {
 	settingByAddress := map[string]string{}
 	for index, node := range nodes {
 		switch {
-		case node.Name == 0:
-			return fmt.Errorf("node.name is missing in [[node]] number %d", index+1)
+		case node.Name.GetSite() < topology.ClusterA || node.Name.GetSite() > topology.Witness:
+			return fmt.Errorf("[[node]] number %d needs a name such as a0, b12 or witness0", index+1)
 		case names[node.Name]:
 			return fmt.Errorf("node.name %s occurs twice", node.Name)
 		case node.FailureDomain == "":

@@ -1,0 +1,97 @@
+package devcluster
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/config"
+)
+
+// startTestEndpoint returns the URL of an endpoint whose only backend is healthy and runs handler.
+func startTestEndpoint(t *testing.T, handler http.HandlerFunc) string {
+	t.Helper()
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != healthPath {
+			handler(writer, request)
+		}
+	}))
+	t.Cleanup(node.Close)
+	listener, err := net.Listen("tcp", formatAddress(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := startEndpoint(listener, "http", nil)
+	t.Cleanup(func() { _ = e.close() })
+	e.addBackend(config.Node{S3Address: node.Listener.Addr().String()})
+	return "http://" + listener.Addr().String()
+}
+
+func sendPut(t *testing.T, url string, bodySize int) (status int, reply string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, bytes.NewReader(make([]byte, bodySize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response.StatusCode, string(body)
+}
+
+func TestEndpointRepeatsRefusedWriteUnchanged(t *testing.T) {
+	const target = "/bucket//a/../%23%2B%20b?tagging&x=;"
+	for _, bodySize := range []int{0, 1000, maxBufferedBody + 1} {
+		var attemptCount atomic.Int32
+		url := startTestEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			if attemptCount.Add(1) == 1 {
+				writer.Header().Set(roleHeader, "fenced")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			size, _ := io.Copy(io.Discard, request.Body)
+			fmt.Fprint(writer, request.Host, request.RequestURI, " ", size)
+		})
+		expected := fmt.Sprint(strings.TrimPrefix(url, "http://"), target, " ", bodySize)
+		if status, reply := sendPut(t, url+target, bodySize); status != http.StatusOK || reply != expected {
+			t.Errorf("PUT = %d %q, expected 200 %q", status, reply, expected)
+		}
+	}
+}
+
+func TestEndpointDoesNotRepeatOtherFailures(t *testing.T) {
+	for name, test := range map[string]struct {
+		role           string
+		status         int // Zero closes the connection.
+		expectedStatus int
+	}{
+		"unknown outcome":   {"fenced", http.StatusInternalServerError, http.StatusInternalServerError},
+		"overload":          {"primary", http.StatusServiceUnavailable, http.StatusServiceUnavailable},
+		"broken connection": {"primary", 0, http.StatusInternalServerError},
+	} {
+		var attemptCount atomic.Int32
+		url := startTestEndpoint(t, func(writer http.ResponseWriter, _ *http.Request) {
+			attemptCount.Add(1)
+			if test.status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			writer.Header().Set(roleHeader, test.role)
+			writer.WriteHeader(test.status)
+		})
+		if status, _ := sendPut(t, url+"/bucket/key", 10); status != test.expectedStatus || attemptCount.Load() != 1 {
+			t.Errorf("%s: status %d after %d attempts, expected %d after 1", name, status, attemptCount.Load(), test.expectedStatus)
+		}
+	}
+}

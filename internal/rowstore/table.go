@@ -1,0 +1,122 @@
+package rowstore
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// tableState is replaced whenever a table's active slot changes.
+type tableState struct {
+	slot   slot
+	prefix keyPrefix
+}
+
+// Table is the key space of one replica. Reads may run concurrently with each
+// other and with the table's one open batch.
+type Table struct {
+	store *Store
+	id    uint32
+	// state is nil once the table is closed. It changes before the previous
+	// slot is cleared, so a read is valid if state is the same before and after.
+	state atomic.Pointer[tableState]
+
+	// writeLock is a semaphore that the open batch holds. It guards the rest.
+	writeLock chan struct{}
+	batch     Batch
+	// carriedKeys lists the rows that were written with a body in a segment that
+	// compaction is emptying.
+	carriedKeys [][]byte
+	// currentImport is the import that may write to the inactive slot, if any.
+	currentImport *Import
+	// stagingExpiry is when the inactive slot's rows stop being kept for a
+	// resumed import. It is zero if that slot is empty.
+	stagingExpiry time.Time
+}
+
+func newTable(store *Store, id uint32, active slot) *Table {
+	t := &Table{store: store, id: id, writeLock: make(chan struct{}, 1), stagingExpiry: time.Now().Add(stagingLifetime)}
+	t.batch = Batch{table: t, rows: store.database.NewIndexedBatch()}
+	t.setActiveSlot(active)
+	return t
+}
+
+func (t *Table) setActiveSlot(active slot) {
+	t.state.Store(&tableState{slot: active, prefix: makePrefix(t.id, active)})
+}
+
+// Get returns the row at key. The caller owns its Value.
+func (t *Table) Get(key []byte) (row Row, found bool, err error) {
+	for state := t.state.Load(); state != nil; state = t.state.Load() {
+		row, found, err = getRow(t.store.database, state.prefix.makeKey(key))
+		if t.state.Load() == state {
+			return row, found, err
+		}
+	}
+	return Row{}, false, ErrClosed
+}
+
+// NewIterator returns an iterator over a point-in-time view of the keys in
+// [lower, upper). A nil bound is unbounded.
+func (t *Table) NewIterator(lower, upper []byte) (*Iterator, error) {
+	for state := t.state.Load(); state != nil; state = t.state.Load() {
+		iterator, err := newIterator(t.store.database, state.prefix, lower, upper)
+		if err != nil || t.state.Load() == state {
+			return iterator, err
+		}
+		_ = iterator.Close() // Unused, so it has no error to report.
+	}
+	return nil, ErrClosed
+}
+
+// Iterator reads rows in key order. It starts unpositioned, and is not safe for
+// concurrent use. After an error it is invalid, so callers must check Close.
+type Iterator struct {
+	rows      *pebble.Iterator // Nil after Close.
+	prefix    keyPrefix
+	keyBuffer []byte
+	err       error
+}
+
+func newIterator(reader pebble.Reader, prefix keyPrefix, lower, upper []byte) (*Iterator, error) {
+	rows, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix.makeKey(lower), UpperBound: prefix.makeUpperBound(upper)})
+	if err != nil {
+		return nil, err
+	}
+	return &Iterator{rows: rows, prefix: prefix}, nil
+}
+
+// First moves to the first row and reports whether there is one.
+func (i *Iterator) First() bool { return i.rows.First() }
+
+// SeekGE moves to the first row at or after key and reports whether there is one.
+func (i *Iterator) SeekGE(key []byte) bool {
+	i.keyBuffer = i.prefix.appendKey(i.keyBuffer[:0], key)
+	return i.rows.SeekGE(i.keyBuffer)
+}
+
+// Next moves to the next row and reports whether there is one.
+func (i *Iterator) Next() bool { return i.rows.Next() }
+
+// Valid reports whether the iterator is positioned at a row.
+func (i *Iterator) Valid() bool { return i.rows.Valid() }
+
+// Key returns the current key, which is valid until the iterator moves.
+func (i *Iterator) Key() []byte { return stripPrefix(i.rows.Key()) }
+
+// Row returns the current row, whose Value is valid until the iterator moves.
+func (i *Iterator) Row() Row {
+	// Value blocks are disabled, so the value is already in memory.
+	encoded, _ := i.rows.ValueAndErr()
+	return decodeRow(encoded)
+}
+
+// Close releases the iterator and returns the error that ended it, if any.
+// Further calls return the same result.
+func (i *Iterator) Close() error {
+	if i.rows != nil {
+		i.err, i.rows = i.rows.Close(), nil
+	}
+	return i.err
+}

@@ -1,6 +1,13 @@
 package gateway
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+)
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.
 var (
@@ -36,3 +43,55 @@ var (
 
 // ErrOutcomeUnknown reports a write that may have been committed, or may still be.
 var ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
+
+// causes maps the errors of lower layers to those of this package.
+var causes = [...]struct{ cause, result error }{
+	{shardrpc.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{shardrpc.ErrOverloaded, ErrOverloaded},
+	{shardrpc.ErrDiskFull, ErrDiskFull},
+	{control.ErrNotPrimary, ErrNotPrimary},
+	{control.ErrNoSuchBucket, ErrNoSuchBucket},
+	{control.ErrUndrained, ErrUndrained},
+}
+
+// convertError converts an error of the router or the control client. Both
+// report explicitly when a request may have had an effect.
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	for _, entry := range causes {
+		if errors.Is(err, entry.cause) {
+			return fmt.Errorf("%w: %w", entry.result, err)
+		}
+	}
+	return newUnavailableError(err)
+}
+
+// newUnavailableError reports a failed step that the client cannot observe,
+// such as a read or a staged chunk, whatever the outcome of that step.
+func newUnavailableError(cause error) error {
+	return fmt.Errorf("%w: %s", ErrUnavailable, cause.Error())
+}
+
+// convertStatus returns the error for a final status of a write.
+func convertStatus(status shard.WriteStatus) error {
+	switch status { //nolint:exhaustive // The other statuses are retried.
+	case shard.StatusApplied:
+		return nil
+	case shard.StatusNoSuchKey:
+		return ErrNoSuchKey
+	case shard.StatusPreconditionFailed:
+		return ErrPreconditionFailed
+	case shard.StatusRecordChanged:
+		return ErrRecordChanged
+	case shard.StatusNoSuchUpload:
+		return ErrNoSuchUpload
+	case shard.StatusInvalidPart:
+		return ErrInvalidPart
+	case shard.StatusMissingChunks:
+		return fmt.Errorf("%w: the staged chunks of the body expired", ErrUnavailable)
+	}
+	return fmt.Errorf("%w: the shard returned status %d", ErrOutcomeUnknown, status)
+}

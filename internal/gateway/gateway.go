@@ -6,116 +6,85 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// Control is the part of *control.Client that a Gateway uses.
+type Control interface {
+	GetConfiguration() *control.Configuration
+	Refresh(ctx context.Context) (*control.Configuration, error)
+	AcquireWrite(ctx context.Context) (object.Epoch, error)
+	ConfirmWrite(ctx context.Context, epoch object.Epoch) error
+	ReleaseWrite()
+	BeginRead(ctx context.Context) (control.RoleStatus, error)
+	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
+	FinishBucketDeletion(ctx context.Context, marked *control.Bucket) error
+	AbortBucketDeletion(ctx context.Context, marked *control.Bucket) error
+}
+
+// Options configures a Gateway.
+type Options struct {
+	Node    topology.NodeID
+	Control Control
+	Router  *shardrpc.Router
+	Now     func() time.Time // The wall clock, for Last-Modified.
+}
+
+// Statistics holds the counters of a Gateway.
+type Statistics struct {
+	PendingRequests int64  // Requests that await a shard.
+	Overloads       uint64 // Requests refused by this node's admission control.
+	UnknownOutcomes uint64 // Writes that ended with ErrOutcomeUnknown.
+	Retries         uint64 // Attempts that did not reach a working leader.
+}
+
 // Gateway serves object operations. It is safe for concurrent use.
-type Gateway struct{}
+type Gateway struct {
+	control    Control
+	router     *shardrpc.Router
+	now        func() time.Time
+	shardCount int
+	sequencers []sequencer // By shard.
+	admission  *admission
 
-// Bucket is a bucket as of one catalog revision. It is valid for one request.
-type Bucket struct {
-	ID   object.BucketID
-	Name string
+	unknownOutcomeCount atomic.Uint64
 }
 
-// Object is the result of GetObject.
-type Object struct {
-	Record object.Record
+// New returns a Gateway with a new session.
+func New(options Options) *Gateway {
+	g := &Gateway{
+		control:    options.Control,
+		router:     options.Router,
+		now:        options.Now,
+		shardCount: options.Control.GetConfiguration().ShardCount,
+		admission:  newAdmission(),
+	}
+	g.sequencers = make([]sequencer, g.shardCount)
+	session := shard.RequestID{Node: options.Node, Session: rand.Uint64()}
+	for index := range g.sequencers {
+		g.sequencers[index].next = session
+	}
+	return g
 }
 
-// GetInlineBody returns the whole body if Record.Content.IsInline.
-func (o *Object) GetInlineBody() []byte { return nil }
-
-// OpenRange returns a reader of length bytes from offset, which must lie
-// within the body. It reads ahead, and the caller must close it.
-func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
-	return nil, errors.ErrUnsupported
+// GetStatistics returns the current counters.
+func (g *Gateway) GetStatistics() Statistics {
+	return Statistics{
+		PendingRequests: g.admission.pendingCount.Load(),
+		Overloads:       g.admission.refusalCount.Load(),
+		UnknownOutcomes: g.unknownOutcomeCount.Load(),
+		Retries:         g.router.GetRetryCount(),
+	}
 }
 
-// ResolveBucket returns the named bucket. ErrNoSuchBucket is linearizable.
-func (g *Gateway) ResolveBucket(ctx context.Context, name string) (Bucket, error) {
-	return Bucket{}, errors.ErrUnsupported
-}
-
-// DeleteBucket deletes an empty bucket.
-func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
-	return errors.ErrUnsupported
-}
-
-// CheckWritable returns the error, if any, that a write would get before it
-// reads its body.
-func (g *Gateway) CheckWritable(ctx context.Context) error { return errors.ErrUnsupported }
-
-// HeadObject returns the record of a visible object, or ErrNoSuchKey.
-func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (object.Record, error) {
-	return object.Record{}, errors.ErrUnsupported
-}
-
-// GetObject is HeadObject with access to the body.
-func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*Object, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// PutObject stores an object.
-func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
-	return WriteResult{}, errors.ErrUnsupported
-}
-
-// EditObject replaces metadata of a visible object, or returns ErrNoSuchKey.
-func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
-	return WriteResult{}, errors.ErrUnsupported
-}
-
-// DeleteObject writes a tombstone, whether or not the object exists.
-func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) (WriteResult, error) {
-	return WriteResult{}, errors.ErrUnsupported
-}
-
-// DeleteObjects runs the deletions concurrently and returns one result for each.
-func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []Deletion) []DeletionResult {
-	return nil
-}
-
-// ListObjects returns one page of visible objects in key order.
-func (g *Gateway) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (ObjectPage, error) {
-	return ObjectPage{}, errors.ErrUnsupported
-}
-
-// CreateUpload starts a multipart upload.
-func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum) (object.UploadID, error) {
-	return object.UploadID{}, errors.ErrUnsupported
-}
-
-// GetUpload returns an upload in progress, or ErrNoSuchUpload.
-func (g *Gateway) GetUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) (Upload, error) {
-	return Upload{}, errors.ErrUnsupported
-}
-
-// UploadPart stores one part, replacing any part with the same number.
-func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id object.UploadID, number uint16, body Body) (UploadedPart, error) {
-	return UploadedPart{}, errors.ErrUnsupported
-}
-
-// ListParts returns up to limit parts whose number is above afterNumber.
-func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id object.UploadID, afterNumber uint16, limit int) (PartPage, error) {
-	return PartPage{}, errors.ErrUnsupported
-}
-
-// CompleteUpload publishes an upload. Repeating it succeeds while the object
-// is still the result of that upload.
-func (g *Gateway) CompleteUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID, completion Completion) (WriteResult, error) {
-	return WriteResult{}, errors.ErrUnsupported
-}
-
-// AbortUpload discards an upload and its parts.
-func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) error {
-	return errors.ErrUnsupported
-}
-
-// ListUploads returns one page of uploads, ordered by key and then by start time.
-func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuery) (UploadPage, error) {
-	return UploadPage{}, errors.ErrUnsupported
+func (g *Gateway) findAddress(cluster topology.Site, key object.Key) shardrpc.Address {
+	return shardrpc.Address{Cluster: cluster, Shard: topology.FindShard(key, g.shardCount)}
 }

@@ -54,7 +54,7 @@ type Condition struct {
 	IfAbsent bool
 	// Observed is a record that the caller read and based a decision on, such
 	// as an authorization. The write fails with ErrRecordChanged unless the
-	// content and ACL registers still have the same versions.
+	// object is unchanged.
 	Observed *object.Record
 }
 
@@ -66,8 +66,17 @@ type Edit struct {
 	Grants    []object.Grant
 }
 
+// Lease describes the lease under which a write was decided.
+type Lease struct {
+	Epoch     object.Epoch
+	Undrained bool // An older epoch was undrained when the write was sent.
+}
+
 // WriteResult describes an acknowledged write.
 type WriteResult struct {
+	// Lease is also set together with an error that a shard decided, such as
+	// ErrNoSuchKey or ErrPreconditionFailed.
+	Lease      Lease
 	Version    object.Version
 	ETag       string          // Without quotation marks; set by PutObject and CompleteUpload.
 	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
@@ -82,8 +91,8 @@ type Deletion struct {
 
 // DeletionResult is the outcome of one Deletion.
 type DeletionResult struct {
-	Version object.Version
-	Err     error
+	WriteResult
+	Err error
 }
 
 // Upload describes a multipart upload in progress.

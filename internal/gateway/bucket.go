@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// maxConcurrentCommands bounds the commands that one DeleteBucket or
+// DeleteObjects has in flight.
+const maxConcurrentCommands = 128
+
+// Bucket is a bucket as of one catalog revision. It is valid for one request.
+type Bucket struct {
+	*control.Bucket
+	// Cluster selects the cluster that serves reads. A caller that reports a
+	// role sets it from control.Client.BeginRead; if it is zero, each read asks.
+	Cluster topology.Site
+
+	revision uint64
+}
+
+func (b Bucket) makeKey(name string) object.Key { return object.Key{Bucket: b.ID, Name: name} }
+
+// ResolveBucket returns the named bucket. ErrNoSuchBucket is linearizable.
+func (g *Gateway) ResolveBucket(ctx context.Context, name string) (Bucket, error) {
+	configuration := g.control.GetConfiguration()
+	if bucket := configuration.Buckets[name]; bucket != nil && !bucket.Deleting {
+		return Bucket{Bucket: bucket, revision: configuration.CatalogRevision}, nil
+	}
+	return g.refreshBucket(ctx, name)
+}
+
+func (g *Gateway) refreshBucket(ctx context.Context, name string) (Bucket, error) {
+	configuration, err := g.control.Refresh(ctx)
+	if err != nil {
+		return Bucket{}, newUnavailableError(err)
+	}
+	bucket := configuration.Buckets[name]
+	if bucket == nil {
+		return Bucket{}, ErrNoSuchBucket
+	}
+	return Bucket{Bucket: bucket, revision: configuration.CatalogRevision}, nil
+}
+
+// revalidateBucket checks that bucket still exists with the grants that the
+// request was authorized by.
+func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket) error {
+	current, err := g.refreshBucket(ctx, bucket.Name)
+	if err == nil && (current.ID != bucket.ID || !slices.Equal(current.Grants, bucket.Grants)) {
+		return ErrBucketChanged
+	}
+	return err
+}
+
+// checkRevision validates a read from a shard that has seen the catalog at
+// revision. If that is ahead of bucket, the read may be of a deleted bucket.
+func (g *Gateway) checkRevision(ctx context.Context, bucket Bucket, revision uint64) error {
+	if revision <= bucket.revision {
+		return nil
+	}
+	return g.revalidateBucket(ctx, bucket)
+}
+
+// DeleteBucket deletes an empty bucket. It marks the bucket, fences its writes
+// on every shard, and only then trusts a listing that finds no object.
+func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
+	cluster, err := g.findWritableCluster(ctx)
+	if err != nil {
+		return err
+	}
+	// This listing only spares the writers of a bucket that is plainly in use.
+	if err := g.checkEmpty(ctx, cluster, bucket); err != nil {
+		return err
+	}
+	marked, err := g.control.BeginBucketDeletion(ctx, bucket.Bucket)
+	if err != nil {
+		return convertError(err)
+	}
+	if err := g.fenceEmptyBucket(ctx, Bucket{Bucket: marked, revision: marked.DeletionRevision}); err != nil {
+		// If the abort fails, the coordinator removes the mark after a timeout.
+		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), marked)
+		return err
+	}
+	return convertError(g.control.FinishBucketDeletion(ctx, marked))
+}
+
+// fenceEmptyBucket succeeds if the marked bucket is empty and stays empty. Every
+// epoch after the one read here starts with the mark, so it gets no write.
+func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) error {
+	configuration, err := g.control.Refresh(ctx)
+	if err != nil {
+		return newUnavailableError(err)
+	}
+	if configuration.HasUndrainedEpoch() {
+		return ErrUndrained
+	}
+	var fences errgroup.Group
+	fences.SetLimit(maxConcurrentCommands)
+	for id := range topology.ShardID(g.shardCount) {
+		fences.Go(func() error {
+			address := shardrpc.Address{Cluster: configuration.GetPrimary(), Shard: id}
+			return g.router.Propose(ctx, address, &shard.FenceBucket{Bucket: marked.ID, Revision: marked.DeletionRevision})
+		})
+	}
+	if err := fences.Wait(); err != nil {
+		return newUnavailableError(fmt.Errorf("fence bucket %q: %w", marked.Name, err))
+	}
+	return g.checkEmpty(ctx, configuration.GetPrimary(), marked)
+}
+
+func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {
+	bucket.Cluster = cluster
+	page, err := g.listEntries(ctx, bucket, ListQuery{Limit: 1}, false)
+	if err == nil && len(page.Entries) > 0 {
+		return ErrBucketNotEmpty
+	}
+	return err
+}

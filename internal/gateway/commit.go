@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// A write that meets a sealed epoch or a fenced bucket is sent again under
+	// a fresh configuration, for up to maxCommitAttempts*commitRetryDelay.
+	maxCommitAttempts = 40
+	commitRetryDelay  = 25 * time.Millisecond
+)
+
+// Causes of a failed attempt that commit handles. None had an effect.
+var (
+	errStaleConfiguration = errors.New("the shard is ahead of this node's configuration")
+	errBucketDeleting     = errors.New("the bucket is being deleted")
+	errStagedElsewhere    = errors.New("the body was staged in the previous primary")
+)
+
+// CheckWritable returns the error, if any, that a write would get before it
+// reads its body.
+func (g *Gateway) CheckWritable(ctx context.Context) error {
+	_, err := g.findWritableCluster(ctx)
+	return err
+}
+
+func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error) {
+	epoch, err := g.control.AcquireWrite(ctx)
+	if err != nil {
+		return 0, convertError(err)
+	}
+	g.control.ReleaseWrite()
+	return topology.GetOwner(epoch), nil
+}
+
+// commit applies write at most once, and checks the lease before and after.
+// body holds the bytes of a put or a part, and is otherwise nil.
+func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+	if err := g.admission.beginRequest(); err != nil {
+		return WriteResult{}, err
+	}
+	defer g.admission.endRequest()
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := g.sendWrite(ctx, bucket, write, body)
+		switch {
+		case err == nil:
+			return result, nil
+		case errors.Is(err, ErrOutcomeUnknown):
+			g.unknownOutcomeCount.Add(1)
+			return result, err
+		case !errors.Is(err, errStaleConfiguration) && !errors.Is(err, errBucketDeleting) && !errors.Is(err, errStagedElsewhere):
+			return result, err
+		case attemptCount == maxCommitAttempts:
+			return WriteResult{}, newUnavailableError(err)
+		case errors.Is(err, errStagedElsewhere):
+			err = g.restageBlob(ctx, write.Key, body)
+		default:
+			if attemptCount > 1 {
+				time.Sleep(commitRetryDelay)
+			}
+			err = g.revalidateBucket(ctx, bucket)
+		}
+		if err != nil {
+			return WriteResult{}, err
+		}
+	}
+}
+
+// sendWrite sends write under one lease and one request ID.
+func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+	epoch, err := g.control.AcquireWrite(ctx)
+	if err != nil {
+		return WriteResult{}, convertError(err)
+	}
+	defer g.control.ReleaseWrite()
+
+	// The configuration is read after the lease, so it includes every deletion
+	// mark from before this epoch, for which the shard may hold no fence.
+	configuration := g.control.GetConfiguration()
+	switch current := configuration.Buckets[bucket.Name]; {
+	case current == nil || current.ID != bucket.ID:
+		return WriteResult{}, errStaleConfiguration
+	case current.Deleting:
+		return WriteResult{}, errBucketDeleting
+	}
+	address := g.findAddress(topology.GetOwner(epoch), write.Key)
+	var inline []byte
+	if body != nil {
+		if body.stagedIn != 0 && body.stagedIn != address.Cluster {
+			return WriteResult{}, errStagedElsewhere
+		}
+		inline = body.inline
+	}
+
+	sequencer := &g.sequencers[address.Shard]
+	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
+	reply, err := g.router.Write(ctx, address, write, inline)
+	sequencer.endRequest(write.Request)
+	if err != nil {
+		return WriteResult{}, convertError(err)
+	}
+	if reply.Status == shard.StatusEpochSealed || reply.Status == shard.StatusBucketFenced {
+		return WriteResult{}, errStaleConfiguration
+	}
+
+	// A refusal needs the lease too: it is an answer about the current state.
+	if err := g.control.ConfirmWrite(ctx, epoch); err != nil {
+		if reply.Status == shard.StatusApplied {
+			return WriteResult{}, fmt.Errorf("%w: the lease of epoch %d ended before the acknowledgement", ErrOutcomeUnknown, epoch)
+		}
+		return WriteResult{}, ErrNotPrimary
+	}
+	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
+	return WriteResult{Lease: lease, Version: reply.Version}, convertStatus(reply.Status)
+}

@@ -1,0 +1,190 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// CreateUpload starts a multipart upload. It exists only in the current primary.
+func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum) (object.UploadID, error) {
+	write := g.newWrite(shard.OperationCreateUpload, bucket, name, Condition{})
+	record := metadata.makeRecord()
+	record.Content.Checksum = checksum
+	// 48 bits of time, so that the uploads of a key list by start time, then 80 random bits.
+	var id object.UploadID
+	binary.BigEndian.PutUint64(id[:], uint64(write.Time)<<16)
+	_, _ = rand.Read(id[6:]) // It never fails.
+	write.Record, write.UploadID = &record, &id
+	_, err := g.commit(ctx, bucket, write, nil)
+	return id, err
+}
+
+// GetUpload returns an upload in progress, or ErrNoSuchUpload.
+func (g *Gateway) GetUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) (Upload, error) {
+	page, err := g.ListParts(ctx, bucket, name, id, 0, 0)
+	return page.Upload, err
+}
+
+// UploadPart stores one part, replacing any part with the same number.
+func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id object.UploadID, number uint16, body Body) (UploadedPart, error) {
+	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, false)
+	if err != nil {
+		return UploadedPart{}, err
+	}
+	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{})
+	write.UploadID, write.Part = &id, &shard.UploadedPart{
+		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},
+		MD5:        stored.digests.MD5,
+		ModifiedAt: write.Time,
+	}
+	// The blob is not restaged after a change of primary, which ends the upload.
+	_, err = g.commit(ctx, bucket, write, nil)
+	return convertPart(write.Part), err
+}
+
+// ListParts returns up to limit parts whose number is above afterNumber.
+func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id object.UploadID, afterNumber uint16, limit int) (PartPage, error) {
+	request := shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, AfterPart: afterNumber}
+	if limit > 0 {
+		request.PartLimit = limit + 1
+	}
+	reply, err := g.readUpload(ctx, bucket, request)
+	if err != nil {
+		return PartPage{}, err
+	}
+	page := PartPage{Upload: convertUpload(reply.Upload), IsTruncated: len(reply.Parts) > limit}
+	for index := range min(len(reply.Parts), limit) {
+		page.Parts = append(page.Parts, convertPart(&reply.Parts[index]))
+	}
+	return page, nil
+}
+
+// AbortUpload discards an upload and its parts.
+func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) error {
+	write := g.newWrite(shard.OperationAbortUpload, bucket, name, Condition{})
+	write.UploadID = &id
+	_, err := g.commit(ctx, bucket, write, nil)
+	return err
+}
+
+// CompleteUpload publishes an upload. Repeating it succeeds while the object
+// is still the result of that upload.
+func (g *Gateway) CompleteUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID, completion Completion) (result WriteResult, err error) {
+	if len(completion.Parts) == 0 {
+		return result, ErrInvalidPart
+	}
+	for index := 1; index < len(completion.Parts); index++ {
+		if completion.Parts[index].Number <= completion.Parts[index-1].Number {
+			return result, ErrInvalidPartOrder
+		}
+	}
+	if bucket.Cluster, err = g.findWritableCluster(ctx); err != nil {
+		return result, err
+	}
+	result, err = g.publishUpload(ctx, bucket, name, id, &completion)
+	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrPreconditionFailed) {
+		return g.findCompletion(ctx, bucket, name, id, &completion, result, err)
+	}
+	return result, err
+}
+
+func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID, completion *Completion) (WriteResult, error) {
+	reply, err := g.readUpload(ctx, bucket, shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, PartLimit: MaxPartCount})
+	if err != nil {
+		return WriteResult{}, err
+	}
+	record := reply.Upload.Record
+	content := &record.Content
+	content.Upload, content.MD5 = &id, completion.computeMD5()
+	selected := make([]UploadedPart, len(completion.Parts))
+	for index, reference := range completion.Parts {
+		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored shard.UploadedPart, number uint16) int {
+			return cmp.Compare(stored.Part.Number, number)
+		})
+		if !found || reply.Parts[position].MD5 != reference.MD5 {
+			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrInvalidPart)
+		}
+		stored := &reply.Parts[position]
+		if stored.Part.Size < MinPartSize && index < len(selected)-1 {
+			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrPartTooSmall)
+		}
+		selected[index] = convertPart(stored)
+		content.Parts, content.Size = append(content.Parts, stored.Part), content.Size+stored.Part.Size
+	}
+	if content.Checksum, err = completion.ComputeChecksum(new(convertUpload(reply.Upload)), selected); err != nil {
+		return WriteResult{}, err
+	}
+	return g.putRecord(ctx, bucket, name, &record, completion.Condition, nil)
+}
+
+// findCompletion acknowledges a completion again if the object is its result.
+// Otherwise it returns the refusal that it was given.
+func (g *Gateway) findCompletion(ctx context.Context, bucket Bucket, name string, id object.UploadID, completion *Completion, refused WriteResult, refusal error) (WriteResult, error) {
+	epoch, err := g.control.AcquireWrite(ctx)
+	if err != nil {
+		return WriteResult{}, convertError(err)
+	}
+	defer g.control.ReleaseWrite()
+	result := WriteResult{Lease: Lease{Epoch: epoch, Undrained: g.control.GetConfiguration().HasUndrainedEpoch()}}
+	bucket.Cluster = topology.GetOwner(epoch)
+	record, err := g.HeadObject(ctx, bucket, name)
+	if err != nil && !errors.Is(err, ErrNoSuchKey) {
+		return WriteResult{}, err
+	}
+	if g.control.ConfirmWrite(ctx, epoch) != nil {
+		return WriteResult{}, ErrNotPrimary
+	}
+	if upload := record.Content.Upload; upload == nil || *upload != id || record.Content.MD5 != completion.computeMD5() {
+		return refused, refusal
+	}
+	result.Version = record.Content.Version
+	result.describeRecord(&record)
+	return result, nil
+}
+
+// computeMD5 returns the digest in the ETag of the completed object.
+func (c *Completion) computeMD5() [md5.Size]byte {
+	digests := make([]byte, 0, len(c.Parts)*md5.Size)
+	for _, reference := range c.Parts {
+		digests = append(digests, reference.MD5[:]...)
+	}
+	return md5.Sum(digests)
+}
+
+func (g *Gateway) readUpload(ctx context.Context, bucket Bucket, request shardrpc.UploadRequest) (reply shardrpc.UploadReply, err error) {
+	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
+		reply, err = g.router.ReadUpload(ctx, g.findAddress(cluster, request.Key), request)
+		return reply.Revision, err
+	})
+	if err == nil && reply.Upload == nil {
+		err = ErrNoSuchUpload
+	}
+	return reply, err
+}
+
+func convertUpload(stored *shard.Upload) Upload {
+	record := &stored.Record
+	return Upload{
+		ID:          stored.ID,
+		Name:        stored.Key.Name,
+		InitiatedAt: stored.CreatedAt,
+		Metadata:    Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values, Grants: record.ACL.Grants},
+		Checksum:    record.Content.Checksum,
+	}
+}
+
+func convertPart(stored *shard.UploadedPart) UploadedPart {
+	part := &stored.Part
+	return UploadedPart{Number: part.Number, Size: part.Size, MD5: stored.MD5, Checksum: part.Checksum, ModifiedAt: stored.ModifiedAt}
+}

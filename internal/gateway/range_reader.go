@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+)
+
+// rangeReader reads a range of a body that is stored as blobs. It owns memory
+// for one chunk, and reads further ahead only while the budget has room.
+type rangeReader struct {
+	gateway *Gateway
+	ctx     context.Context //nolint:containedctx // io.Reader has no parameter for it.
+	cancel  context.CancelFunc
+	address shardrpc.Address
+	anchor  object.BlobID
+
+	parts     []object.Part // From the one that holds the next byte to request.
+	offset    int64         // Of that byte in parts[0].
+	remaining int64         // Bytes not yet requested.
+
+	fetches       []chan fetchedChunk // In flight, in order.
+	reservedCount int                 // Chunks reserved in the budget.
+	unread        []byte
+	err           error
+}
+
+type fetchedChunk struct {
+	data []byte
+	err  error
+}
+
+// openRangeReader waits for the first chunk, so that the likeliest failures are
+// known before the caller commits to a response.
+func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
+	if err := g.admission.reserveMemory(ctx, object.ChunkSize); err != nil {
+		return nil, err
+	}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, reservedCount: 1}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	if err := r.fill(); err != nil {
+		_ = r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Read implements io.Reader.
+func (r *rangeReader) Read(target []byte) (int, error) {
+	if err := r.fill(); err != nil {
+		return 0, err
+	}
+	count := copy(target, r.unread)
+	r.unread = r.unread[count:]
+	return count, nil
+}
+
+// WriteTo implements io.WriterTo. It writes each chunk without copying it.
+func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
+	for r.fill() == nil {
+		count, err := target.Write(r.unread)
+		if total, r.unread = total+int64(count), r.unread[count:]; err != nil {
+			return total, err
+		}
+	}
+	if r.err == io.EOF { //nolint:errorlint // A failed fetch may wrap io.EOF.
+		return total, nil
+	}
+	return total, r.err
+}
+
+// Close implements io.Closer.
+func (r *rangeReader) Close() error {
+	r.cancel()
+	r.fetches, r.unread, r.err = nil, nil, io.ErrClosedPipe
+	for ; r.reservedCount > 0; r.reservedCount-- {
+		r.gateway.admission.releaseMemory(object.ChunkSize)
+	}
+	return nil
+}
+
+// fill makes unread non-empty, or returns io.EOF or the error of a fetch.
+func (r *rangeReader) fill() error {
+	if len(r.unread) > 0 || r.err != nil {
+		return r.err
+	}
+	// The consumed chunk's reservation is returned first, so a waiting request can take it.
+	admission := r.gateway.admission
+	if r.reservedCount > max(len(r.fetches), 1) {
+		admission.releaseMemory(object.ChunkSize)
+		r.reservedCount--
+	}
+	for r.remaining > 0 && len(r.fetches) < maxChunksInFlight {
+		if len(r.fetches) == r.reservedCount {
+			if !admission.tryReserveMemory(object.ChunkSize) {
+				break
+			}
+			r.reservedCount++
+		}
+		r.startFetch()
+	}
+	if len(r.fetches) == 0 {
+		r.err = io.EOF
+		return r.err
+	}
+	fetched := <-r.fetches[0]
+	r.fetches, r.unread, r.err = r.fetches[1:], fetched.data, fetched.err
+	return r.err
+}
+
+func (r *rangeReader) startFetch() {
+	for r.offset >= r.parts[0].Size {
+		r.offset, r.parts = r.offset-r.parts[0].Size, r.parts[1:]
+	}
+	request := shardrpc.ChunkRequest{Anchor: r.anchor, Blob: r.parts[0].Blob, Index: uint32(r.offset / object.ChunkSize)}
+	start := r.offset % object.ChunkSize
+	size := min(object.ChunkSize, r.parts[0].Size-(r.offset-start))
+	length := min(size-start, r.remaining)
+	r.offset, r.remaining = r.offset+length, r.remaining-length
+
+	result := make(chan fetchedChunk, 1)
+	r.fetches = append(r.fetches, result)
+	go func() {
+		switch chunk, err := r.gateway.readChunk(r.ctx, r.address, request); {
+		case err != nil:
+			result <- fetchedChunk{err: err}
+		case int64(len(chunk)) != size:
+			result <- fetchedChunk{err: fmt.Errorf("chunk %d of blob %x has %d bytes, expected %d", request.Index, request.Blob, len(chunk), size)}
+		default:
+			result <- fetchedChunk{data: chunk[start : start+length]}
+		}
+	}()
+}

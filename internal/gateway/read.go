@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Object is the result of GetObject.
+type Object struct {
+	Record object.Record
+
+	gateway *Gateway
+	address shardrpc.Address
+	inline  []byte
+}
+
+// GetInlineBody returns the whole body if Record.Content.IsInline.
+func (o *Object) GetInlineBody() []byte { return o.inline }
+
+// OpenRange returns a reader of length bytes from offset, which must lie
+// within the body. It reads ahead, and the caller must close it.
+func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
+	content := &o.Record.Content
+	switch {
+	case offset < 0 || length < 0 || length > content.Size-offset:
+		return nil, fmt.Errorf("range of %d bytes at offset %d exceeds the body of %d bytes", length, offset, content.Size)
+	case length == 0:
+		return io.NopCloser(bytes.NewReader(nil)), nil
+	case content.IsInline():
+		return io.NopCloser(bytes.NewReader(o.inline[offset : offset+length])), nil
+	}
+	return o.gateway.openRangeReader(ctx, o.address, content.Parts, offset, length)
+}
+
+// HeadObject returns the record of a visible object, or ErrNoSuchKey.
+func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (object.Record, error) {
+	found, err := g.readObject(ctx, bucket, name, false)
+	return found.Record, err
+}
+
+// GetObject is HeadObject with access to the body.
+func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*Object, error) {
+	found, err := g.readObject(ctx, bucket, name, true)
+	if err != nil {
+		return nil, err
+	}
+	return &found, nil
+}
+
+func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, needsBody bool) (Object, error) {
+	var address shardrpc.Address
+	var reply shardrpc.ObjectReply
+	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
+		key := bucket.makeKey(name)
+		address = g.findAddress(cluster, key)
+		reply, err = g.router.ReadObject(ctx, address, key, needsBody)
+		return reply.Revision, err
+	})
+	if err != nil {
+		return Object{}, err
+	}
+	if reply.Record == nil || !reply.Record.IsVisible() {
+		return Object{}, ErrNoSuchKey
+	}
+	content := &reply.Record.Content
+	if needsBody && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
+		return Object{}, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
+	}
+	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body}, nil
+}
+
+// runRead admits one read of bucket and validates its result. read returns the
+// catalog revision that its shards have seen.
+func (g *Gateway) runRead(ctx context.Context, bucket Bucket, read func(topology.Site) (uint64, error)) error {
+	if err := g.admission.beginRequest(); err != nil {
+		return err
+	}
+	defer g.admission.endRequest()
+	cluster := bucket.Cluster
+	if cluster == 0 {
+		role, err := g.control.BeginRead(ctx)
+		if err != nil {
+			return newUnavailableError(err)
+		}
+		cluster = role.Cluster
+	}
+	revision, err := read(cluster)
+	if err != nil {
+		return convertError(err)
+	}
+	return g.checkRevision(ctx, bucket, revision)
+}

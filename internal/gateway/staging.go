@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// maxChunksInFlight is the number of chunks that one transfer overlaps.
+	maxChunksInFlight = 6
+
+	// Refusing a chunk would waste the transfer so far, so an overloaded leader
+	// slows it down for up to maxChunkAttempts*chunkRetryDelay instead.
+	maxChunkAttempts = 200
+	chunkRetryDelay  = 25 * time.Millisecond
+)
+
+// stageBlob stages chunk, which was read into first, and then the rest of
+// source. It frees first, and returns the cluster that holds the blob.
+//
+// Further buffers are taken only if the budget has room; otherwise the transfer
+// waits for one of its own. So it never fails for memory once it has started.
+func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.BlobID, source *chunkSource, first *buffer, chunk []byte) (topology.Site, error) {
+	idle, bufferCount := make(chan *buffer, maxChunksInFlight), 1
+	defer func() {
+		for range bufferCount {
+			g.admission.freeBuffer(<-idle)
+		}
+	}()
+	cluster, err := g.findWritableCluster(ctx)
+	if err != nil {
+		idle <- first
+		return 0, err
+	}
+	address := g.findAddress(cluster, key)
+	transfers, ctx := errgroup.WithContext(ctx)
+	current := first
+	for index := uint32(0); len(chunk) > 0; index++ {
+		sentBuffer, sentChunk := current, chunk
+		transfers.Go(func() error {
+			defer func() { idle <- sentBuffer }()
+			return g.stageChunk(ctx, address, blob, index, sentChunk)
+		})
+		if current = nil; source.isComplete || ctx.Err() != nil {
+			break
+		}
+		if len(idle) == 0 && bufferCount < maxChunksInFlight {
+			current = g.admission.tryAllocateChunk()
+		}
+		if current != nil {
+			bufferCount++
+		} else {
+			current = <-idle
+		}
+		chunk, err = source.readChunk(current)
+	}
+	if current != nil {
+		idle <- current
+	}
+	if transferError := transfers.Wait(); err == nil {
+		err = transferError
+	}
+	if err == nil && !source.isComplete {
+		err = newUnavailableError(context.Cause(ctx))
+	}
+	return cluster, err
+}
+
+func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
+	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
+	err := retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) })
+	if errors.Is(err, shardrpc.ErrOutcomeUnknown) {
+		return newUnavailableError(err)
+	}
+	return convertError(err)
+}
+
+func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest) (chunk []byte, err error) {
+	err = retryWhileOverloaded(ctx, func() error {
+		chunk, _, err = g.router.ReadChunk(ctx, address, request)
+		return err
+	})
+	return chunk, convertError(err)
+}
+
+func retryWhileOverloaded(ctx context.Context, transferChunk func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := transferChunk()
+		if !errors.Is(err, shardrpc.ErrOverloaded) || attemptCount == maxChunkAttempts || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(chunkRetryDelay)
+	}
+}
+
+// restageBlob copies a staged blob to the other cluster, which became the
+// primary during the upload.
+func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedBody) error {
+	if err := g.admission.reserveMemory(ctx, maxChunksInFlight*object.ChunkSize); err != nil {
+		return err
+	}
+	defer g.admission.releaseMemory(maxChunksInFlight * object.ChunkSize)
+	from, to := g.findAddress(body.stagedIn, key), g.findAddress(body.stagedIn.GetPeer(), key)
+	transfers, ctx := errgroup.WithContext(ctx)
+	transfers.SetLimit(maxChunksInFlight)
+	for index := range object.CountChunks(body.size) {
+		transfers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return newUnavailableError(err)
+			}
+			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index})
+			if err != nil {
+				return err
+			}
+			return g.stageChunk(ctx, to, body.blob, index, chunk)
+		})
+	}
+	body.stagedIn = to.Cluster
+	return transfers.Wait()
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// PutObject stores an object. It holds at most a few chunks of body in memory.
+func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
+	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, true)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	defer g.releaseBody(&stored)
+
+	record := metadata.makeRecord()
+	content := &record.Content
+	content.Size, content.MD5, content.Checksum = stored.size, stored.digests.MD5, stored.digests.Checksum
+	if stored.stagedIn == 0 {
+		content.InlineCRC = object.ComputeCRC(stored.inline)
+	} else {
+		content.Parts = []object.Part{{Blob: stored.blob, Size: stored.size}}
+	}
+	return g.putRecord(ctx, bucket, name, &record, condition, &stored)
+}
+
+func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, record *object.Record, condition Condition, body *storedBody) (WriteResult, error) {
+	write := g.newWrite(shard.OperationPut, bucket, name, condition)
+	write.Record, record.Headers.ModifiedAt = record, write.Time
+	result, err := g.commit(ctx, bucket, write, body)
+	if err == nil {
+		result.describeRecord(record)
+	}
+	return result, err
+}
+
+// EditObject replaces metadata of a visible object, or returns ErrNoSuchKey.
+func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
+	write := g.newWrite(shard.OperationEdit, bucket, name, condition)
+	record := Metadata{Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
+	if edit.Registers.Has(object.HeadersRegister) {
+		record.Headers.ModifiedAt = write.Time
+	}
+	write.Record, write.Registers = &record, edit.Registers
+	result, err := g.commit(ctx, bucket, write, nil)
+	result.ModifiedAt = record.Headers.ModifiedAt
+	return result, err
+}
+
+// DeleteObject writes a tombstone, whether or not the object exists.
+func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) (WriteResult, error) {
+	return g.commit(ctx, bucket, g.newWrite(shard.OperationDelete, bucket, name, condition), nil)
+}
+
+// DeleteObjects runs the deletions concurrently and returns one result for each.
+func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []Deletion) []DeletionResult {
+	results := make([]DeletionResult, len(deletions))
+	var writes errgroup.Group
+	writes.SetLimit(maxConcurrentCommands)
+	for index, deletion := range deletions {
+		writes.Go(func() error {
+			results[index].WriteResult, results[index].Err = g.DeleteObject(ctx, bucket, deletion.Name, deletion.Condition)
+			return nil
+		})
+	}
+	_ = writes.Wait() // Each error is in its result.
+	return results
+}
+
+func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *shard.Write {
+	write := &shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}
+	if condition == (Condition{}) {
+		return write
+	}
+	write.Condition = &shard.Condition{IfAbsent: condition.IfAbsent, IfPresent: condition.IfMatch == "*"}
+	if !write.Condition.IfPresent {
+		write.Condition.IfETag = condition.IfMatch
+	}
+	if condition.Observed != nil {
+		write.Condition.IfLatestVersion = condition.Observed.GetLatestVersion()
+	}
+	return write
+}
+
+func (m Metadata) makeRecord() object.Record {
+	return object.Record{
+		Content: object.Content{Owner: m.Owner},
+		Headers: object.Headers{Values: m.Headers},
+		Tags:    object.Tags{Values: m.Tags},
+		ACL:     object.ACL{Grants: m.Grants},
+	}
+}
+
+func (r *WriteResult) describeRecord(record *object.Record) {
+	r.ETag, r.Checksum, r.ModifiedAt = record.Content.GetETag(), record.Content.Checksum, record.Headers.ModifiedAt
+}

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// testingT is what *testing.T and *rapid.T have in common.
+type testingT interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+	Cleanup(func())
+}
+
+var testKey = object.Key{Bucket: 1, Name: "photo"}
+
+// testReplica is a shard on a real log and row store, without Raft.
+type testReplica struct {
+	*Shard
+	t        testingT
+	log      *segmentlog.Log
+	sequence uint64
+}
+
+func requireNoError(t testingT, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+func newTestReplica(t testingT, cluster topology.Site) *testReplica {
+	fileSystem, onFatal := vfs.NewMem(), func(err error) { panic(err) }
+	log, err := segmentlog.Open(segmentlog.Options{FS: fileSystem, Directory: "log", OnFatal: onFatal, CacheBytes: 1 << 20})
+	requireNoError(t, err)
+	store, err := rowstore.Open(rowstore.Options{FS: fileSystem, Directory: "rows", Log: log, OnFatal: onFatal, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		requireNoError(t, store.Close())
+		requireNoError(t, log.Close())
+	})
+	table, err := store.OpenTable(0)
+	requireNoError(t, err)
+	replica := &testReplica{Shard: New(cluster), t: t, log: log}
+	requireNoError(t, replica.Load(table))
+	replica.run(&AdvanceEpoch{Epoch: 1})
+	return replica
+}
+
+// run applies one command and returns its result.
+func (r *testReplica) run(command Command, bodies ...[]byte) any {
+	r.t.Helper()
+	data := EncodeCommand(command, bodies...)
+	commands := []multiraft.Command{{Data: data, Location: r.log.Append(1, data)}}
+	batch := r.table.Load().NewBatch()
+	requireNoError(r.t, r.Apply(batch, commands))
+	requireNoError(r.t, batch.Commit())
+	r.Publish()
+	return commands[0].Result
+}
+
+// reload discards the state cached in memory, as a restart does.
+func (r *testReplica) reload() {
+	table := r.table.Load()
+	r.Shard = New(r.cluster)
+	requireNoError(r.t, r.Load(table))
+}
+
+// write applies w as a new request in the logged epoch, on testKey by default.
+func (r *testReplica) write(w *Write, bodies ...[]byte) WriteResult {
+	r.t.Helper()
+	r.sequence++
+	w.Request = RequestID{Node: 1, Session: 1, Sequence: r.sequence, OldestPending: r.sequence}
+	if w.Epoch == 0 {
+		w.Epoch = r.GetEpoch()
+	}
+	if w.Key == (object.Key{}) {
+		w.Key = testKey
+	}
+	return r.run(w, bodies...).(WriteResult)
+}
+
+func (r *testReplica) put(key object.Key, body string) WriteResult {
+	r.t.Helper()
+	return r.write(&Write{Operation: OperationPut, Key: key, Record: makeInlineRecord(body)}, []byte(body))
+}
+
+func makeInlineRecord(body string) *object.Record {
+	return &object.Record{Content: object.Content{Size: int64(len(body)), InlineCRC: object.ComputeCRC([]byte(body))}}
+}
+
+func (r *testReplica) read(key object.Key) (*object.Record, []byte) {
+	r.t.Helper()
+	record, body, err := r.ReadObject(key, func(*object.Record) bool { return true })
+	requireNoError(r.t, err)
+	return record, body
+}
+
+func (r *testReplica) getStatus() Status {
+	r.t.Helper()
+	status, err := r.GetStatus()
+	requireNoError(r.t, err)
+	return status
+}

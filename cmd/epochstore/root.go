@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 	// Deployment.
 
 	// Operation.
+	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 
 	// Measurement and testing.
 

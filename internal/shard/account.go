@@ -12,9 +12,9 @@ import (
 const (
 	// MaxSupersededKeys is the number of superseded keys that a shard keeps per epoch.
 	MaxSupersededKeys = 1000
-	// maxAccounts is the number of epochs whose accounts are kept. An account
+	// MaxAccounts is the number of epochs whose accounts are kept. An account
 	// with a backlog is always kept.
-	maxAccounts = 8
+	MaxAccounts = 8
 )
 
 // Account counts the dirty entries of one epoch: those still unshipped, and
@@ -78,7 +78,7 @@ func findAccount(accounts *[]Account, epoch object.Epoch) *Account {
 // openAccount returns the account of epoch, after evicting the oldest one if
 // there are too many.
 func (tx *transaction) openAccount(epoch object.Epoch) *Account {
-	if accounts := tx.state.Accounts; len(accounts) > maxAccounts && accounts[0].BacklogObjects == 0 && accounts[0].Epoch != epoch {
+	if accounts := tx.state.Accounts; len(accounts) > MaxAccounts && accounts[0].BacklogObjects == 0 && accounts[0].Epoch != epoch {
 		tx.batch.DeleteRange(makeSupersededKey(accounts[0].Epoch, 0), makeSupersededKey(accounts[0].Epoch+1, 0))
 		tx.state.Accounts = slices.Delete(accounts, 0, 1)
 	}

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func newInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "inspect BUCKET KEY",
+		Short: "Show an object's record and versions on both clusters",
+		Args:  cobra.ExactArgs(2),
+	}
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		inspection, err := client.Inspect(command.Context(), arguments[0], arguments[1])
+		if err != nil {
+			return err
+		}
+		return printReport(command.OutOrStdout(), inspection, *asJSON, formatInspection)
+	})
+	return command
+}
+
+func formatInspection(inspection *admin.Inspection) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s is in shard %d\n", quoteIfNeeded(inspection.Bucket+"/"+inspection.Key), inspection.Shard)
+	for _, cluster := range topology.Clusters {
+		record := inspection.Clusters[cluster]
+		fmt.Fprintf(&text, "\nCluster %s: %s\n", cluster, record.State)
+		if record.Error != "" {
+			fmt.Fprintf(&text, "  %s\n", record.Error)
+		}
+		if record.Versions == nil {
+			continue
+		}
+		content := "tombstone"
+		if record.State == admin.RecordPresent {
+			content = fmt.Sprintf("%d bytes, ETag %s, modified %s, owner %s", record.Size, record.ETag, formatTime(record.LastModified), record.Owner)
+		}
+		values := [object.RegisterCount]string{content, formatPairs(record.Headers), formatPairs(record.Tags), strings.Join(record.Grants, " ")}
+		for index, name := range object.RegisterNames {
+			fmt.Fprintf(&text, "  %s\t%s\t%s\n", name, record.Versions[name], values[index])
+		}
+	}
+	return text.String()
+}
+
+func formatPairs(values map[string]string) string {
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		pairs = append(pairs, quoteIfNeeded(name)+"="+quoteIfNeeded(values[name]))
+	}
+	return strings.Join(pairs, " ")
+}

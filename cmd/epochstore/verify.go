@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Compare the clusters; exit 0 only if they agree",
+		Long: `Compare the records of both clusters and name the keys that differ.
+
+It is safe under load: changes made after it starts are left out. It exits with
+status 0 only if every earlier change is in both clusters.`,
+		Args: cobra.NoArgs,
+	}
+	var options admin.VerifyOptions
+	asJSON := command.Flags().Bool("json", false, "print JSON")
+	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
+	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
+	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		result, err := client.Verify(command.Context(), options)
+		if err != nil {
+			return fmt.Errorf("cannot compare the clusters: %w", err)
+		}
+		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil || result.Agree {
+			return err
+		}
+		return fmt.Errorf("the clusters differ on %d keys", result.DifferenceCount-result.RepairedCount)
+	})
+	return command
+}
+
+func formatVerifyResult(result *admin.VerifyResult) string {
+	var text strings.Builder
+	if len(result.Differences) > 0 {
+		text.WriteString("KIND\tCLUSTER A\tCLUSTER B\tREGISTERS\tOBJECT\n")
+		for _, difference := range result.Differences {
+			kind := string(difference.Kind)
+			if difference.IsRepaired {
+				kind = "repaired"
+			}
+			fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\n", kind, difference.Versions[topology.ClusterA], difference.Versions[topology.ClusterB],
+				strings.Join(difference.Registers, ","), quoteIfNeeded(difference.Bucket+"/"+difference.Key))
+		}
+		if unlisted := result.DifferenceCount - int64(len(result.Differences)); unlisted > 0 {
+			fmt.Fprintf(&text, "and %s more\n", humanize.Comma(unlisted))
+		}
+		text.WriteString("\n")
+	}
+	fmt.Fprintf(&text, "Compared %d shards: %s objects in a, %s in b.\n", result.ShardCount,
+		humanize.Comma(result.Objects[topology.ClusterA]), humanize.Comma(result.Objects[topology.ClusterB]))
+	if result.RepairedCount > 0 {
+		fmt.Fprintf(&text, "Repaired %s keys.\n", humanize.Comma(result.RepairedCount))
+	}
+	if result.Agree {
+		text.WriteString("The clusters agree.\n")
+	}
+	return text.String()
+}

@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// DifferenceKind says why two records of one key differ.
+type DifferenceKind string
+
+// The kinds of difference, from the least to the most severe.
+const (
+	// DifferenceUnshipped is a change from before the verification that is still
+	// in a backlog. Replication resolves it.
+	DifferenceUnshipped DifferenceKind = "unshipped"
+	// DifferenceDiverged is a change that its issuer counts as shipped, and that
+	// one cluster lacks. Only a repair resolves it.
+	DifferenceDiverged DifferenceKind = "diverged"
+	// DifferenceConflicting is one version with two values. Only a new write resolves it.
+	DifferenceConflicting DifferenceKind = "conflicting"
+)
+
+// horizon holds two versions of one cluster's shard, both read before any record.
+type horizon struct {
+	started object.Version // The last version issued before the verification began.
+	shipped object.Version
+}
+
+// recordPair holds the summaries of one key, in the order of topology.Clusters.
+// A missing record is the zero summary.
+type recordPair [2]recordSummary
+
+// verdict is the result of comparing a recordPair. Its zero value is agreement.
+type verdict struct {
+	kind      DifferenceKind
+	registers object.Registers
+	isNewer   [2]bool // Whether each cluster has a register that the other lacks.
+}
+
+// judge compares two records that were read at different times while writes
+// continue. A register differs only if the higher version predates the
+// verification: a later one may simply not have existed at the earlier read.
+func (p recordPair) judge(horizons map[topology.Site]horizon) verdict {
+	var result verdict
+	if !p[0].IsVisible && !p[1].IsVisible {
+		return result
+	}
+	for index := range object.RegisterCount {
+		if p[0].Hashes[index] == p[1].Hashes[index] {
+			continue
+		}
+		newer := 0
+		if p[1].Versions[index].After(p[0].Versions[index]) {
+			newer = 1
+		}
+		higher := p[newer].Versions[index]
+		issuer := horizons[topology.GetOwner(higher.Epoch)]
+		switch {
+		case higher == p[1-newer].Versions[index]:
+			result.kind = DifferenceConflicting
+		case !higher.After(issuer.shipped):
+			result.isNewer[newer] = true
+			if result.kind != DifferenceConflicting {
+				result.kind = DifferenceDiverged
+			}
+		case higher.After(issuer.started):
+			continue
+		case result.kind == "":
+			result.kind = DifferenceUnshipped
+		}
+		result.registers |= 1 << index
+	}
+	return result
+}
+
+// describe returns "absent", or the four versions as in x-epochstore-versions.
+func (s recordSummary) describe() string {
+	if s.Versions[0] == (object.Version{}) {
+		return string(RecordAbsent)
+	}
+	var text []byte
+	if !s.IsVisible {
+		text = append(text, RecordDeleted+" "...)
+	}
+	for index, version := range s.Versions {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text = version.Append(text)
+	}
+	return string(text)
+}

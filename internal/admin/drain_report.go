@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// DrainReport says what became of the changes of one epoch in the other
+// cluster. It counts backlog entries: changes to one object that were unshipped
+// at the same time count once.
+type DrainReport struct {
+	control.EpochRecord
+	Owner             topology.Site    `json:"owner"`
+	BacklogObjects    int64            `json:"backlog_objects"`
+	SettledObjects    int64            `json:"settled_objects"`
+	SettledBytes      int64            `json:"settled_bytes"`
+	SupersededObjects int64            `json:"superseded_objects"`
+	Applied           map[string]int64 `json:"applied"` // By register name.
+	Superseded        map[string]int64 `json:"superseded"`
+	// SupersededKeys holds the first shard.MaxSupersededKeys of each shard.
+	SupersededKeys    []SupersededKey `json:"superseded_keys"`
+	AreKeysIncomplete bool            `json:"are_keys_incomplete"`
+}
+
+// SupersededKey names an object whose changes lost to later writes.
+type SupersededKey struct {
+	Bucket    string   `json:"bucket"`
+	Key       string   `json:"key"`
+	Registers []string `json:"registers"`
+}
+
+// GetDrainReport returns the report of epoch. Epoch 0 selects the one before
+// the current epoch, if there is one. Every shard of the epoch's owner must answer.
+func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*DrainReport, error) {
+	taken, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	records := taken.deployment.Epochs
+	epoch = cmp.Or(epoch, records[max(0, len(records)-2)].Epoch)
+	index := slices.IndexFunc(records, func(record control.EpochRecord) bool { return record.Epoch == epoch })
+	if index < 0 {
+		return nil, fmt.Errorf("epoch %d was never activated; the current epoch is %d", epoch, taken.deployment.Epoch)
+	}
+	owner := topology.GetOwner(epoch)
+	if err := taken.requireAllShards(owner); err != nil {
+		return nil, err
+	}
+	for id, state := range taken.shards[owner] {
+		if kept := state.Status.Accounts; len(kept) >= shard.MaxAccounts && kept[0].Epoch > epoch {
+			return nil, fmt.Errorf("shard %d no longer keeps the counts of epoch %d", id, epoch)
+		}
+	}
+
+	account := sumAccounts(taken.shards[owner])[epoch]
+	report := &DrainReport{
+		EpochRecord:       records[index],
+		Owner:             owner,
+		BacklogObjects:    account.BacklogObjects,
+		SettledObjects:    account.SettledObjects,
+		SettledBytes:      account.SettledBytes,
+		SupersededObjects: account.SupersededObjects,
+		Applied:           map[string]int64{},
+		Superseded:        map[string]int64{},
+		SupersededKeys:    []SupersededKey{},
+	}
+	for index, name := range object.RegisterNames {
+		report.Applied[name], report.Superseded[name] = account.Applied[index], account.Superseded[index]
+	}
+	for id := range taken.shards[owner] {
+		keys, err := callShard[[]shard.SupersededKey](ctx, c, shardAddress{owner, id}, methodListSupersededKeys, epoch)
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range keys {
+			report.SupersededKeys = append(report.SupersededKeys, SupersededKey{
+				Bucket: taken.deployment.getBucketName(key.Key.Bucket), Key: key.Key.Name, Registers: listRegisterNames(key.Registers),
+			})
+		}
+	}
+	slices.SortFunc(report.SupersededKeys, func(x, y SupersededKey) int {
+		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
+	})
+	report.AreKeysIncomplete = int64(len(report.SupersededKeys)) < report.SupersededObjects
+	return report, nil
+}
+
+func (s *snapshot) requireAllShards(clusters ...topology.Site) error {
+	for _, cluster := range clusters {
+		if unknown := s.listUnknownShards(cluster); len(unknown) > 0 {
+			return fmt.Errorf("%d of the %d shards of cluster %s have no reachable leader", len(unknown), s.deployment.ShardCount, cluster)
+		}
+	}
+	return nil
+}
+
+func listRegisterNames(registers object.Registers) []string {
+	names := []string{}
+	for index, name := range object.RegisterNames {
+		if registers.Has(1 << index) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,111 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Inspection shows one object on both clusters.
+type Inspection struct {
+	Bucket   string                             `json:"bucket"`
+	Key      string                             `json:"key"`
+	Shard    topology.ShardID                   `json:"shard"`
+	Clusters map[topology.Site]*InspectedRecord `json:"clusters"`
+}
+
+// RecordState says what a cluster stores for a key.
+type RecordState string
+
+// The states of a record.
+const (
+	RecordPresent RecordState = "present"
+	RecordDeleted RecordState = "deleted" // A tombstone.
+	RecordAbsent  RecordState = "absent"  // Never written, or its tombstone was collected.
+	RecordUnknown RecordState = "unknown" // The shard is unreachable.
+)
+
+// InspectedRecord is one cluster's record of an object.
+type InspectedRecord struct {
+	State RecordState `json:"state"`
+	Error string      `json:"error,omitempty"`
+	// Versions maps each of object.RegisterNames to "epoch.sequence".
+	Versions     map[string]string `json:"versions,omitempty"`
+	Size         int64             `json:"size"`
+	ETag         string            `json:"etag,omitempty"`
+	Owner        object.UserID     `json:"owner,omitempty"`
+	LastModified time.Time         `json:"last_modified,omitzero"`
+	Headers      map[string]string `json:"headers,omitempty"`
+	Tags         map[string]string `json:"tags,omitempty"`
+	Grants       []string          `json:"grants,omitempty"` // "grantee=PERMISSION"
+}
+
+// Inspect reads the record of an object from the leader of its shard in each cluster.
+func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection, error) {
+	taken, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	bucketID, found := taken.deployment.Buckets[bucket]
+	if !found {
+		return nil, fmt.Errorf("bucket %q does not exist", bucket)
+	}
+	key := object.Key{Bucket: bucketID, Name: name}
+	inspection := &Inspection{
+		Bucket:   bucket,
+		Key:      name,
+		Shard:    topology.FindShard(key, taken.deployment.ShardCount),
+		Clusters: map[topology.Site]*InspectedRecord{},
+	}
+	for _, cluster := range topology.Clusters {
+		inspected := &InspectedRecord{State: RecordUnknown, Error: "the shard has no reachable leader"}
+		if _, hasLeader := taken.shards[cluster][inspection.Shard]; hasLeader {
+			if record, err := callShard[*object.Record](ctx, c, shardAddress{cluster, inspection.Shard}, methodGetRecord, key); err != nil {
+				inspected.Error = err.Error()
+			} else {
+				inspected = describeRecord(record)
+			}
+		}
+		inspection.Clusters[cluster] = inspected
+	}
+	return inspection, nil
+}
+
+func describeRecord(record *object.Record) *InspectedRecord {
+	if record == nil {
+		return &InspectedRecord{State: RecordAbsent}
+	}
+	described := &InspectedRecord{
+		State:    RecordDeleted,
+		Versions: map[string]string{},
+		Headers:  convertPairs(record.Headers.Values),
+		Tags:     convertPairs(record.Tags.Values),
+	}
+	for index, version := range record.GetVersions() {
+		described.Versions[object.RegisterNames[index]] = version.String()
+	}
+	for _, grant := range record.ACL.Grants {
+		for bit, name := range []string{"READ", "WRITE", "READ_ACP", "WRITE_ACP"} {
+			if grant.Permission&(1<<bit) != 0 {
+				described.Grants = append(described.Grants, string(grant.Grantee)+"="+name)
+			}
+		}
+	}
+	if record.IsVisible() {
+		content := &record.Content
+		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.Size, content.GetETag(), content.Owner
+		described.LastModified = time.UnixMilli(record.Headers.ModifiedAt).UTC()
+	}
+	return described
+}
+
+func convertPairs(pairs []object.Pair) map[string]string {
+	values := make(map[string]string, len(pairs))
+	for _, pair := range pairs {
+		values[pair.Name] = pair.Value
+	}
+	return values
+}

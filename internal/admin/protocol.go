@@ -1,0 +1,111 @@
+// Package admin answers an operator's questions about a deployment: its status,
+// the record of one object, the outcome of a drain, and whether the clusters agree.
+//
+// A Server on each node reports what that node knows. A Client asks every node
+// and combines the answers, so it needs neither the control group nor a quorum.
+package admin
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+const (
+	methodGetReport transport.Method = 500 + iota
+	methodGetRecord
+	methodListSupersededKeys
+	methodDigestRange
+	methodListRange
+	methodRepairKey
+)
+
+var errNotLeader = transport.NewError(500, "node does not lead the shard")
+
+// revision orders control configurations.
+type revision struct {
+	Generation uint32
+	Revision   uint64
+}
+
+func (r revision) isAfter(other revision) bool {
+	return cmp.Or(cmp.Compare(r.Generation, other.Generation), cmp.Compare(r.Revision, other.Revision)) > 0
+}
+
+// deployment is the part of a control.Configuration that admin needs. It holds no secret.
+type deployment struct {
+	Revision   revision
+	Epoch      object.Epoch
+	Pending    *control.EpochRecord
+	Epochs     []control.EpochRecord
+	ShardCount int
+	Nodes      []topology.Node
+	Voters     []topology.NodeID
+	Leaving    []topology.NodeID
+	Clusters   map[topology.Site]*control.Cluster
+	Buckets    map[string]object.BucketID
+}
+
+func getRevision(configuration *control.Configuration) revision {
+	return revision{Generation: configuration.Generation, Revision: configuration.Revision}
+}
+
+func describeDeployment(configuration *control.Configuration) *deployment {
+	buckets := make(map[string]object.BucketID, len(configuration.Buckets))
+	for name, bucket := range configuration.Buckets {
+		buckets[name] = bucket.ID
+	}
+	return &deployment{
+		Revision:   getRevision(configuration),
+		Epoch:      configuration.Epoch,
+		Pending:    configuration.Pending,
+		Epochs:     configuration.Epochs,
+		ShardCount: configuration.ShardCount,
+		Nodes:      configuration.Nodes,
+		Voters:     configuration.Voters,
+		Leaving:    configuration.Leaving,
+		Clusters:   configuration.Clusters,
+		Buckets:    buckets,
+	}
+}
+
+// getBucketName returns "#ID" for a bucket that no longer exists.
+func (d *deployment) getBucketName(id object.BucketID) string {
+	for name, candidate := range d.Buckets {
+		if candidate == id {
+			return name
+		}
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// reportRequest is the input of methodGetReport.
+type reportRequest struct {
+	KnownRevision *revision // The node omits a deployment that is not newer.
+}
+
+// nodeReport is the output of methodGetReport.
+type nodeReport struct {
+	Deployment *deployment `json:",omitempty"`
+	Role       control.Role
+	Usage      NodeUsage
+	// Shards lists the shards whose leadership a quorum confirmed during the request.
+	Shards []shardReport
+}
+
+type shardReport struct {
+	ID                topology.ShardID
+	Status            shard.Status
+	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
+}
+
+// shardRequest is the input of every method that a shard's leader serves.
+type shardRequest[Input any] struct {
+	Shard topology.ShardID
+	Input Input
+}

@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// reportConfirmationTimeout bounds the wait for a quorum in a report. A shard
+// that misses it is reported as unknown.
+const reportConfirmationTimeout = 250 * time.Millisecond
+
+// Control is the part of control.Client that a Server reads.
+type Control interface {
+	GetConfiguration() *control.Configuration
+	GetRole() control.RoleStatus
+}
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Transport *transport.Transport
+	Host      *multiraft.Host
+	Control   Control
+	// Repair ships the record of key to the other cluster. It is nil on a witness.
+	Repair     func(ctx context.Context, id topology.ShardID, key object.Key) error
+	IsDiskFull func() bool
+	Now        func() time.Time
+}
+
+// Server answers the requests of Clients. Its handlers read the row store and
+// end with the transport, so close the transport before the store.
+type Server struct {
+	options ServerOptions
+}
+
+// NewServer registers the handlers of this package.
+func NewServer(options ServerOptions) *Server {
+	s := &Server{options: options}
+	// Nodes may ask for reports, because each node's console shows the whole deployment.
+	transport.HandleJSON(options.Transport, methodGetReport, transport.AccessAll, s.getReport)
+	handleShard(s, methodGetRecord, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
+		return led.GetRecord(key)
+	})
+	handleShard(s, methodListSupersededKeys, func(_ context.Context, led ledShard, epoch object.Epoch) ([]shard.SupersededKey, error) {
+		return led.ListSupersededKeys(epoch)
+	})
+	handleShard(s, methodDigestRange, func(ctx context.Context, led ledShard, keys keyRange) (*rangeDigest, error) {
+		return digestRange(ctx, led, keys)
+	})
+	handleShard(s, methodListRange, func(ctx context.Context, led ledShard, request listRequest) ([]recordSummary, error) {
+		return listRange(ctx, led, request)
+	})
+	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
+		return struct{}{}, options.Repair(ctx, led.id, key)
+	})
+	return s
+}
+
+// ledShard is a shard that this node led at some time during the current
+// request, with every write applied that was committed before the request.
+type ledShard struct {
+	*shard.Shard
+	id topology.ShardID
+}
+
+// handleShard registers an operator's method that a shard's leader serves.
+func handleShard[Input, Output any](s *Server, method transport.Method, handler func(context.Context, ledShard, Input) (Output, error)) {
+	transport.HandleJSON(s.options.Transport, method, transport.AccessOperator,
+		func(ctx context.Context, _ topology.NodeID, request shardRequest[Input]) (output Output, err error) {
+			confirmed := confirmLeadership(ctx, s.options.Host.GetGroup(multiraft.GroupID(request.Shard)))
+			if len(confirmed) == 0 {
+				return output, errNotLeader
+			}
+			return handler(ctx, confirmed[0], request.Input)
+		})
+}
+
+// confirmLeadership returns the shards among groups for which a quorum confirms
+// this node's leadership before ctx ends. A deposed leader's state may be stale,
+// and must not pass for an empty backlog.
+func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledShard {
+	results := make(chan ledShard, len(groups))
+	pendingCount := 0
+	for _, group := range groups {
+		if group == nil || group.GetID().IsControl() || !group.GetStatus().IsLeader {
+			continue
+		}
+		pendingCount++
+		group.ReadIndex(func(err error) {
+			if err != nil {
+				results <- ledShard{}
+				return
+			}
+			results <- ledShard{Shard: group.GetStateMachine().(*shard.Shard), id: topology.ShardID(group.GetID())}
+		})
+	}
+	var confirmed []ledShard
+	for range pendingCount {
+		select {
+		case led := <-results:
+			if led.Shard != nil {
+				confirmed = append(confirmed, led)
+			}
+		case <-ctx.Done():
+			return confirmed
+		}
+	}
+	return confirmed
+}
+
+func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request reportRequest) (*nodeReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportConfirmationTimeout)
+	defer cancel()
+	report := &nodeReport{Usage: s.getUsage()}
+	for _, led := range confirmLeadership(ctx, s.options.Host.ListGroups()...) {
+		status, err := led.GetStatus()
+		if err != nil {
+			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
+		}
+		entry := shardReport{ID: led.id, Status: status}
+		if status.OldestChange.Time != 0 {
+			entry.BacklogAgeSeconds = max(0, s.options.Now().Sub(time.UnixMilli(status.OldestChange.Time)).Seconds())
+		}
+		report.Shards = append(report.Shards, entry)
+	}
+	report.Role = s.options.Control.GetRole().Role
+	configuration := s.options.Control.GetConfiguration()
+	if request.KnownRevision == nil || getRevision(configuration).isAfter(*request.KnownRevision) {
+		report.Deployment = describeDeployment(configuration)
+	}
+	return report, nil
+}
+
+func (s *Server) getUsage() NodeUsage {
+	usage := NodeUsage{IsDiskFull: s.options.IsDiskFull()}
+	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
+	for _, group := range s.options.Host.ListGroups() {
+		status := group.GetStatus()
+		if status.Recovering || status.IsStale {
+			usage.RecoveringReplicas++
+		}
+		if group.GetID().IsControl() {
+			usage.IsControlLeader = usage.IsControlLeader || status.IsLeader
+		} else {
+			usage.Replicas++
+		}
+	}
+	return usage
+}

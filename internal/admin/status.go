@@ -1,0 +1,195 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Status describes a deployment. A nil pointer, null in JSON, is an unknown value.
+type Status struct {
+	Epoch   object.Epoch  `json:"epoch"`
+	Primary topology.Site `json:"primary"`
+	// Pending is the next epoch during a failover or a switchover.
+	Pending *control.EpochRecord `json:"pending,omitempty"`
+	// UndrainedEpochs lists the earlier epochs that the control group has not
+	// recorded as drained, which takes the evidence of every shard.
+	UndrainedEpochs []object.Epoch                   `json:"undrained_epochs"`
+	AbandonedEpochs []object.Epoch                   `json:"abandoned_epochs"`
+	Epochs          []control.EpochRecord            `json:"epochs"`
+	ShardCount      int                              `json:"shard_count"`
+	Clusters        map[topology.Site]*ClusterStatus `json:"clusters"`
+	Nodes           []NodeStatus                     `json:"nodes"`
+}
+
+// ClusterStatus describes one cluster and its backlog for the other.
+type ClusterStatus struct {
+	// Role is primary if a node holds a lease, and empty if no node answered.
+	Role           control.Role `json:"role"`
+	NodeCount      int          `json:"node_count"`
+	ReachableNodes int          `json:"reachable_nodes"`
+	// UnknownShards lists the shards without a reachable leader. Unless it is
+	// empty, the backlog is unknown.
+	UnknownShards []topology.ShardID `json:"unknown_shards"`
+	// DegradedShards counts the shards with a replica on an unreachable node.
+	DegradedShards int  `json:"degraded_shards"`
+	Rebuilding     bool `json:"rebuilding"`
+
+	Backlog
+	// BacklogByEpoch has an entry for each epoch with unshipped changes. Epoch 0
+	// is the copy to a rebuilt cluster.
+	BacklogByEpoch []EpochBacklog `json:"backlog_by_epoch"`
+	// ShippedThroughEpoch is the highest epoch whose end every shard's shipped
+	// version has passed. The control group records a drain shortly afterwards.
+	ShippedThroughEpoch *object.Epoch `json:"shipped_through_epoch"`
+}
+
+// Backlog measures the changes that the other cluster has yet to merge.
+type Backlog struct {
+	BacklogObjects    *int64   `json:"backlog_objects"`
+	BacklogBytes      *int64   `json:"backlog_bytes"`
+	BacklogAgeSeconds *float64 `json:"backlog_age_seconds"` // Of the oldest change.
+	// The rates and SecondsLeft need an earlier GetStatus on the same Client.
+	// SecondsLeft is also unknown while the backlog does not shrink.
+	ObjectsPerSecond *float64 `json:"objects_per_second"`
+	BytesPerSecond   *float64 `json:"bytes_per_second"`
+	SecondsLeft      *float64 `json:"seconds_left"`
+}
+
+// EpochBacklog is the part of a backlog that was written in one epoch.
+type EpochBacklog struct {
+	Epoch object.Epoch `json:"epoch"`
+	Backlog
+	SettledObjects int64 `json:"settled_objects"`
+}
+
+// NodeStatus describes one process.
+type NodeStatus struct {
+	ID             topology.NodeID `json:"id"`
+	FailureDomain  string          `json:"failure_domain"`
+	IsControlVoter bool            `json:"is_control_voter"`
+	IsLeaving      bool            `json:"is_leaving"`
+	IsReachable    bool            `json:"is_reachable"`
+	Error          string          `json:"error,omitempty"`
+	// The remaining fields are zero unless IsReachable is set.
+	Role      control.Role `json:"role,omitempty"`
+	LedShards int          `json:"led_shards"`
+	NodeUsage
+}
+
+// NodeUsage is what a node reports about itself.
+type NodeUsage struct {
+	Replicas           int     `json:"replicas"`
+	RecoveringReplicas int     `json:"recovering_replicas"`
+	IsControlLeader    bool    `json:"is_control_leader"`
+	IsDiskFull         bool    `json:"is_disk_full"`
+	CPUSeconds         float64 `json:"cpu_seconds"`
+	PeakMemoryBytes    uint64  `json:"peak_memory_bytes"`
+}
+
+// GetStatus asks every node and combines the answers. It fails only if no node answers.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	taken, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return buildStatus(taken, &c.rates), nil
+}
+
+// IsSettled reports whether every earlier epoch is drained and both backlogs are known to be empty.
+func (s *Status) IsSettled() bool {
+	for _, cluster := range s.Clusters {
+		if cluster.BacklogObjects == nil || *cluster.BacklogObjects > 0 || cluster.Rebuilding {
+			return false
+		}
+	}
+	return len(s.UndrainedEpochs) == 0
+}
+
+func buildStatus(taken *snapshot, rates *rateEstimator) *Status {
+	current := taken.deployment
+	epochs := control.Configuration{Epochs: current.Epochs}
+	status := &Status{
+		Epoch:           current.Epoch,
+		Primary:         topology.GetOwner(current.Epoch),
+		Pending:         current.Pending,
+		UndrainedEpochs: epochs.ListEpochs(control.EpochUndrained),
+		AbandonedEpochs: epochs.ListEpochs(control.EpochAbandoned),
+		Epochs:          current.Epochs,
+		ShardCount:      current.ShardCount,
+		Clusters:        map[topology.Site]*ClusterStatus{},
+	}
+	for _, node := range current.Nodes {
+		status.Nodes = append(status.Nodes, buildNodeStatus(taken, node))
+	}
+	for _, cluster := range topology.Clusters {
+		status.Clusters[cluster] = buildClusterStatus(taken, cluster)
+		fillBacklog(status.Clusters[cluster], taken, cluster, rates)
+	}
+	return status
+}
+
+func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
+	status := NodeStatus{
+		ID:             node.ID,
+		FailureDomain:  node.FailureDomain,
+		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
+		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
+	}
+	received := taken.answers[node.ID]
+	if received.err != nil {
+		status.Error = received.err.Error()
+		return status
+	}
+	status.IsReachable, status.LedShards, status.NodeUsage = true, len(received.report.Shards), received.report.Usage
+	if node.ID.GetSite() != topology.Witness {
+		status.Role = received.report.Role
+	}
+	return status
+}
+
+func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
+	current := taken.deployment
+	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
+	hasLease := false
+	for _, node := range current.Nodes {
+		if node.ID.GetSite() != cluster {
+			continue
+		}
+		status.NodeCount++
+		if received := taken.answers[node.ID]; received.err == nil {
+			status.ReachableNodes++
+			hasLease = hasLease || received.report.Role == control.RolePrimary
+		}
+	}
+	switch {
+	case status.ReachableNodes == 0:
+	case cluster != topology.GetOwner(current.Epoch):
+		status.Role = control.RoleStandby
+	case hasLease:
+		status.Role = control.RolePrimary
+	default:
+		status.Role = control.RoleFenced
+	}
+	for _, replicas := range current.Clusters[cluster].Placement {
+		if slices.ContainsFunc(replicas, func(id topology.NodeID) bool { return taken.answers[id].err != nil }) {
+			status.DegradedShards++
+		}
+	}
+	return status
+}
+
+func (s *snapshot) listUnknownShards(cluster topology.Site) []topology.ShardID {
+	unknown := []topology.ShardID{}
+	for id := range topology.ShardID(s.deployment.ShardCount) {
+		if _, found := s.shards[cluster][id]; !found {
+			unknown = append(unknown, id)
+		}
+	}
+	return unknown
+}

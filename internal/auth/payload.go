@@ -108,3 +108,6 @@ func (p *Payload) GetTrailers() Fields {
 	}
 	return p.chunks.trailers
 }
+
+// Release drops the references to the last request.
+func (p *Payload) Release() { *p = Payload{hash: p.hash} }

@@ -1,0 +1,121 @@
+package s3
+
+import (
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// authorizeBucket resolves r.bucket and applies the operation's accessRule.
+func (r *request) authorizeBucket() error {
+	access := r.operation.access
+	if r.identity.User == "" && (access == needsUser || access == needsUserWithWrite) {
+		return errAccessDenied
+	}
+	if access == needsUser {
+		return nil
+	}
+	if err := r.resolveBucket(); err != nil {
+		return err
+	}
+	if !r.satisfiesAccessRule() {
+		// The grant may be newer than this node's configuration. If the refresh
+		// fails, the denial stands.
+		if r.tryRefreshCatalog() {
+			if err := r.resolveBucket(); err != nil {
+				return err
+			}
+		}
+		if !r.satisfiesAccessRule() {
+			return errAccessDenied
+		}
+	}
+	return r.checkExpectedOwner("x-amz-expected-bucket-owner", r.bucket)
+}
+
+func (r *request) resolveBucket() (err error) {
+	r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
+	return err
+}
+
+func (r *request) satisfiesAccessRule() bool {
+	access := r.operation.access
+	return access == checkedByHandler || r.isBucketOwner() ||
+		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
+}
+
+func (r *request) checkExpectedOwner(header string, bucket gateway.Bucket) error {
+	if expected, found := r.Headers.Lookup(header); found && object.UserID(expected) != bucket.Owner {
+		return errAccessDenied
+	}
+	return nil
+}
+
+func (r *request) isBucketOwner() bool { return r.identity.User == r.bucket.Owner }
+
+func (r *request) hasBucketPermission(bucket gateway.Bucket, permission object.Permission) bool {
+	return auth.IsAllowed(r.identity.User, bucket.Owner, bucket.Grants, permission)
+}
+
+// hasObjectPermission gives the owner of a bucket full control of its objects.
+func (r *request) hasObjectPermission(bucket gateway.Bucket, record *object.Record, permission object.Permission) bool {
+	return r.identity.User == bucket.Owner || auth.IsAllowed(r.identity.User, record.Content.Owner, record.ACL.Grants, permission)
+}
+
+// hideMissingKey reveals that a key does not exist only to those who may list the bucket.
+func (r *request) hideMissingKey(bucket gateway.Bucket, err error) error {
+	if errors.Is(err, gateway.ErrNoSuchKey) && !r.hasBucketPermission(bucket, object.PermissionRead) {
+		return errAccessDenied
+	}
+	return err
+}
+
+// readRecord returns the record of the request's object if the user holds permission on it.
+func (r *request) readRecord(permission object.Permission) (*object.Record, error) {
+	record, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
+	if err != nil {
+		return nil, r.hideMissingKey(r.bucket, err)
+	}
+	if !r.hasObjectPermission(r.bucket, &record, permission) {
+		return nil, errAccessDenied
+	}
+	return &record, nil
+}
+
+// readObject returns an object with its body if the user may read it.
+func (r *request) readObject(bucket gateway.Bucket, key string) (*gateway.Object, error) {
+	stored, err := r.server.gateway.GetObject(r.server.ctx, bucket, key)
+	if err != nil {
+		return nil, r.hideMissingKey(bucket, err)
+	}
+	if !r.hasObjectPermission(bucket, &stored.Record, object.PermissionRead) {
+		return nil, errAccessDenied
+	}
+	return stored, nil
+}
+
+// authorizeEdit returns the condition under which the user may edit the
+// request's object. The bucket's owner needs none, which saves a read. Anyone
+// else edits only the record that permitted it.
+func (r *request) authorizeEdit(permission object.Permission) (gateway.Condition, error) {
+	if r.isBucketOwner() {
+		return gateway.Condition{}, nil
+	}
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return gateway.Condition{}, err
+	}
+	record, err := r.readRecord(permission)
+	return gateway.Condition{Observed: record}, err
+}
+
+// editObject applies a metadata edit to the request's object.
+func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
+	result, err := r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition)
+	if err != nil {
+		return result, r.hideMissingKey(r.bucket, err)
+	}
+	r.addVersionHeader(result.Version)
+	return result, nil
+}

@@ -1,0 +1,233 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5" //nolint:gosec // The protocol defines the ETag as an MD5.
+	"encoding/base64"
+	"errors"
+	"hash"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+const (
+	// prefetchedBodySize is how much of a body fasthttp reads before the handler runs.
+	prefetchedBodySize = 8 << 10
+	// Limits on XML bodies. The larger admits 1,000 keys or 10,000 parts.
+	maxSmallDocumentSize = 64 << 10
+	maxLargeDocumentSize = 4 << 20
+)
+
+// bodyReader reads a body, computes each of its digests once, and compares
+// them with the client's. It implements gateway.BodyReader.
+type bodyReader struct {
+	source       io.Reader
+	expectedSize int64 // Or gateway.UnknownSize.
+	size         int64 // Read so far.
+	isStarted    bool
+	isAtEnd      bool
+
+	md5         hash.Hash // Nil if unused.
+	expectedMD5 []byte
+	claim       checksumClaim
+	checksum    hash.Hash // Of claim.algorithm, if any.
+	digests     gateway.Digests
+
+	// These are here only so that they are pooled.
+	socket      socketReader
+	payload     auth.Payload
+	reusableMD5 hash.Hash
+	probe       [1]byte
+}
+
+func (b *bodyReader) reset() {
+	b.payload.Release()
+	*b = bodyReader{payload: b.payload, reusableMD5: b.reusableMD5}
+}
+
+// openBody prepares r.body to read the HTTP body of the request.
+func (r *request) openBody() error {
+	b := &r.body
+	length := int64(r.http.Request.Header.ContentLength())
+	if length < gateway.UnknownSize { // Neither Content-Length nor Transfer-Encoding.
+		length = 0
+	}
+	b.socket = socketReader{stream: r.http.RequestBodyStream(), timeout: r.server.options.ClientTimeout}
+	if length == gateway.UnknownSize || length > prefetchedBodySize {
+		b.socket.connection = r.http.Conn()
+	}
+	if err := b.payload.Reset(&r.Request, &r.identity, &b.socket, length); err != nil {
+		return err
+	}
+	b.source, b.expectedSize = &b.payload, b.payload.Size
+	return nil
+}
+
+// expectDigests makes Finish verify the digests that headers declare.
+func (b *bodyReader) expectDigests(headers auth.Fields) (err error) {
+	if text, found := headers.Lookup("content-md5"); found {
+		if b.expectedMD5, err = base64.StdEncoding.DecodeString(text); err != nil || len(b.expectedMD5) != md5.Size {
+			return s3error.New(s3error.InvalidDigest, "Content-MD5 %q is not the base64 form of 16 bytes.", text)
+		}
+		b.enableMD5()
+	}
+	b.claim, err = parseChecksumClaim(headers)
+	return err
+}
+
+func (b *bodyReader) enableMD5() {
+	if b.reusableMD5 == nil {
+		b.reusableMD5 = md5.New() //nolint:gosec // See the import.
+	}
+	b.md5 = b.reusableMD5
+	b.md5.Reset()
+}
+
+// getContent returns b as the body of an object or a part.
+func (b *bodyReader) getContent() (gateway.Body, error) {
+	if b.expectedSize > gateway.MaxBodySize {
+		return gateway.Body{}, gateway.ErrBodyTooLarge
+	}
+	b.enableMD5()
+	return gateway.Body{Size: b.expectedSize, Reader: b}, nil
+}
+
+func (b *bodyReader) Read(buffer []byte) (int, error) {
+	if b.isAtEnd {
+		return 0, io.EOF
+	}
+	if !b.isStarted && b.claim.algorithm != nil {
+		b.checksum = b.claim.algorithm.NewHash()
+	}
+	b.isStarted = true
+	count, err := b.source.Read(buffer)
+	b.size += int64(count)
+	b.isAtEnd = err == io.EOF
+	switch {
+	case err == io.ErrUnexpectedEOF, b.isAtEnd && b.size < b.expectedSize:
+		return 0, s3error.New(s3error.IncompleteBody, "The body ends early, after %d bytes.", b.size)
+	case b.expectedSize != gateway.UnknownSize && b.size > b.expectedSize:
+		return 0, s3error.New(s3error.IncompleteBody, "The body is longer than its declared %d bytes.", b.expectedSize)
+	case err != nil && !b.isAtEnd:
+		return 0, err // With no bytes, because io.ReadFull drops an error that comes with the last of them.
+	}
+	if b.md5 != nil {
+		b.md5.Write(buffer[:count])
+	}
+	if b.checksum != nil {
+		b.checksum.Write(buffer[:count])
+	}
+	return count, err
+}
+
+// Finish reads to the end of the source, which verifies its signatures, and
+// then verifies the digests.
+func (b *bodyReader) Finish() (gateway.Digests, error) {
+	for !b.isAtEnd {
+		if _, err := b.Read(b.probe[:]); err != nil && err != io.EOF {
+			return gateway.Digests{}, err
+		}
+	}
+	if b.md5 != nil {
+		if actual := b.md5.Sum(b.digests.MD5[:0]); b.expectedMD5 != nil && !bytes.Equal(actual, b.expectedMD5) {
+			return gateway.Digests{}, newDigestError("Content-MD5", b.expectedMD5, actual)
+		}
+	}
+	if err := b.claim.addTrailers(b.payload.GetTrailers()); err != nil {
+		return gateway.Digests{}, err
+	}
+	if b.checksum != nil {
+		b.digests.Checksum = object.Checksum{Algorithm: b.claim.algorithm.Name, Digest: b.checksum.Sum(nil)}
+	}
+	return b.digests, b.claim.verifyDigest(b.digests.Checksum.Digest)
+}
+
+// readDocument reads, verifies and parses an XML body. It returns nil for an
+// empty body. digestHeaders holds the headers that describe the body.
+func (r *request) readDocument(root string, schema s3xml.Schema, maxSize int64, digestHeaders auth.Fields) (*s3xml.Element, error) {
+	if r.document != nil {
+		return r.document, nil
+	}
+	if err := r.openBody(); err != nil {
+		return nil, err
+	}
+	if r.body.expectedSize == 0 {
+		return nil, nil //nolint:nilnil // The document is optional.
+	}
+	if err := r.body.expectDigests(digestHeaders); err != nil {
+		return nil, err
+	}
+	text := bytes.NewBuffer(r.scratch[:0])
+	if r.body.expectedSize <= maxSize {
+		if _, err := text.ReadFrom(io.LimitReader(&r.body, maxSize+1)); err != nil {
+			return nil, err
+		}
+	}
+	if max(r.body.expectedSize, r.body.size) > maxSize {
+		return nil, s3error.New(s3error.MaxMessageLengthExceeded, "The XML document exceeds %d bytes.", maxSize)
+	}
+	if _, err := r.body.Finish(); err != nil || text.Len() == 0 {
+		return nil, err
+	}
+	document, err := s3xml.Parse(text.String(), root, schema)
+	if err != nil {
+		return nil, newMalformedXMLError("%v", err)
+	}
+	r.document = &document
+	return r.document, nil
+}
+
+// readRequiredDocument is readDocument for a body that must not be empty.
+func (r *request) readRequiredDocument(root string, schema s3xml.Schema, maxSize int64) (*s3xml.Element, error) {
+	document, err := r.readDocument(root, schema, maxSize, r.Headers)
+	if err == nil && document == nil {
+		err = newMalformedXMLError("the body is empty; expected <%s>", root)
+	}
+	return document, err
+}
+
+// socketReader reads the HTTP body from a client, which gets one timeout for
+// each progressSize bytes. Time that the server spends elsewhere does not count.
+type socketReader struct {
+	stream     io.Reader // Nil if there is no body.
+	connection net.Conn  // Nil if the whole body is already in memory.
+	timeout    time.Duration
+	waited     time.Duration
+	progress   int
+}
+
+func (s *socketReader) Read(buffer []byte) (int, error) {
+	if s.stream == nil {
+		return 0, io.EOF
+	}
+	if s.connection == nil {
+		return s.stream.Read(buffer)
+	}
+	start := time.Now()
+	_ = s.connection.SetReadDeadline(start.Add(s.timeout - s.waited)) // If it fails, so does Read.
+	count, err := s.stream.Read(buffer)
+	s.waited += time.Since(start)
+	if s.progress += count; s.progress >= progressSize {
+		s.progress, s.waited = 0, 0
+	}
+	switch {
+	case err == nil, err == io.EOF:
+		return count, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, newTimeoutError(s.timeout)
+	default:
+		return 0, io.ErrUnexpectedEOF
+	}
+}
+
+func newTimeoutError(timeout time.Duration) *s3error.Error {
+	return s3error.New(s3error.RequestTimeout, "The client sent less than %d bytes in %s.", progressSize, timeout)
+}

@@ -1,0 +1,157 @@
+package s3
+
+import (
+	"context"
+	"maps"
+	"math"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+// optionalRefreshTimeout bounds the delay that an unreachable control group
+// adds to a request that can be answered without it.
+const optionalRefreshTimeout = 500 * time.Millisecond
+
+var (
+	bucketNamePattern  = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
+	createBucketSchema = s3xml.Schema{"CreateBucketConfiguration": {"LocationConstraint"}}
+)
+
+// createBucket accepts any LocationConstraint, as signatures may name any region.
+func createBucket(r *request) error {
+	if err := validateBucketName(r.bucketName); err != nil {
+		return err
+	}
+	grants, _, err := r.parseACLHeaders(r.Headers, r.identity.User)
+	if err != nil {
+		return err
+	}
+	if _, err := r.readDocument("CreateBucketConfiguration", createBucketSchema, maxSmallDocumentSize, r.Headers); err != nil {
+		return err
+	}
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return err
+	}
+	if err := r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants); err != nil {
+		return err
+	}
+	r.addHeader("Location", "/"+r.bucketName)
+	return nil
+}
+
+func validateBucketName(name string) error {
+	if _, err := netip.ParseAddr(name); err == nil || len(name) < 3 || len(name) > 63 || !bucketNamePattern.MatchString(name) {
+		return s3error.New(s3error.InvalidBucketName,
+			"The bucket name %q is not a DNS name of 3 to 63 lower-case letters, digits, hyphens and dots.", name)
+	}
+	return nil
+}
+
+func deleteBucket(r *request) error {
+	if err := r.server.gateway.DeleteBucket(r.server.ctx, r.bucket); err != nil {
+		return err
+	}
+	return r.sendNoContent()
+}
+
+// headBucket works without the control group, because clients call it before
+// they read from a cluster that may be cut off.
+func headBucket(r *request) error {
+	if r.tryRefreshCatalog() {
+		if err := r.authorizeBucket(); err != nil {
+			return err
+		}
+	}
+	r.addHeader("x-amz-bucket-region", r.server.options.Region)
+	return nil
+}
+
+// getBucketLocation answers anyone: every bucket has the same region, and
+// clients ask before their first request for an object that they may read.
+func getBucketLocation(r *request) error {
+	xml := r.startXML("LocationConstraint")
+	if r.server.options.Region != defaultRegion {
+		xml.AddText(r.server.options.Region)
+	}
+	return r.sendXML()
+}
+
+// getBucketVersioning gives the answer of a bucket that has never been versioned.
+func getBucketVersioning(r *request) error {
+	r.startXML("VersioningConfiguration")
+	return r.sendXML()
+}
+
+func getBucketPolicy(*request) error {
+	return s3error.New(s3error.NoSuchBucketPolicy, "The bucket has no policy. Access is governed by ACLs.")
+}
+
+func getObjectLockConfiguration(*request) error {
+	return s3error.New(s3error.ObjectLockConfigurationNotFound, "The bucket has no object lock configuration.")
+}
+
+func listBuckets(r *request) error {
+	limit, err := parseCount(r.Query, "max-buckets", math.MaxInt32, math.MaxInt32)
+	if err != nil {
+		return err
+	}
+	if limit == 0 {
+		return s3error.New(s3error.InvalidArgument, "max-buckets is 0; expected at least 1.")
+	}
+	configuration, err := r.server.control.Refresh(r.server.ctx)
+	if err != nil {
+		return err
+	}
+	prefix, token, region := r.Query.Get("prefix"), r.Query.Get("continuation-token"), r.Query.Get("bucket-region")
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(configuration.Buckets)), func(name string) bool {
+		return configuration.Buckets[name].Owner != r.identity.User || name <= token || !strings.HasPrefix(name, prefix) ||
+			region != "" && region != r.server.options.Region
+	})
+	xml := r.startXML("ListAllMyBucketsResult")
+	r.addUser("Owner", r.identity.User)
+	xml.AddOptional("Prefix", strings.ToValidUTF8(prefix, ""))
+	if len(names) > limit {
+		names = names[:limit]
+		xml.AddString("ContinuationToken", names[limit-1])
+	}
+	xml.OpenElement("Buckets")
+	for _, name := range names {
+		xml.OpenElement("Bucket")
+		xml.AddString("Name", name)
+		xml.AddTime("CreationDate", configuration.Buckets[name].CreatedAt.UnixMilli())
+		xml.AddString("BucketRegion", r.server.options.Region)
+		xml.CloseElement()
+	}
+	return r.sendXML()
+}
+
+// refreshBucket makes r.bucket reflect every completed change, and authorizes
+// the request against it again.
+func (r *request) refreshBucket() error {
+	if _, err := r.server.control.Refresh(r.server.ctx); err != nil {
+		return err
+	}
+	return r.authorizeBucket()
+}
+
+// prepareBucketChange admits a change to the settings of r.bucket.
+func (r *request) prepareBucketChange() error {
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return err
+	}
+	return r.refreshBucket()
+}
+
+// tryRefreshCatalog reports whether it brought the node's configuration up to date.
+func (r *request) tryRefreshCatalog() bool {
+	ctx, cancel := context.WithTimeout(r.server.ctx, optionalRefreshTimeout)
+	defer cancel()
+	_, err := r.server.control.Refresh(ctx)
+	return err == nil
+}

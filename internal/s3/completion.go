@@ -1,0 +1,131 @@
+package s3
+
+import (
+	"cmp"
+	"crypto/md5" //nolint:gosec // Only for its Size.
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/checksum"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+var completionSchema = s3xml.Schema{
+	"CompleteMultipartUpload": {"Part"},
+	// Some clients send back the elements of ListParts.
+	"Part": append(checksum.ListElementNames(), "PartNumber", "ETag", "Size", "LastModified"),
+}
+
+func completeUpload(r *request) error {
+	id, err := parseUploadID(r.Query.Get("uploadId"))
+	if err != nil {
+		return err
+	}
+	var completion gateway.Completion
+	if completion.Condition, err = parseWriteCondition(r.Headers); err != nil {
+		return err
+	}
+	// The x-amz-checksum-* headers of this operation describe the object, not the request body.
+	bodyHeaders := slices.DeleteFunc(slices.Clone(r.Headers), func(header object.Pair) bool { return header.Name != "content-md5" })
+	document, err := r.readDocument("CompleteMultipartUpload", completionSchema, maxLargeDocumentSize, bodyHeaders)
+	if err != nil {
+		return err
+	}
+	if document == nil || len(document.Children) == 0 {
+		return newMalformedXMLError("<CompleteMultipartUpload> lists no parts")
+	}
+	if completion.Parts, err = parsePartReferences(document.Children); err != nil {
+		return err
+	}
+	completion.ComputeChecksum = func(upload *gateway.Upload, parts []gateway.UploadedPart) (object.Checksum, error) {
+		if err := cmp.Or(r.authorizeUpload(upload), r.verifyParts(document.Children, parts)); err != nil {
+			return object.Checksum{}, err
+		}
+		return r.computeObjectChecksum(upload.Checksum, parts)
+	}
+	result, err := r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion)
+	if err != nil {
+		return err
+	}
+	r.addVersionHeader(result.Version)
+	xml := r.startXML("CompleteMultipartUploadResult")
+	xml.AddString("Location", r.getObjectURL())
+	xml.AddString("Bucket", r.bucketName)
+	xml.AddString("Key", r.key)
+	xml.AddString("ETag", quoteETag(result.ETag))
+	r.addChecksumElements(result.Checksum, len(completion.Parts))
+	return r.sendXML()
+}
+
+func parsePartReferences(elements []s3xml.Element) ([]gateway.PartReference, error) {
+	references := make([]gateway.PartReference, len(elements))
+	for index, element := range elements {
+		number, err := parsePartNumber(strings.TrimSpace(element.GetText("PartNumber")))
+		if err != nil {
+			return nil, err
+		}
+		etag := element.GetText("ETag")
+		digest, err := hex.DecodeString(unquoteETag(etag))
+		if err != nil || len(digest) != md5.Size {
+			return nil, s3error.New(s3error.InvalidPart, "The ETag %q of part %d is not an MD5.", etag, number)
+		}
+		references[index] = gateway.PartReference{Number: number, MD5: [md5.Size]byte(digest)}
+	}
+	return references, nil
+}
+
+// verifyParts compares the checksums and the size that the client lists with the stored parts.
+func (r *request) verifyParts(elements []s3xml.Element, parts []gateway.UploadedPart) error {
+	var size int64
+	for index, part := range parts {
+		size += part.Size
+		for _, child := range elements[index].Children {
+			if !strings.HasPrefix(child.Name, "Checksum") || child.Text == "" {
+				continue
+			}
+			if strings.TrimSpace(child.Text) != encodeDigest(part.Checksum) {
+				return s3error.New(s3error.InvalidPart, "%s of part %d is %q, but the uploaded part has %q.",
+					child.Name, part.Number, child.Text, encodeDigest(part.Checksum))
+			}
+		}
+	}
+	if expected, found := r.Headers.Lookup("x-amz-mp-object-size"); found && expected != strconv.FormatInt(size, 10) {
+		return s3error.New(s3error.InvalidRequest, "x-amz-mp-object-size is %q, but the parts have %d bytes.", expected, size)
+	}
+	return nil
+}
+
+// computeObjectChecksum derives the checksum of the object from those of its
+// parts, and verifies it against the client's. kind is the upload's algorithm and type.
+func (r *request) computeObjectChecksum(kind object.Checksum, parts []gateway.UploadedPart) (object.Checksum, error) {
+	claim, err := parseChecksumClaim(r.Headers)
+	if err != nil || claim.algorithm == nil && kind.Algorithm == "" {
+		return object.Checksum{}, err
+	}
+	if kind.Algorithm == "" {
+		return object.Checksum{}, s3error.New(s3error.InvalidRequest, "The request has a %s checksum, but the upload was created without an algorithm.", claim.algorithm.Name)
+	}
+	if err := claim.setAlgorithm(kind.Algorithm); err != nil {
+		return object.Checksum{}, err
+	}
+	if claimed := r.Headers.Get("x-amz-checksum-type"); claimed != "" && !strings.EqualFold(claimed, getChecksumType(kind)) {
+		return object.Checksum{}, s3error.New(s3error.BadDigest, "x-amz-checksum-type is %q, but the upload has %s.", claimed, getChecksumType(kind))
+	}
+	if kind.Composite {
+		hash := claim.algorithm.NewHash()
+		for _, part := range parts {
+			hash.Write(part.Checksum)
+		}
+		kind.Digest = hash.Sum(nil)
+	} else {
+		for _, part := range parts {
+			kind.Digest = claim.algorithm.Combine(kind.Digest, part.Checksum, part.Size)
+		}
+	}
+	return kind, claim.verifyDigest(kind.Digest)
+}

@@ -1,0 +1,244 @@
+package s3
+
+import (
+	"cmp"
+	"net/url"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/checksum"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+// copySource is the object that a copy reads, and the conditions on it.
+type copySource struct {
+	bucketName, key string
+	conditions      readConditions
+}
+
+// copyOptions holds the headers of CopyObject that describe the destination.
+type copyOptions struct {
+	metadata        gateway.Metadata
+	replacesHeaders bool
+	replacesTags    bool
+	condition       gateway.Condition
+	algorithm       *checksum.Algorithm
+}
+
+func copyObject(r *request) error {
+	source, err := parseCopySource(r.Headers)
+	if err != nil {
+		return err
+	}
+	options, err := r.parseCopyOptions()
+	if err != nil {
+		return err
+	}
+	var result gateway.WriteResult
+	if source.bucketName == r.bucketName && source.key == r.key {
+		result, err = r.copyOntoItself(&source, &options)
+	} else {
+		result, err = r.copyToOtherKey(&source, &options)
+	}
+	if err != nil {
+		return err
+	}
+	xml := r.startXML("CopyObjectResult")
+	xml.AddTime("LastModified", result.ModifiedAt)
+	xml.AddString("ETag", quoteETag(result.ETag))
+	r.addChecksumElements(result.Checksum, 0)
+	return r.sendXML()
+}
+
+// copyOntoItself edits metadata and never writes the content register. A new
+// primary may hold stale bytes, and they must not supersede a newer upload
+// that has yet to drain.
+func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
+	if !options.replacesHeaders {
+		return gateway.WriteResult{}, s3error.New(s3error.InvalidRequest, "A copy of an object onto itself needs x-amz-metadata-directive REPLACE.")
+	}
+	if err := r.checkExpectedOwner("x-amz-source-expected-bucket-owner", r.bucket); err != nil {
+		return gateway.WriteResult{}, err
+	}
+	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
+	if options.replacesTags {
+		edit.Registers |= object.TagsRegister
+		edit.Tags = options.metadata.Tags
+	}
+	if !r.isBucketOwner() || source.conditions != (readConditions{}) || options.algorithm != nil {
+		if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+			return gateway.WriteResult{}, err
+		}
+		record, err := r.readRecord(object.PermissionRead)
+		if err == nil {
+			err = source.checkConditions(record)
+		}
+		if err != nil {
+			return gateway.WriteResult{}, err
+		}
+		if options.algorithm != nil && options.algorithm.Name != record.Content.Checksum.Algorithm {
+			return gateway.WriteResult{}, newNotImplementedError("Changing the checksum algorithm by copying an object onto itself")
+		}
+		options.condition.Observed = record
+	}
+	return r.editObject(edit, options.condition)
+}
+
+func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
+	stored, canReadTags, err := r.readCopySource(source)
+	if err != nil {
+		return gateway.WriteResult{}, err
+	}
+	record, metadata := &stored.Record, options.metadata
+	if !options.replacesHeaders {
+		metadata.Headers = record.Headers.Values
+	}
+	if !options.replacesTags {
+		if metadata.Tags = record.Tags.Values; len(metadata.Tags) > 0 && !canReadTags {
+			return gateway.WriteResult{}, s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")
+		}
+	}
+	algorithm := cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
+	var result gateway.WriteResult
+	err = r.copyRange(stored, byteRange{0, record.Content.Size}, algorithm, func(body gateway.Body) (err error) {
+		result, err = r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition)
+		return err
+	})
+	if err == nil {
+		r.addVersionHeader(result.Version)
+	}
+	return result, err
+}
+
+func copyPart(r *request) error {
+	source, err := parseCopySource(r.Headers)
+	if err != nil {
+		return err
+	}
+	upload, number, err := r.preparePart()
+	if err != nil {
+		return err
+	}
+	stored, _, err := r.readCopySource(&source)
+	if err != nil {
+		return err
+	}
+	selected, err := parseCopyRange(r.Headers, stored.Record.Content.Size)
+	if err != nil {
+		return err
+	}
+	var part gateway.UploadedPart
+	err = r.copyRange(stored, selected, checksum.FindAlgorithm(upload.Checksum.Algorithm), func(body gateway.Body) (err error) {
+		part, err = r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	xml := r.startXML("CopyPartResult")
+	xml.AddTime("LastModified", part.ModifiedAt)
+	xml.AddString("ETag", quoteETag(getPartETag(&part)))
+	r.addDigestElement(upload.Checksum.Algorithm, part.Checksum)
+	return r.sendXML()
+}
+
+// copyRange passes a range of stored to write. It has its own bodyReader, so
+// that a copy can be attempted again, unlike a write of the HTTP body.
+func (r *request) copyRange(stored *gateway.Object, selected byteRange, algorithm *checksum.Algorithm, write func(gateway.Body) error) error {
+	reader := &bodyReader{expectedSize: selected.length, claim: checksumClaim{algorithm: algorithm}}
+	body, err := reader.getContent()
+	if err != nil {
+		return s3error.New(s3error.InvalidRequest, "The copy source has %d bytes; the limit is %d. Use a multipart copy.", selected.length, gateway.MaxBodySize)
+	}
+	source, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	reader.source = source
+	return write(body)
+}
+
+// readCopySource returns the source if the user may read it and its conditions hold.
+func (r *request) readCopySource(source *copySource) (stored *gateway.Object, canReadTags bool, err error) {
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return nil, false, err
+	}
+	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, source.bucketName)
+	if err != nil {
+		return nil, false, err
+	}
+	if err := r.checkExpectedOwner("x-amz-source-expected-bucket-owner", bucket); err != nil {
+		return nil, false, err
+	}
+	if stored, err = r.readObject(bucket, source.key); err != nil {
+		return nil, false, err
+	}
+	return stored, r.hasObjectPermission(bucket, &stored.Record, tagPermission), source.checkConditions(&stored.Record)
+}
+
+func (s *copySource) checkConditions(record *object.Record) error {
+	if isModified, err := s.conditions.evaluateRecord(record, record.Content.GetETag()); err != nil || !isModified {
+		return gateway.ErrPreconditionFailed
+	}
+	return nil
+}
+
+func parseCopySource(headers auth.Fields) (copySource, error) {
+	header := headers.Get(copySourceHeader)
+	rawPath, versionID, _ := strings.Cut(header, "?versionId=")
+	path, err := url.PathUnescape(rawPath)
+	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-")}
+	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.bucketName == "" || source.key == "" {
+		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)
+	}
+	return source, cmp.Or(validateKey(source.key), validateVersionID(versionID))
+}
+
+func (r *request) parseCopyOptions() (options copyOptions, err error) {
+	if r.Headers.Has("x-amz-copy-source-range") {
+		return options, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range is valid only in UploadPartCopy.")
+	}
+	if options.metadata, err = r.parseMetadata(r.Headers); err != nil {
+		return options, err
+	}
+	if options.replacesHeaders, err = parseDirective(r.Headers, "x-amz-metadata-directive"); err != nil {
+		return options, err
+	}
+	if options.replacesTags, err = parseDirective(r.Headers, "x-amz-tagging-directive"); err != nil {
+		return options, err
+	}
+	if options.condition, err = parseWriteCondition(r.Headers); err != nil {
+		return options, err
+	}
+	claim, err := parseChecksumClaim(r.Headers)
+	options.algorithm = claim.algorithm
+	return options, err
+}
+
+func parseDirective(headers auth.Fields, name string) (isReplace bool, err error) {
+	directive := headers.Get(name)
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, s3error.New(s3error.InvalidArgument, "%s %q is neither COPY nor REPLACE.", name, directive)
+	}
+	return directive == "REPLACE", nil
+}
+
+// parseCopyRange is stricter than parseRange: both ends must be given and lie within the source.
+func parseCopyRange(headers auth.Fields, size int64) (byteRange, error) {
+	header, found := headers.Lookup("x-amz-copy-source-range")
+	if !found {
+		return byteRange{0, size}, nil
+	}
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, hasFirst := parseOffset(firstText)
+	last, hasLast := parseOffset(lastText)
+	if !hasUnit || !hasFirst || !hasLast || first > last || last >= size {
+		return byteRange{}, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=first-last within the source's %d bytes.", header, size)
+	}
+	return byteRange{first, last - first + 1}, nil
+}

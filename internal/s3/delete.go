@@ -1,0 +1,98 @@
+package s3
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+const maxDeletionCount = 1000
+
+var deleteSchema = s3xml.Schema{"Delete": {"Object", "Quiet"}, "Object": {"Key", "VersionId", "ETag"}}
+
+func deleteObject(r *request) error {
+	condition, err := parseWriteCondition(r.Headers)
+	if err != nil {
+		return err
+	}
+	if condition.IfAbsent {
+		return newNotImplementedError("DELETE with If-None-Match")
+	}
+	result, err := r.server.gateway.DeleteObject(r.server.ctx, r.bucket, r.key, condition)
+	if err != nil {
+		return err
+	}
+	r.addVersionHeader(result.Version)
+	return r.sendNoContent()
+}
+
+// deleteObjects reports the version of each tombstone in an EpochstoreVersion
+// element, which other clients ignore.
+func deleteObjects(r *request) error {
+	document, err := r.readRequiredDocument("Delete", deleteSchema, maxLargeDocumentSize)
+	if err != nil {
+		return err
+	}
+	deletions, err := parseDeletions(document)
+	if err != nil {
+		return err
+	}
+	// A refusal of the whole request is a 503, which clients retry. They do not
+	// retry the errors inside a 200.
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return err
+	}
+	results := r.server.gateway.DeleteObjects(r.server.ctx, r.bucket, deletions)
+	if err := r.findCommonRefusal(results); err != nil {
+		return err
+	}
+	isQuiet := strings.EqualFold(strings.TrimSpace(document.GetText("Quiet")), "true")
+	xml := r.startXML("DeleteResult")
+	for index, result := range results {
+		if result.Err != nil {
+			protocolError := r.convertError(result.Err)
+			xml.OpenElement("Error")
+			xml.AddString("Key", deletions[index].Name)
+			xml.AddString("Code", string(protocolError.Code))
+			xml.AddString("Message", protocolError.Message)
+			xml.CloseElement()
+		} else if !isQuiet {
+			xml.OpenElement("Deleted")
+			xml.AddString("Key", deletions[index].Name)
+			xml.AddString("EpochstoreVersion", result.Version.String())
+			xml.CloseElement()
+		}
+	}
+	return r.sendXML()
+}
+
+// findCommonRefusal returns an error if every deletion was refused with a 503.
+func (r *request) findCommonRefusal(results []gateway.DeletionResult) error {
+	for _, result := range results {
+		if result.Err == nil || r.convertError(result.Err).Code.GetStatus() != http.StatusServiceUnavailable {
+			return nil
+		}
+	}
+	return results[0].Err
+}
+
+func parseDeletions(document *s3xml.Element) ([]gateway.Deletion, error) {
+	var deletions []gateway.Deletion
+	for _, element := range document.Children {
+		if element.Name != "Object" {
+			continue
+		}
+		key := element.GetText("Key")
+		if err := cmp.Or(validateKey(key), validateVersionID(element.GetText("VersionId"))); err != nil {
+			return nil, err
+		}
+		deletions = append(deletions, gateway.Deletion{Name: key, Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}})
+	}
+	if len(deletions) == 0 || len(deletions) > maxDeletionCount {
+		return nil, newMalformedXMLError("<Delete> has %d objects; expected 1 to %d", len(deletions), maxDeletionCount)
+	}
+	return deletions, nil
+}

@@ -1,0 +1,168 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+const (
+	healthPathPrefix = "/_epochstore/health/" // No bucket name contains an underscore.
+	// maxAttemptCount bounds the repetitions of a request whose bucket or
+	// object changed between its authorization and its effect.
+	maxAttemptCount = 8
+	// maxDiscardedBodySize is how much of an unread body fasthttp discards to
+	// keep a connection open.
+	maxDiscardedBodySize = 256 << 10
+)
+
+func (s *Server) handleRequest(http *fasthttp.RequestCtx) {
+	r := s.acquireRequest(http)
+	r.finishResponse(r.serveRequest())
+	s.releaseRequest(r)
+}
+
+// handleExpectation answers "Expect: 100-continue", so that a client that
+// would be refused does not send its body. handleRequest repeats the checks.
+func (s *Server) handleExpectation(http *fasthttp.RequestCtx) int {
+	r := s.acquireRequest(http)
+	defer s.releaseRequest(r)
+	err := r.parseHead()
+	if err == nil {
+		err = r.identifyRequest()
+	}
+	if err == nil {
+		err = r.authorizeBucket()
+	}
+	if err == nil && r.operation.isWrite() {
+		err = s.gateway.CheckWritable(s.ctx)
+	}
+	if err == nil && r.operation.name == "PutObject" {
+		_, _, err = r.preparePut()
+	}
+	if err == nil {
+		return fasthttp.StatusContinue
+	}
+	getConnection(http).hasUnreadBody.Store(true)
+	r.finishResponse(err)
+	return http.Response.StatusCode()
+}
+
+// handleParseError answers a request that is not valid HTTP. It does not quote
+// cause, which may contain credentials.
+func (s *Server) handleParseError(http *fasthttp.RequestCtx, cause error) {
+	r := s.acquireRequest(http)
+	defer s.releaseRequest(r)
+	err := s3error.New(s3error.InvalidRequest, "The request is not valid HTTP/1.1, or it ends early.")
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
+		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "The request line and headers exceed %d bytes.", maxHeaderSize)
+	} else if errors.Is(cause, os.ErrDeadlineExceeded) {
+		err = newTimeoutError(s.options.ClientTimeout)
+	}
+	getConnection(http).hasUnreadBody.Store(err.Code != s3error.RequestTimeout)
+	r.sendError(err)
+	r.addCommonHeaders()
+}
+
+func (r *request) serveRequest() (err error) {
+	defer func() { // fasthttp does not recover, and one request must not stop the node.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	if err := r.parseHead(); err != nil {
+		return err
+	}
+	if check, found := strings.CutPrefix(r.Path, healthPathPrefix); found && r.HostBucket == "" {
+		return r.answerHealthCheck(check)
+	}
+	if err := r.identifyRequest(); err != nil {
+		return err
+	}
+	for attempt := 1; ; attempt++ {
+		err := r.runOperation()
+		isStale := errors.Is(err, gateway.ErrBucketChanged) || errors.Is(err, gateway.ErrRecordChanged)
+		if !isStale || attempt == maxAttemptCount || r.body.isStarted && r.document == nil {
+			return err
+		}
+	}
+}
+
+// identifyRequest determines the user and the operation.
+func (r *request) identifyRequest() (err error) {
+	if r.Method == preflightOperation.method && r.bucketName != "" {
+		r.operation = &preflightOperation
+		return nil
+	}
+	if r.identity, err = r.server.verifier.Authenticate(&r.Request); err != nil {
+		return err
+	}
+	if err := r.selectOperation(); err != nil {
+		return err
+	}
+	return checkHeaders(r.Headers)
+}
+
+// runOperation makes one attempt. A read is bracketed by lease checks, so that
+// it is labelled primary only if the node was primary throughout.
+func (r *request) runOperation() error {
+	if err := r.authorizeBucket(); err != nil {
+		return err
+	}
+	connection := getConnection(r.http)
+	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())
+	defer connection.isBusy.Store(false)
+	if r.operation.isWrite() {
+		return r.operation.handle(r)
+	}
+	begun, err := r.server.control.BeginRead(r.server.ctx)
+	if err != nil {
+		return err
+	}
+	r.bucket.Cluster = begun.Cluster
+	err = r.operation.handle(r)
+	r.role = r.server.control.ConfirmRead(begun)
+	return err
+}
+
+func (r *request) finishResponse(err error) {
+	if err != nil {
+		r.sendError(err)
+	}
+	if length := r.http.Request.Header.ContentLength(); !r.body.isAtEnd && (length == -1 || length > maxDiscardedBodySize) {
+		r.http.SetConnectionClose()
+		getConnection(r.http).hasUnreadBody.Store(true)
+	}
+	r.addCORSHeaders()
+	r.addCommonHeaders()
+	if !strings.HasPrefix(r.Path, healthPathPrefix) {
+		r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), r.getElapsedTime(), r.body.size, r.getResponseSize())
+	}
+}
+
+func (r *request) getResponseSize() int64 {
+	if r.http.Response.IsBodyStream() {
+		return int64(r.http.Response.Header.ContentLength())
+	}
+	return int64(len(r.http.Response.Body()))
+}
+
+// answerHealthCheck serves load balancers, without authentication.
+func (r *request) answerHealthCheck(check string) error {
+	switch {
+	case check != "live" && check != "primary":
+		return s3error.New(s3error.NoSuchKey, "The health checks are %slive and %[1]sprimary.", healthPathPrefix)
+	case check == "primary" && !r.server.control.IsPrimary():
+		return control.ErrNotPrimary
+	}
+	r.http.SuccessString("text/plain", check+"\n")
+	return nil
+}

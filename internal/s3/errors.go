@@ -1,0 +1,108 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+// errorCodes maps internal errors to S3's. The first match wins, so an unknown
+// outcome (500) is never reported as a refusal (503), which promises no effect.
+var errorCodes = []struct {
+	err  error
+	code s3error.Code
+}{
+	{gateway.ErrOutcomeUnknown, s3error.InternalError},
+	{control.ErrOutcomeUnknown, s3error.InternalError},
+
+	{gateway.ErrNoSuchKey, s3error.NoSuchKey},
+	{gateway.ErrNoSuchBucket, s3error.NoSuchBucket},
+	{gateway.ErrNoSuchUpload, s3error.NoSuchUpload},
+	{gateway.ErrBucketNotEmpty, s3error.BucketNotEmpty},
+	{gateway.ErrPreconditionFailed, s3error.PreconditionFailed},
+	{gateway.ErrInvalidPart, s3error.InvalidPart},
+	{gateway.ErrInvalidPartOrder, s3error.InvalidPartOrder},
+	{gateway.ErrPartTooSmall, s3error.EntityTooSmall},
+	{gateway.ErrBodyTooLarge, s3error.EntityTooLarge},
+	{gateway.ErrIncompleteBody, s3error.IncompleteBody},
+	{gateway.ErrRecordChanged, s3error.SlowDown},
+	{gateway.ErrOverloaded, s3error.SlowDown},
+	{gateway.ErrDiskFull, s3error.InsufficientStorage},
+	{gateway.ErrBucketChanged, s3error.ServiceUnavailable},
+	{gateway.ErrNotPrimary, s3error.ServiceUnavailable},
+	{gateway.ErrUndrained, s3error.ServiceUnavailable},
+	{gateway.ErrUnavailable, s3error.ServiceUnavailable},
+
+	{control.ErrNoSuchBucket, s3error.NoSuchBucket},
+	{control.ErrBucketExists, s3error.BucketAlreadyExists},
+	{control.ErrBucketOwned, s3error.BucketAlreadyOwnedByYou},
+	{control.ErrTooManyBuckets, s3error.TooManyBuckets},
+	{control.ErrConflict, s3error.OperationAborted},
+	{control.ErrInvalid, s3error.InvalidArgument},
+	{control.ErrNoSuchUser, s3error.InvalidArgument},
+	{control.ErrNotPrimary, s3error.ServiceUnavailable},
+	{control.ErrUndrained, s3error.ServiceUnavailable},
+	{control.ErrUnavailable, s3error.ServiceUnavailable},
+}
+
+var errAccessDenied = s3error.New(s3error.AccessDenied, "Access Denied.")
+
+// convertError returns the S3 error for err.
+func (r *request) convertError(err error) *s3error.Error {
+	if protocolError, ok := errors.AsType[*s3error.Error](err); ok {
+		return protocolError
+	}
+	for _, entry := range errorCodes {
+		if errors.Is(err, entry.err) {
+			return &s3error.Error{Code: entry.code, Message: r.describeError(err)}
+		}
+	}
+	if !errors.Is(err, context.Canceled) {
+		r.server.options.Logger.Error("S3 request failed", "request_id", string(r.appendID(nil)),
+			"operation", r.operation.name, "bucket", r.bucketName, "key", r.key, "error", err)
+	}
+	return s3error.New(s3error.InternalError, "The request failed. The log of node %s has the cause.", r.server.options.Node)
+}
+
+func (r *request) describeError(err error) string {
+	message := err.Error()
+	message = strings.ToUpper(message[:1]) + message[1:] + "."
+	switch {
+	case errors.Is(err, gateway.ErrNotPrimary):
+		message += " The last known primary is cluster " + r.server.control.GetRole().Primary.String() + "."
+	case errors.Is(err, gateway.ErrNoSuchUpload):
+		message += " It was completed, aborted or expired, or was started before a failover. Start a new upload."
+	}
+	return message
+}
+
+func (r *request) sendError(err error) {
+	protocolError := r.convertError(err)
+	status := protocolError.Code.GetStatus()
+	r.http.SetStatusCode(status)
+	if status == fasthttp.StatusServiceUnavailable {
+		r.addHeader("Retry-After", "1")
+	}
+	r.xml.Reset("Error")
+	r.xml.AddString("Code", string(protocolError.Code))
+	r.xml.AddString("Message", strings.ToValidUTF8(protocolError.Message, "\uFFFD"))
+	r.xml.AddOptional("Resource", string(auth.AppendEscaped(nil, r.Path, true)))
+	r.xml.AddString("RequestId", string(r.appendID(r.scratch[:0])))
+	r.xml.AddString("HostId", r.server.options.Node.String())
+	_ = r.sendXML()
+}
+
+func newNotImplementedError(format string, arguments ...any) error {
+	return s3error.New(s3error.NotImplemented, format+" is not implemented.", arguments...)
+}
+
+func newMalformedXMLError(format string, arguments ...any) error {
+	return s3error.New(s3error.MalformedXML, "The XML document is invalid: "+format+".", arguments...)
+}

@@ -1,0 +1,206 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+// selection is the part of an object that a GET or HEAD asks for.
+type selection struct {
+	byteRange
+	etag       string
+	isModified bool // If false, the answer is 304.
+	isPartial  bool
+	part       *object.Part // Set if partNumber selects a part of a multipart upload.
+}
+
+func getObject(r *request) error {
+	stored, err := r.readObject(r.bucket, r.key)
+	if err != nil {
+		return err
+	}
+	selected, err := r.selectContent(&stored.Record)
+	switch {
+	case err != nil:
+		return err
+	case !selected.isModified || selected.length == 0:
+	case stored.Record.Content.IsInline():
+		r.http.Response.SetBodyRaw(stored.GetInlineBody()[selected.offset:][:selected.length])
+	default:
+		if err := r.streamRange(stored, selected.byteRange); err != nil {
+			return err
+		}
+	}
+	r.addObjectHeaders(&stored.Record, &selected)
+	return nil
+}
+
+func headObject(r *request) error {
+	record, err := r.readRecord(object.PermissionRead)
+	if err != nil {
+		return err
+	}
+	selected, err := r.selectContent(record)
+	if err != nil {
+		return err
+	}
+	r.addObjectHeaders(record, &selected)
+	r.http.Response.Header.SetContentLength(int(selected.length))
+	return nil
+}
+
+// streamRange makes a range of a chunked object the response body. It waits
+// for the first byte, because a failure after the status line can only cut
+// the connection.
+func (r *request) streamRange(stored *gateway.Object, selected byteRange) error {
+	reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
+	if err != nil {
+		return err
+	}
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(reader, first); err != nil {
+		_ = reader.Close()
+		return err
+	}
+	r.http.SetBodyStream(&responseStream{Reader: io.MultiReader(bytes.NewReader(first), reader), Closer: reader}, int(selected.length))
+	return nil
+}
+
+type responseStream struct {
+	io.Reader
+	io.Closer
+}
+
+// WriteTo passes whole chunks to the socket, without an intermediate buffer.
+func (s *responseStream) WriteTo(writer io.Writer) (int64, error) { return io.Copy(writer, s.Reader) }
+
+// selectContent evaluates the conditions, the range and the part number of a read.
+func (r *request) selectContent(record *object.Record) (selected selection, err error) {
+	if err := r.validateOverrides(); err != nil {
+		return selected, err
+	}
+	content := &record.Content
+	selected.etag = content.GetETag()
+	conditions := parseReadConditions(r.Headers, "if-")
+	if selected.isModified, err = conditions.evaluateRecord(record, selected.etag); !selected.isModified {
+		return selected, err
+	}
+	rangeHeader := r.Headers.Get("range")
+	if r.Query.Has("partNumber") {
+		if rangeHeader != "" {
+			return selected, s3error.New(s3error.InvalidRequest, "A request cannot have both Range and partNumber.")
+		}
+		return selected, r.selectPart(content, &selected)
+	}
+	if validator, found := r.Headers.Lookup("if-range"); found && unquoteETag(validator) != selected.etag {
+		if seconds, isTime := parseSeconds(validator); !isTime || seconds != record.Headers.ModifiedAt/1000 {
+			rangeHeader = ""
+		}
+	}
+	if selected.byteRange, selected.isPartial, err = parseRange(rangeHeader, content.Size); err != nil {
+		r.addHeader("Content-Range", "bytes */"+strconv.FormatInt(content.Size, 10))
+	}
+	return selected, err
+}
+
+// selectPart selects by position among the parts of the completed object. An
+// object that was not uploaded in parts has one.
+func (r *request) selectPart(content *object.Content, selected *selection) error {
+	number, err := parsePartNumber(r.Query.Get("partNumber"))
+	if err != nil {
+		return err
+	}
+	partCount := 1
+	if content.Upload != nil {
+		partCount = len(content.Parts)
+	}
+	if int(number) > partCount {
+		return s3error.New(s3error.InvalidPartNumber, "partNumber is %d, but the object has %d parts.", number, partCount)
+	}
+	selected.length = content.Size
+	if content.Upload != nil {
+		for _, part := range content.Parts[:number-1] {
+			selected.offset += part.Size
+		}
+		selected.part = &content.Parts[number-1]
+		selected.length = selected.part.Size
+	}
+	selected.isPartial = selected.length > 0
+	return nil
+}
+
+const overridePrefix = "response-"
+
+// validateOverrides requires a signature for response-* parameters, so that
+// nobody can have a public file served as text/html.
+func (r *request) validateOverrides() error {
+	for _, parameter := range r.Query {
+		if !strings.HasPrefix(parameter.Name, overridePrefix) {
+			continue
+		}
+		if r.identity.User == "" {
+			return s3error.New(s3error.InvalidRequest, "An anonymous request cannot use %s.", parameter.Name)
+		}
+		if err := validateHeader(parameter); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
+	r.addETagHeader(selected.etag)
+	r.addLastModifiedHeader(record)
+	r.addVersionsHeader(record)
+	r.addStoredHeaders(record.Headers.Values)
+	if !selected.isModified {
+		r.http.SetStatusCode(fasthttp.StatusNotModified)
+		return
+	}
+	r.addHeader("Accept-Ranges", "bytes")
+	if len(record.Tags.Values) > 0 && r.hasObjectPermission(r.bucket, record, tagPermission) {
+		r.addHeader("x-amz-tagging-count", strconv.Itoa(len(record.Tags.Values)))
+	}
+	content := &record.Content
+	if selected.isPartial {
+		r.http.SetStatusCode(fasthttp.StatusPartialContent)
+		r.addHeader("Content-Range", selected.formatContentRange(content.Size))
+	}
+	if selected.part != nil {
+		r.addHeader("x-amz-mp-parts-count", strconv.Itoa(len(content.Parts)))
+	}
+	// Clients verify a checksum against the bytes that they receive, so a range gets none.
+	if strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
+		if selected.part != nil {
+			r.addDigestHeader(content.Checksum.Algorithm, encodeDigest(selected.part.Checksum))
+		} else if selected.length == content.Size {
+			r.addChecksumHeaders(content.Checksum, len(content.Parts))
+		}
+	}
+}
+
+func (r *request) addLastModifiedHeader(record *object.Record) {
+	r.addHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.UnixMilli(record.Headers.ModifiedAt)))
+}
+
+func (r *request) addStoredHeaders(stored []object.Pair) {
+	r.http.SetContentType(defaultContentType)
+	for _, header := range stored {
+		r.addHeader(cmp.Or(getStandardHeaderName(header.Name), header.Name), header.Value)
+	}
+	for _, parameter := range r.Query {
+		if name, found := strings.CutPrefix(parameter.Name, overridePrefix); found && getStandardHeaderName(name) != "" {
+			r.http.Response.Header.Set(getStandardHeaderName(name), parameter.Value)
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package s3
+
+import (
+	"encoding/hex"
+	"strconv"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+func createUpload(r *request) error {
+	metadata, err := r.parseMetadata(r.Headers)
+	if err != nil {
+		return err
+	}
+	claim, err := parseChecksumClaim(r.Headers)
+	if err != nil {
+		return err
+	}
+	var checksum object.Checksum
+	if checksumType := r.Headers.Get("x-amz-checksum-type"); claim.algorithm != nil {
+		checksum.Algorithm = claim.algorithm.Name
+		if checksum.Composite, err = parseChecksumType(claim.algorithm, checksumType); err != nil {
+			return err
+		}
+	} else if checksumType != "" {
+		return s3error.New(s3error.InvalidRequest, "x-amz-checksum-type requires x-amz-checksum-algorithm.")
+	}
+	id, err := r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum)
+	if err != nil {
+		return err
+	}
+	if checksum.Algorithm != "" {
+		r.addHeader("x-amz-checksum-algorithm", checksum.Algorithm)
+		r.addHeader("x-amz-checksum-type", getChecksumType(checksum))
+	}
+	xml := r.startXML("InitiateMultipartUploadResult")
+	xml.AddString("Bucket", r.bucketName)
+	xml.AddString("Key", r.key)
+	xml.AddString("UploadId", formatUploadID(id))
+	return r.sendXML()
+}
+
+func uploadPart(r *request) error {
+	body, err := r.openContent()
+	if err != nil {
+		return err
+	}
+	upload, number, err := r.preparePart()
+	if err != nil {
+		return err
+	}
+	if upload.Checksum.Algorithm != "" {
+		if err := r.body.claim.setAlgorithm(upload.Checksum.Algorithm); err != nil {
+			return err
+		}
+	}
+	part, err := r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body)
+	if err != nil {
+		return err
+	}
+	r.addETagHeader(getPartETag(&part))
+	r.addDigestHeader(r.body.digests.Checksum.Algorithm, encodeDigest(r.body.digests.Checksum.Digest))
+	return nil
+}
+
+func abortUpload(r *request) error {
+	upload, err := r.readUploadForWrite()
+	if err != nil {
+		return err
+	}
+	if err := r.server.gateway.AbortUpload(r.server.ctx, r.bucket, r.key, upload.ID); err != nil {
+		return err
+	}
+	return r.sendNoContent()
+}
+
+func listParts(r *request) error {
+	id, err := parseUploadID(r.Query.Get("uploadId"))
+	if err != nil {
+		return err
+	}
+	limit, err := parseCount(r.Query, "max-parts", maxPageSize, maxPageSize)
+	if err != nil {
+		return err
+	}
+	marker, err := parseCount(r.Query, "part-number-marker", 0, gateway.MaxPartCount)
+	if err != nil {
+		return err
+	}
+	page, err := r.server.gateway.ListParts(r.server.ctx, r.bucket, r.key, id, uint16(marker), limit)
+	if err != nil {
+		return err
+	}
+	upload := &page.Upload
+	if err := r.authorizeUpload(upload); err != nil {
+		return err
+	}
+	xml := r.startXML("ListPartsResult")
+	xml.AddString("Bucket", r.bucketName)
+	xml.AddString("Key", r.key)
+	r.addUploadElements(id, upload.Metadata.Owner)
+	xml.AddInteger("PartNumberMarker", int64(marker))
+	xml.AddInteger("MaxParts", int64(limit))
+	xml.AddBoolean("IsTruncated", page.IsTruncated)
+	if upload.Checksum.Algorithm != "" {
+		xml.AddString("ChecksumAlgorithm", upload.Checksum.Algorithm)
+		xml.AddString("ChecksumType", getChecksumType(upload.Checksum))
+	}
+	for _, part := range page.Parts {
+		xml.OpenElement("Part")
+		xml.AddInteger("PartNumber", int64(part.Number))
+		xml.AddTime("LastModified", part.ModifiedAt)
+		xml.AddString("ETag", quoteETag(getPartETag(&part)))
+		xml.AddInteger("Size", part.Size)
+		r.addDigestElement(upload.Checksum.Algorithm, part.Checksum)
+		xml.CloseElement()
+		marker = int(part.Number)
+	}
+	xml.AddInteger("NextPartNumberMarker", int64(marker))
+	return r.sendXML()
+}
+
+func listUploads(r *request) error {
+	list, err := r.parseListing("max-uploads", r.Query.Get("key-marker"))
+	if err != nil {
+		return err
+	}
+	uploadMarker := r.Query.Get("upload-id-marker")
+	if uploadMarker != "" && list.StartAfter != "" {
+		id, err := parseUploadID(uploadMarker)
+		if err != nil {
+			return s3error.New(s3error.InvalidArgument, "upload-id-marker %q is not an upload ID.", uploadMarker)
+		}
+		list.StartAfterUpload = &id
+	}
+	page, err := r.server.gateway.ListUploads(r.server.ctx, r.bucket, list.ListQuery)
+	if err != nil {
+		return err
+	}
+	xml := r.startXML("ListMultipartUploadsResult")
+	xml.AddString("Bucket", r.bucketName)
+	list.addParameters("MaxUploads", page.IsTruncated)
+	list.addName("KeyMarker", list.StartAfter)
+	xml.AddString("UploadIdMarker", uploadMarker)
+	if page.IsTruncated {
+		list.addName("NextKeyMarker", page.LastName)
+		if page.LastUpload != nil {
+			xml.AddString("NextUploadIdMarker", formatUploadID(*page.LastUpload))
+		}
+	}
+	for _, upload := range page.Uploads {
+		xml.OpenElement("Upload")
+		list.addName("Key", upload.Name)
+		r.addUploadElements(upload.ID, upload.Owner)
+		xml.AddTime("Initiated", upload.InitiatedAt)
+		xml.CloseElement()
+	}
+	list.addCommonPrefixes(page.CommonPrefixes)
+	return r.sendXML()
+}
+
+func (r *request) addUploadElements(id object.UploadID, owner object.UserID) {
+	r.xml.AddString("UploadId", formatUploadID(id))
+	r.addUser("Initiator", owner)
+	r.addUser("Owner", owner)
+	r.xml.AddString("StorageClass", storageClass)
+}
+
+// preparePart returns the upload and the part number that the request names.
+func (r *request) preparePart() (upload gateway.Upload, number uint16, err error) {
+	if number, err = parsePartNumber(r.Query.Get("partNumber")); err == nil {
+		upload, err = r.readUploadForWrite()
+	}
+	return upload, number, err
+}
+
+// readUploadForWrite checks the lease first, so that a cluster that is not the
+// primary answers 503 and not NoSuchUpload.
+func (r *request) readUploadForWrite() (gateway.Upload, error) {
+	id, err := parseUploadID(r.Query.Get("uploadId"))
+	if err != nil {
+		return gateway.Upload{}, err
+	}
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return gateway.Upload{}, err
+	}
+	upload, err := r.server.gateway.GetUpload(r.server.ctx, r.bucket, r.key, id)
+	if err != nil {
+		return upload, err
+	}
+	return upload, r.authorizeUpload(&upload)
+}
+
+// authorizeUpload admits the user who started an upload and the owner of the bucket.
+func (r *request) authorizeUpload(upload *gateway.Upload) error {
+	if r.identity.User != upload.Metadata.Owner && !r.isBucketOwner() {
+		return errAccessDenied
+	}
+	return nil
+}
+
+func parsePartNumber(text string) (uint16, error) {
+	number, err := strconv.ParseUint(text, 10, 16)
+	if err != nil || number < 1 || number > gateway.MaxPartCount {
+		return 0, s3error.New(s3error.InvalidArgument, "The part number %q is not an integer from 1 to %d.", text, gateway.MaxPartCount)
+	}
+	return uint16(number), nil
+}
+
+func getPartETag(part *gateway.UploadedPart) string { return hex.EncodeToString(part.MD5[:]) }
+
+func formatUploadID(id object.UploadID) string { return hex.EncodeToString(id[:]) }
+
+func parseUploadID(text string) (object.UploadID, error) {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(object.UploadID{}) {
+		return object.UploadID{}, gateway.ErrNoSuchUpload
+	}
+	return object.UploadID(decoded), nil
+}

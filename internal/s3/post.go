@@ -1,0 +1,176 @@
+package s3
+
+import (
+	"cmp"
+	"io"
+	"math"
+	"mime"
+	"mime/multipart"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+// maxFormPrefixSize bounds what a form may send before its file, and so before
+// it is authenticated.
+const maxFormPrefixSize = 64 << 10
+
+// postObject stores the file of a browser form. Fields after the file are ignored, as in S3.
+func postObject(r *request) error {
+	form, file, err := r.readForm()
+	if err != nil {
+		return err
+	}
+	permit, err := r.server.verifier.AuthenticateForm(form, r.bucketName)
+	if err != nil {
+		return err
+	}
+	r.identity = auth.Identity{User: permit.User}
+	if !r.hasBucketPermission(r.bucket, object.PermissionWrite) {
+		return errAccessDenied
+	}
+	getConnection(r.http).isBusy.Store(true)
+	r.key = form.Get("key")
+	headers := convertFormToHeaders(form)
+	if err := cmp.Or(validateKey(r.key), checkHeaders(headers)); err != nil {
+		return err
+	}
+	metadata, err := r.parseFormMetadata(headers)
+	if err != nil {
+		return err
+	}
+	reader := &bodyReader{source: &formFile{part: file, permit: permit}, expectedSize: gateway.UnknownSize}
+	if err := reader.expectDigests(headers); err != nil {
+		return err
+	}
+	body, err := reader.getContent()
+	if err != nil {
+		return err
+	}
+	result, err := r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, gateway.Condition{})
+	if err != nil {
+		return err
+	}
+	r.addPutHeaders(result)
+	return r.sendFormResult(form, quoteETag(result.ETag))
+}
+
+// readForm returns the fields before the file, with lower-case names, and the file.
+func (r *request) readForm() (auth.Fields, *multipart.Part, error) {
+	mediaType, parameters, err := mime.ParseMediaType(r.Headers.Get("content-type"))
+	if err != nil || mediaType != "multipart/form-data" {
+		return nil, nil, s3error.New(s3error.PreconditionFailed, "A POST to a bucket must have the type multipart/form-data.")
+	}
+	if err := r.openBody(); err != nil {
+		return nil, nil, err
+	}
+	limited := &io.LimitedReader{R: &r.body, N: maxFormPrefixSize}
+	parts := multipart.NewReader(limited, parameters["boundary"])
+	var form auth.Fields
+	for {
+		part, err := parts.NextRawPart()
+		if err != nil {
+			return nil, nil, convertFormError(err)
+		}
+		name := strings.ToLower(part.FormName())
+		if name == "file" {
+			limited.N = math.MaxInt64
+			for index := range form {
+				form[index].Value = strings.ReplaceAll(form[index].Value, "${filename}", part.FileName())
+			}
+			return form, part, nil
+		}
+		value, err := io.ReadAll(part)
+		if err != nil {
+			return nil, nil, convertFormError(err)
+		}
+		form = form.Add(name, string(value))
+	}
+}
+
+func convertFormError(err error) error {
+	if s3error.GetCode(err) != "" {
+		return err
+	}
+	return s3error.New(s3error.MalformedPOSTRequest,
+		"The body is not complete multipart/form-data with a field named file in its first %d bytes.", maxFormPrefixSize)
+}
+
+// convertFormToHeaders returns the fields as the headers of an equivalent PUT.
+func convertFormToHeaders(form auth.Fields) auth.Fields {
+	headers := slices.DeleteFunc(slices.Clone(form), func(field object.Pair) bool {
+		return field.Name == "x-amz-algorithm" || field.Name == "x-amz-credential" || field.Name == "x-amz-signature"
+	})
+	if acl, found := form.Lookup("acl"); found {
+		headers = headers.Add("x-amz-acl", acl)
+	}
+	return headers
+}
+
+func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, error) {
+	metadata, err := r.parseMetadata(headers)
+	tagging := headers.Get("tagging")
+	if err != nil || tagging == "" {
+		return metadata, err
+	}
+	document, err := s3xml.Parse(tagging, "Tagging", taggingSchema)
+	if err != nil {
+		return metadata, newMalformedXMLError("%v", err)
+	}
+	metadata.Tags, err = parseTagDocument(&document)
+	return metadata, err
+}
+
+func (r *request) sendFormResult(form auth.Fields, etag string) error {
+	if redirect, err := url.Parse(cmp.Or(form.Get("success_action_redirect"), form.Get("redirect"))); err == nil && redirect.IsAbs() {
+		result := url.Values{"bucket": {r.bucketName}, "key": {r.key}, "etag": {etag}}.Encode()
+		redirect.RawQuery = strings.TrimPrefix(redirect.RawQuery+"&"+result, "&")
+		r.addHeader("Location", redirect.String())
+		r.http.SetStatusCode(fasthttp.StatusSeeOther)
+		return nil
+	}
+	r.addHeader("Location", r.getObjectURL())
+	switch form.Get("success_action_status") {
+	case "200":
+		return nil
+	case "201":
+		r.http.SetStatusCode(fasthttp.StatusCreated)
+		xml := r.startXML("PostResponse")
+		xml.AddString("Location", r.getObjectURL())
+		xml.AddString("Bucket", r.bucketName)
+		xml.AddString("Key", r.key)
+		xml.AddString("ETag", etag)
+		return r.sendXML()
+	default:
+		return r.sendNoContent()
+	}
+}
+
+// formFile reads the file of a form and enforces the policy's content-length-range.
+type formFile struct {
+	part   *multipart.Part
+	permit auth.FormPermit
+	size   int64
+}
+
+func (f *formFile) Read(buffer []byte) (int, error) {
+	count, err := f.part.Read(buffer)
+	f.size += int64(count)
+	switch {
+	case f.size > f.permit.MaxSize:
+		return 0, s3error.New(s3error.EntityTooLarge, "The file exceeds the policy's maximum of %d bytes.", f.permit.MaxSize)
+	case err == io.EOF && f.size < f.permit.MinSize:
+		return 0, s3error.New(s3error.EntityTooSmall, "The file has %d bytes; the policy's minimum is %d.", f.size, f.permit.MinSize)
+	case err != nil && err != io.EOF:
+		return 0, convertFormError(err)
+	}
+	return count, err
+}

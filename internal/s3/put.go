@@ -1,0 +1,56 @@
+package s3
+
+import (
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3error"
+)
+
+func putObject(r *request) error {
+	body, metadata, err := r.preparePut()
+	if err != nil {
+		return err
+	}
+	condition, err := parseWriteCondition(r.Headers)
+	if err != nil {
+		return err
+	}
+	result, err := r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition)
+	if err != nil {
+		return err
+	}
+	r.addPutHeaders(result)
+	return nil
+}
+
+// preparePut validates the headers of PutObject without reading the body.
+func (r *request) preparePut() (gateway.Body, gateway.Metadata, error) {
+	metadata, err := r.parseMetadata(r.Headers)
+	if err != nil {
+		return gateway.Body{}, metadata, err
+	}
+	body, err := r.openContent()
+	return body, metadata, err
+}
+
+// openContent returns the HTTP body as the content of an object or a part.
+func (r *request) openContent() (gateway.Body, error) {
+	if r.Headers.Has("content-range") {
+		return gateway.Body{}, newNotImplementedError("A write with Content-Range")
+	}
+	if r.http.RequestBodyStream() == nil && !r.http.Request.MayContinue() {
+		return gateway.Body{}, s3error.New(s3error.MissingContentLength, "The request has neither Content-Length nor Transfer-Encoding.")
+	}
+	if err := r.openBody(); err != nil {
+		return gateway.Body{}, err
+	}
+	if err := r.body.expectDigests(r.Headers); err != nil {
+		return gateway.Body{}, err
+	}
+	return r.body.getContent()
+}
+
+func (r *request) addPutHeaders(result gateway.WriteResult) {
+	r.addETagHeader(result.ETag)
+	r.addChecksumHeaders(result.Checksum, 0)
+	r.addVersionHeader(result.Version)
+}

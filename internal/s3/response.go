@@ -1,0 +1,106 @@
+package s3
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+const (
+	nullVersionID = "null"
+	storageClass  = "STANDARD"
+	// maxPooledDocumentSize keeps the buffers of large listings out of the pool.
+	maxPooledDocumentSize = 64 << 10
+)
+
+func (r *request) addHeader(name, value string) { r.http.Response.Header.Add(name, value) }
+
+// addHeaderBytes adds a value that was built by appending to r.scratch[:0].
+func (r *request) addHeaderBytes(name string, value []byte) {
+	r.http.Response.Header.AddBytesV(name, value)
+}
+
+func (r *request) addETagHeader(etag string) {
+	r.addHeaderBytes("ETag", append(append(append(r.scratch[:0], '"'), etag...), '"'))
+}
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+// addVersionHeader reports the version that a write was given.
+func (r *request) addVersionHeader(version object.Version) {
+	r.addHeaderBytes("x-epochstore-version", version.Append(r.scratch[:0]))
+}
+
+// addVersionsHeader reports the versions of the registers that a read saw.
+func (r *request) addVersionsHeader(record *object.Record) {
+	value := r.scratch[:0]
+	for _, version := range record.GetVersions() {
+		value = append(version.Append(value), ',')
+	}
+	r.addHeaderBytes("x-epochstore-versions", value[:len(value)-1])
+}
+
+// addCommonHeaders adds the headers that every response has.
+func (r *request) addCommonHeaders() {
+	role := r.role
+	if role == (control.RoleStatus{}) {
+		role = r.server.control.GetRole()
+	}
+	r.addHeaderBytes("x-amz-request-id", r.appendID(r.scratch[:0]))
+	r.addHeader("x-epochstore-role", string(role.Role))
+	r.addHeader("x-epochstore-cluster", role.Cluster.String())
+	r.addHeaderBytes("x-epochstore-epoch", strconv.AppendUint(r.scratch[:0], uint64(role.Epoch), 10))
+	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained))
+	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable {
+		r.addHeader("x-epochstore-primary", role.Primary.String())
+	}
+}
+
+func (r *request) appendID(buffer []byte) []byte { return strconv.AppendUint(buffer, r.id, 16) }
+
+// startXML begins a response document, which sendXML completes.
+func (r *request) startXML(root string) *s3xml.Writer {
+	r.xml.Reset(root, s3xml.Namespace)
+	return &r.xml
+}
+
+func (r *request) sendXML() error {
+	r.http.SetContentType("application/xml")
+	if document := r.xml.Finish(); len(document) > maxPooledDocumentSize {
+		r.http.Response.SetBodyRaw(document)
+		r.xml = s3xml.Writer{}
+	} else {
+		r.http.SetBody(document)
+	}
+	return nil
+}
+
+func (r *request) sendNoContent() error {
+	r.http.SetStatusCode(fasthttp.StatusNoContent)
+	return nil
+}
+
+// addUser writes an element that identifies a user.
+func (r *request) addUser(element string, id object.UserID, attributes ...string) {
+	r.xml.OpenElement(element, attributes...)
+	r.xml.AddString("ID", string(id))
+	if user := r.server.control.GetConfiguration().Users[id]; user != nil {
+		r.xml.AddString("DisplayName", user.Name)
+	}
+	r.xml.CloseElement()
+}
+
+// getObjectURL returns the URL of the object, as the client addresses this server.
+func (r *request) getObjectURL() string {
+	path := r.key
+	if r.HostBucket == "" {
+		path = r.bucketName + "/" + path
+	}
+	return fmt.Sprintf("%s://%s/%s", r.http.URI().Scheme(), r.Headers.Get("host"), auth.AppendEscaped(nil, path, true))
+}

@@ -1,0 +1,158 @@
+// Package s3 serves the S3 protocol over HTTP/1.1. It parses, authenticates and
+// authorizes requests and formats responses; package gateway does the storing.
+//
+// operations.go lists what is served, and dispatch.go is the path of every
+// request. Each other file holds one family of operations or one shared rule.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	defaultRegion        = "us-east-1"
+	defaultClientTimeout = 30 * time.Second
+	// idleTimeout exceeds that of common clients, so that they close first and
+	// never send a request on a connection that is being closed.
+	idleTimeout        = 5 * time.Minute
+	maxConnectionCount = 8192
+	maxHeaderSize      = 16 << 10
+	writeBufferSize    = 8 << 10
+)
+
+// Options configures a Server.
+type Options struct {
+	Gateway *gateway.Gateway
+	Control *control.Client
+	Node    topology.NodeID
+	// Region is what GetBucketLocation reports. Signatures may name any region.
+	Region string
+	// Domains enables virtual-host addressing: a Host of BUCKET.DOMAIN names a
+	// bucket. "localhost" is always included.
+	Domains []string
+	// TLSConfig enables HTTPS.
+	TLSConfig *tls.Config
+	// ClientTimeout bounds the time that a client may take to send its headers,
+	// and to send or receive each 64 KiB of a body. The default is 30 s.
+	ClientTimeout time.Duration
+	Now           func() time.Time
+	Logger        *slog.Logger
+}
+
+// Server is the S3 front end of one node.
+type Server struct {
+	options  Options
+	gateway  *gateway.Gateway
+	control  *control.Client
+	verifier *auth.Verifier
+	http     *fasthttp.Server
+
+	// ctx ends when Shutdown stops waiting. Requests share it, because fasthttp
+	// cannot tell that a client has gone while its handler runs.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	connections   connectionSet
+	requests      sync.Pool // Of *request.
+	lastRequestID atomic.Uint64
+	counters      map[*operation]*operationCounters
+}
+
+// NewServer returns a Server that is ready for Serve.
+func NewServer(options Options) *Server {
+	options.Region = cmp.Or(options.Region, defaultRegion)
+	options.ClientTimeout = cmp.Or(options.ClientTimeout, defaultClientTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Domains = append([]string{"localhost"}, options.Domains...)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters()}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
+	s.requests.New = func() any { return &request{server: s} }
+	s.lastRequestID.Store(rand.Uint64()) //nolint:gosec // Request IDs only correlate logs.
+	s.http = &fasthttp.Server{
+		Handler:       s.handleRequest,
+		ExpectHandler: s.handleExpectation,
+		ErrorHandler:  s.handleParseError,
+		// fasthttp's messages quote request lines, which hold presigned URLs.
+		Logger:                discardLogger{},
+		SecureErrorLogMessage: true,
+
+		Name:                         "epochstore",
+		Concurrency:                  2 * maxConnectionCount, // The listener enforces the limit.
+		ReadBufferSize:               maxHeaderSize,
+		WriteBufferSize:              writeBufferSize,
+		ReadTimeout:                  options.ClientTimeout,
+		IdleTimeout:                  idleTimeout,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultContentType:         true,
+		CloseOnShutdown:              true,
+	}
+	return s
+}
+
+// Serve accepts connections on listener until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = &clientListener{Listener: listener, server: s}
+	// Shutdown may have run before fasthttp knew the listener.
+	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
+	if s.options.TLSConfig != nil {
+		config := s.options.TLSConfig.Clone()
+		config.NextProtos = []string{"http/1.1"}
+		listener = tls.NewListener(listener, config)
+	}
+	return s.http.Serve(listener)
+}
+
+// Shutdown stops accepting connections and waits for the requests in progress.
+// When ctx ends, it aborts those that remain and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	err := s.http.ShutdownWithContext(ctx)
+	s.cancel()
+	s.connections.closeAll()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// findCredential refreshes the configuration before it calls a key unknown,
+// so that a new key works on every node at once.
+func (s *Server) findCredential(accessKeyID string) (auth.Credential, error) {
+	key := s.control.GetConfiguration().AccessKeys[accessKeyID]
+	if key == nil {
+		configuration, err := s.control.Refresh(s.ctx)
+		if err != nil {
+			return auth.Credential{}, err
+		}
+		if key = configuration.AccessKeys[accessKeyID]; key == nil {
+			// The ID is not quoted, because it may be a misplaced secret.
+			return auth.Credential{}, s3error.New(s3error.InvalidAccessKeyID, "The access key ID does not exist or has been revoked.")
+		}
+	}
+	return auth.Credential{User: key.User, Secret: string(key.Secret)}, nil
+}
+
+type discardLogger struct{}
+
+func (discardLogger) Printf(string, ...any) {}

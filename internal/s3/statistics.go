@@ -1,0 +1,100 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// LatencyBounds holds the inclusive upper bounds of OperationStatistics.LatencyCounts.
+var LatencyBounds = [...]time.Duration{
+	250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond,
+	5 * time.Millisecond, 7 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 25 * time.Millisecond,
+	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond,
+	time.Second, 2 * time.Second, 5 * time.Second, 30 * time.Second,
+}
+
+// Statistics holds the counters of a Server since it started.
+type Statistics struct {
+	OpenConnections int
+	Operations      []OperationStatistics // Those that have been requested.
+}
+
+// OperationStatistics counts the requests of one S3 operation.
+type OperationStatistics struct {
+	Name    string // Such as "PutObject"; "Unknown" for a request that matches none.
+	IsWrite bool
+
+	Successes    uint64 // 2xx and 3xx.
+	ClientErrors uint64 // 4xx and 501.
+	Refusals     uint64 // 503 and 507.
+	ServerErrors uint64 // 500.
+
+	// LatencyCounts is not cumulative, and its last element has no upper bound.
+	// Latency ends when the response begins.
+	LatencyCounts [len(LatencyBounds) + 1]uint64
+	LatencySum    time.Duration
+	ReceivedBytes uint64
+	SentBytes     uint64
+}
+
+type operationCounters struct {
+	successes, clientErrors, refusals, serverErrors atomic.Uint64
+	receivedBytes, sentBytes                        atomic.Uint64
+	latencyCounts                                   [len(LatencyBounds) + 1]atomic.Uint64
+	latencySum                                      atomic.Int64
+}
+
+func newOperationCounters() map[*operation]*operationCounters {
+	counters := map[*operation]*operationCounters{&unknownOperation: {}, &preflightOperation: {}}
+	for index := range operations {
+		counters[&operations[index]] = new(operationCounters)
+	}
+	return counters
+}
+
+func (c *operationCounters) recordRequest(status int, latency time.Duration, receivedBytes, sentBytes int64) {
+	switch {
+	case status < http.StatusBadRequest:
+		c.successes.Add(1)
+	case status == http.StatusInternalServerError:
+		c.serverErrors.Add(1)
+	case status >= http.StatusServiceUnavailable:
+		c.refusals.Add(1)
+	default:
+		c.clientErrors.Add(1)
+	}
+	index, _ := slices.BinarySearch(LatencyBounds[:], latency)
+	c.latencyCounts[index].Add(1)
+	c.latencySum.Add(int64(latency))
+	c.receivedBytes.Add(uint64(receivedBytes))
+	c.sentBytes.Add(uint64(sentBytes))
+}
+
+// GetStatistics returns the current counters.
+func (s *Server) GetStatistics() Statistics {
+	statistics := Statistics{OpenConnections: s.connections.countConnections()}
+	for operation, counters := range s.counters {
+		entry := OperationStatistics{
+			Name:          operation.name,
+			IsWrite:       operation.isWrite(),
+			Successes:     counters.successes.Load(),
+			ClientErrors:  counters.clientErrors.Load(),
+			Refusals:      counters.refusals.Load(),
+			ServerErrors:  counters.serverErrors.Load(),
+			LatencySum:    time.Duration(counters.latencySum.Load()),
+			ReceivedBytes: counters.receivedBytes.Load(),
+			SentBytes:     counters.sentBytes.Load(),
+		}
+		for index := range entry.LatencyCounts {
+			entry.LatencyCounts[index] = counters.latencyCounts[index].Load()
+		}
+		if entry.Successes+entry.ClientErrors+entry.Refusals+entry.ServerErrors > 0 {
+			statistics.Operations = append(statistics.Operations, entry)
+		}
+	}
+	slices.SortFunc(statistics.Operations, func(x, y OperationStatistics) int { return strings.Compare(x.Name, y.Name) })
+	return statistics
+}

@@ -1,0 +1,111 @@
+package s3
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3xml"
+)
+
+const (
+	maxTagCount       = 10
+	maxTagKeyLength   = 128
+	maxTagValueLength = 256
+	// tagPermission governs reading and writing tags. As in S3, a public object
+	// does not have public tags.
+	tagPermission = object.PermissionFullControl
+)
+
+var taggingSchema = s3xml.Schema{"Tagging": {"TagSet"}, "TagSet": {"Tag"}, "Tag": {"Key", "Value"}}
+
+func getObjectTagging(r *request) error {
+	record, err := r.readRecord(tagPermission)
+	if err != nil {
+		return err
+	}
+	r.addVersionsHeader(record)
+	xml := r.startXML("Tagging")
+	xml.OpenElement("TagSet")
+	for _, tag := range record.Tags.Values {
+		xml.OpenElement("Tag")
+		xml.AddString("Key", tag.Name)
+		xml.AddString("Value", tag.Value)
+		xml.CloseElement()
+	}
+	return r.sendXML()
+}
+
+func putObjectTagging(r *request) error {
+	condition, err := r.authorizeEdit(tagPermission)
+	if err != nil {
+		return err
+	}
+	document, err := r.readRequiredDocument("Tagging", taggingSchema, maxSmallDocumentSize)
+	if err != nil {
+		return err
+	}
+	tags, err := parseTagDocument(document)
+	if err != nil {
+		return err
+	}
+	_, err = r.editObject(gateway.Edit{Registers: object.TagsRegister, Tags: tags}, condition)
+	return err
+}
+
+func deleteObjectTagging(r *request) error {
+	condition, err := r.authorizeEdit(tagPermission)
+	if err != nil {
+		return err
+	}
+	if _, err := r.editObject(gateway.Edit{Registers: object.TagsRegister}, condition); err != nil {
+		return err
+	}
+	return r.sendNoContent()
+}
+
+func parseTagDocument(document *s3xml.Element) ([]object.Pair, error) {
+	if len(document.Children) != 1 {
+		return nil, newMalformedXMLError("<Tagging> must hold one <TagSet>")
+	}
+	elements := document.Children[0].Children
+	tags := make([]object.Pair, len(elements))
+	for index, element := range elements {
+		tags[index] = object.Pair{Name: element.GetText("Key"), Value: element.GetText("Value")}
+	}
+	return tags, validateTags(tags)
+}
+
+// parseTagHeader parses x-amz-tagging, which has the form of a URL query.
+func parseTagHeader(header string) ([]object.Pair, error) {
+	tags, err := auth.ParseQuery(nil, header)
+	if err != nil {
+		return nil, s3error.New(s3error.InvalidArgument, "x-amz-tagging is not a percent-encoded list of key=value pairs.")
+	}
+	return tags, validateTags(tags)
+}
+
+func validateTags(tags auth.Fields) error {
+	if len(tags) > maxTagCount {
+		return s3error.New(s3error.InvalidTag, "The object has %d tags; the limit is %d.", len(tags), maxTagCount)
+	}
+	for index, tag := range tags {
+		switch {
+		case tag.Name == "" || !isValidTagText(tag.Name, maxTagKeyLength):
+			return s3error.New(s3error.InvalidTag, "A tag key must have 1 to %d characters, none of them a control character.", maxTagKeyLength)
+		case !isValidTagText(tag.Value, maxTagValueLength):
+			return s3error.New(s3error.InvalidTag, "The value of tag %q must have at most %d characters, none of them a control character.", tag.Name, maxTagValueLength)
+		case tags[:index].Has(tag.Name):
+			return s3error.New(s3error.InvalidTag, "The tag key %q occurs twice.", tag.Name)
+		}
+	}
+	return nil
+}
+
+func isValidTagText(text string, maxLength int) bool {
+	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+}

@@ -35,7 +35,7 @@ type Options struct {
 func Check(history *History, options Options) Report {
 	recorded := history.getView()
 	report := Report{OperationCount: recorded.length}
-	highestEpoch := checkFencing(history, options, &report)
+	checkFencing(history, options, &report)
 	offsets, indexes := groupByKey(recorded)
 
 	const batchSize = 64
@@ -45,7 +45,7 @@ func Check(history *History, options Options) Report {
 	checkers := make([]keyChecker, runtime.GOMAXPROCS(0))
 	for index := range checkers {
 		checker := &checkers[index]
-		checker.options, checker.highestEpoch = options, highestEpoch
+		checker.options = options
 		workers.Go(func() {
 			for first := 0; first < keyCount; {
 				first = int(nextKey.Add(batchSize)) - batchSize
@@ -86,9 +86,8 @@ func groupByKey(recorded view) (offsets, indexes []uint32) {
 
 // keyChecker checks one key at a time and reuses its buffers.
 type keyChecker struct {
-	options      Options
-	highestEpoch object.Epoch
-	report       Report
+	options Options
+	report  Report
 
 	key      uint32
 	answered []*Operation // In order of Start.

@@ -135,8 +135,8 @@ func TestCheckScriptedHistories(t *testing.T) {
 		{"edit discards newer content", RuleFinalState, Options{}, []Operation{
 			put1, put2, newTags, makeFinalRead(clusterA, put2, newTags), makeFinalRead(clusterB, put1, newTags)}},
 		{"older upload undoes a delete", RuleFinalState, Options{}, []Operation{put1, newDelete, makeFinalRead(clusterA, put1), makeFinalRead(clusterB)}},
-		{"unknown delete of an older epoch wins", RuleFinalState, Options{}, []Operation{
-			withOutcome(Unknown, delete1), newPut, makeFinalRead(clusterA), makeFinalRead(clusterB)}},
+		{"batch delete of an older epoch wins", RuleFinalState, Options{}, []Operation{
+			batchDelete, newPut, makeFinalRead(clusterA), makeFinalRead(clusterB)}},
 		{"clusters disagree on an unknown delete", RuleFinalState, Options{}, []Operation{
 			put1, withOutcome(Unknown, delete1), makeFinalRead(clusterA), makeFinalRead(clusterB, put1)}},
 		{"final read is missing", RuleFinalState, Options{}, []Operation{put1, makeFinalRead(clusterA, put1)}},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // commit is a write that certainly took effect: it was acknowledged, or a read saw its version.
@@ -116,8 +115,7 @@ func (c *commit) canBe(write *Operation) bool {
 			return false
 		}
 	}
-	return !write.Kind.IsDelete() && c.registers&^write.Kind.GetWrittenRegisters() == 0 &&
-		write.Start <= c.operation.End && write.Cluster == topology.GetOwner(c.version.GetEpoch())
+	return !write.Kind.IsDelete() && c.registers&^write.Kind.GetWrittenRegisters() == 0 && write.Start <= c.operation.End
 }
 
 // matchRevealedCommits gives each revealed commit its own write of unknown
@@ -155,12 +153,7 @@ func (c *keyChecker) matchRevealedCommits() {
 // hasUnversionedDelete reports whether a delete without a known version that began before deadline can have a version above floor.
 func (c *keyChecker) hasUnversionedDelete(floor Version, deadline time.Duration) bool {
 	return slices.ContainsFunc(c.unversioned, func(write *Operation) bool {
-		lastEpoch := c.highestEpoch
-		if write.Outcome == Succeeded {
-			lastEpoch = write.Epoch
-		} else if topology.GetOwner(lastEpoch) != write.Cluster {
-			lastEpoch--
-		}
-		return write.Kind.IsDelete() && write.Start <= deadline && lastEpoch >= floor.GetEpoch()
+		// A switchover forwards requests, so a write with no reply may commit in either cluster.
+		return write.Kind.IsDelete() && write.Start <= deadline && (write.Outcome == Unknown || write.Epoch >= floor.GetEpoch())
 	})
 }

@@ -20,12 +20,11 @@ func getClaimedEpoch(operation *Operation) object.Epoch {
 }
 
 // checkFencing checks, across all keys, that once a client has been served in an
-// epoch, no client is served in a lower one. It returns the highest epoch in any reply.
-func checkFencing(history *History, options Options, report *Report) (highestEpoch object.Epoch) {
+// epoch, no client is served in a lower one.
+func checkFencing(history *History, options Options, report *Report) {
 	firstServed := map[object.Epoch]*Operation{}
 	for operation := range history.All() {
 		epoch := getClaimedEpoch(operation)
-		highestEpoch = max(highestEpoch, epoch, operation.Epoch)
 		if first := firstServed[epoch]; first == nil || operation.End < first.End {
 			firstServed[epoch] = operation
 		}
@@ -52,5 +51,4 @@ func checkFencing(history *History, options Options, report *Report) (highestEpo
 			report.addViolation(RuleFencing, operation.Key, "%v ended over %v after %v", operation, options.MaxReplyDelay, fence)
 		}
 	}
-	return highestEpoch
 }

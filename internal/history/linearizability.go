@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // The search for one key and epoch gives up after this many steps. Counting
@@ -76,8 +76,9 @@ func (c *keyChecker) checkLinearizability() {
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(epochs)) {
 		operations := epochs[epoch]
+		lastReturn := slices.MaxFunc(operations, func(x, y porcupine.Operation) int { return cmp.Compare(x.Return, y.Return) }).Return
 		for _, write := range c.unversioned {
-			if write.Outcome == Unknown && write.Cluster == topology.GetOwner(epoch) {
+			if write.Outcome == Unknown && int64(write.Start) <= lastReturn {
 				operations = append(operations, porcupine.Operation{Input: write, Call: int64(write.Start), Return: math.MaxInt64})
 			}
 		}

@@ -142,11 +142,12 @@ type Operation struct {
 	// DelayMicroseconds is the time from the scheduled send time to Start.
 	DelayMicroseconds uint32
 	Status            uint16 // The HTTP status, or zero if there was no reply.
-	Node              uint16 // The index of the node in Cluster.
+	Node              uint16 // The index of the node in SentTo.
 	Kind              Kind
 	Outcome           Outcome
 	Observed          object.Registers
-	Cluster           topology.Site // To which the request was sent.
+	SentTo            topology.Site
+	Cluster           topology.Site // That answered. It differs from SentTo only during a switchover.
 	IsPrimary         bool          // The reply names the role "primary".
 	IsDrained         bool          // The reply says that no older epoch is undrained.
 	IsFinal           bool          // A read made after all writes ended and replication finished.
@@ -179,8 +180,8 @@ func (o *Operation) GetScheduledTime() time.Duration {
 
 func (o *Operation) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%v key %d at %v%d [%v, %v] %v (status %d, epoch %d, primary %t, drained %t)",
-		o.Kind, o.Key, o.Cluster, o.Node, o.Start, o.End, o.Outcome, o.Status, o.Epoch, o.IsPrimary, o.IsDrained)
+	fmt.Fprintf(&text, "%v key %d at %v%d [%v, %v] %v (cluster %v, status %d, epoch %d, primary %t, drained %t)",
+		o.Kind, o.Key, o.SentTo, o.Node, o.Start, o.End, o.Outcome, o.Cluster, o.Status, o.Epoch, o.IsPrimary, o.IsDrained)
 	for index, name := range object.RegisterNames {
 		hasValue := (o.Observed | o.Kind.GetWrittenRegisters()).Has(1 << index)
 		if hasValue || o.Versions[index] != 0 {

@@ -55,7 +55,7 @@ func (d *Driver) runClient(ctx context.Context, options ClientOptions, random *r
 			request.Cluster = primary.GetPeer()
 		}
 		if operation := d.Execute(request); operation.IsAcknowledgedWrite() {
-			primary = request.Cluster
+			primary = operation.Cluster
 		} else if request.Kind.IsWrite() && request.Cluster == primary && !operation.Outcome.IsAnswer() {
 			primary = primary.GetPeer()
 		}

@@ -114,11 +114,24 @@ func (d *Driver) CreateBucket(cluster topology.Site) error {
 	return nil
 }
 
+// IsPrimary asks a node of cluster whether it holds a lease, as a load balancer does.
+func (d *Driver) IsPrimary(cluster topology.Site, node int) bool {
+	var response s3client.Response
+	clients := d.clients[cluster]
+	err := clients[node%len(clients)].Do(&s3client.Request{Method: http.MethodGet, Bucket: "_epochstore", Key: "health/primary"}, &response)
+	return err == nil && response.CheckStatus() == nil
+}
+
+// GetNode returns the node to which Execute would send request.
+func (d *Driver) GetNode(request Request) topology.NodeID {
+	return topology.NewNodeID(request.Cluster, request.Node%len(d.clients[request.Cluster]))
+}
+
 // Execute sends request once, records the operation and returns it.
 func (d *Driver) Execute(request Request) history.Operation {
 	clients := d.clients[request.Cluster]
 	node := request.Node % len(clients)
-	operation := history.Operation{Kind: request.Kind, Key: request.Key, Cluster: request.Cluster, Node: uint16(node), IsFinal: request.IsFinal}
+	operation := history.Operation{Kind: request.Kind, Key: request.Key, SentTo: request.Cluster, Cluster: request.Cluster, Node: uint16(node), IsFinal: request.IsFinal}
 	if request.Kind.IsWrite() {
 		operation.Values = getWrittenValues(request.Kind, history.Value(d.lastWrite.Add(1)))
 	}

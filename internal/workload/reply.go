@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // decodeReply fills operation from the response. A version that is missing or
@@ -18,6 +19,9 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 	operation.Outcome = e.classifyReply(operation.Kind)
 	operation.IsPrimary = string(header.Peek("X-Epochstore-Role")) == "primary"
 	operation.IsDrained = string(header.Peek("X-Epochstore-Undrained")) == "false"
+	if cluster, err := topology.ParseCluster(string(header.Peek("X-Epochstore-Cluster"))); err == nil {
+		operation.Cluster = cluster
+	}
 	if epoch, err := strconv.ParseUint(string(header.Peek("X-Epochstore-Epoch")), 10, 32); err == nil {
 		operation.Epoch = object.Epoch(epoch)
 	}

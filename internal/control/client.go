@@ -2,98 +2,203 @@ package control
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
 )
 
-// Role is the value of the x-epochstore-role header.
-type Role string
+// ErrRetired stops a node that was removed from the deployment. Its data stays on disk.
+var ErrRetired = errors.New("the node was removed from the deployment")
 
-// The roles of a node.
-const (
-	RolePrimary Role = "primary" // It holds a lease.
-	RoleStandby Role = "standby" // The other cluster owns the epoch.
-	RoleFenced  Role = "fenced"  // Its cluster owns the last epoch that it knows, but it holds no lease.
-)
-
-// RoleStatus is what a response says about the cluster that served it.
-type RoleStatus struct {
-	Role Role
-	// Cluster is the cluster whose shards serve the request. It is the node's
-	// own, except while the node forwards requests after a switchover.
-	Cluster   topology.Site
-	Primary   topology.Site
-	Epoch     object.Epoch
-	Undrained bool
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Transport *transport.Transport
+	FS        vfs.FS
+	Directory string         // Holds the last known Configuration.
+	Initial   *Configuration // Used until the node has learned a newer one.
+	Now       func() time.Time
+	Logger    *slog.Logger
+	OnFatal   func(error)
 }
 
 // Client follows the Configuration and holds the lease of one node.
 type Client struct {
-	configuration atomic.Pointer[Configuration]
+	*Remote
+	options  ClientOptions
+	self     topology.NodeID
+	replicas LocalReplicas
+
+	lease          atomic.Pointer[leaseState]
+	leaseMutex     sync.Mutex // Orders the updates of lease.
+	writesInFlight atomic.Int64
+
+	listeners []func(*Configuration) // Guarded by adoptMutex.
+	applied   atomic.Pointer[Configuration]
+	onApplied chan struct{} // Signals a change of applied.
+	renewNow  chan struct{}
+
+	renewalCount        atomic.Uint64
+	renewalFailureCount atomic.Uint64
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
 }
 
-// GetConfiguration returns the latest known Configuration without blocking.
-func (c *Client) GetConfiguration() *Configuration { return c.configuration.Load() }
-
-// Refresh returns a Configuration that includes every change completed before the call.
-func (c *Client) Refresh(ctx context.Context) (*Configuration, error) { return nil, ErrUnavailable }
-
-// Subscribe calls listener with the current Configuration and then with newer ones, in order.
-func (c *Client) Subscribe(listener func(*Configuration)) {}
-
-// GetRole returns the node's role without blocking.
-func (c *Client) GetRole() RoleStatus { return RoleStatus{} }
-
-// IsPrimary answers the primary health check.
-func (c *Client) IsPrimary() bool { return false }
-
-// AcquireWrite admits a write. Send it to the shards of topology.GetOwner(epoch), then call ReleaseWrite.
-func (c *Client) AcquireWrite(ctx context.Context) (object.Epoch, error) { return 0, ErrNotPrimary }
-
-// ConfirmWrite checks the lease before a write is acknowledged.
-func (c *Client) ConfirmWrite(ctx context.Context, epoch object.Epoch) error {
-	return ErrOutcomeUnknown
+// Statistics holds the counters of a Client.
+type Statistics struct {
+	Renewals        uint64
+	RenewalFailures uint64
 }
 
-// ReleaseWrite ends a write that AcquireWrite admitted.
-func (c *Client) ReleaseWrite() {}
-
-// BeginRead admits a read. Send it to the shards of the result's Cluster.
-func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
-	return RoleStatus{}, ErrUnavailable
+// OpenClient loads the last known Configuration. The Client holds no lease and
+// answers no peer until Start.
+func OpenClient(options ClientOptions) (*Client, error) {
+	c := &Client{
+		options:   options,
+		self:      options.Transport.GetSelf(),
+		onApplied: make(chan struct{}, 1),
+		renewNow:  make(chan struct{}, 1),
+		stop:      func() {},
+	}
+	known, err := loadConfiguration(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if known == nil {
+		known = options.Initial
+	}
+	if known.IsRetired(c.self) {
+		return nil, fmt.Errorf("node %s: %w", c.self, ErrRetired)
+	}
+	options.Transport.SetNodes(known.Nodes)
+	c.Remote = NewRemote(options.Transport, known, options.Now)
+	c.onAdopt = c.install
+	c.lease.Store(new(leaseState{site: c.self.GetSite(), changed: make(chan struct{})}))
+	c.setLeaseConfiguration(known)
+	return c, nil
 }
 
-// ConfirmRead returns the role to report for a read that BeginRead admitted with begun.
-func (c *Client) ConfirmRead(begun RoleStatus) RoleStatus { return begun }
-
-// CreateBucket creates a bucket.
-func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant) error {
-	return ErrUnavailable
+// NewStateMachine returns an empty replica of a control group for the node's Raft host.
+func (c *Client) NewStateMachine() multiraft.StateMachine {
+	machine := &stateMachine{onPublish: func(configuration *Configuration) {
+		if c.applied.Swap(configuration) != configuration {
+			signal(c.onApplied)
+		}
+	}}
+	machine.published.Store(new(machineState))
+	return machine
 }
 
-// SetBucketGrants replaces the ACL of bucket.
-func (c *Client) SetBucketGrants(ctx context.Context, bucket *Bucket, grants []object.Grant) error {
-	return ErrUnavailable
+// Start registers the node's handlers and starts to renew its lease.
+func (c *Client) Start(replicas LocalReplicas) {
+	c.replicas = replicas
+	transport.HandleJSON(c.transport, methodExchange, transport.AccessAll, c.handleExchange)
+	transport.HandleJSON(c.transport, methodSealNode, transport.AccessNodes, c.handleSealNode)
+	transport.HandleJSON(c.transport, methodReportShards, transport.AccessAll, c.handleReportShards)
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	c.goroutines.Go(func() { c.adoptApplied(ctx) })
+	c.goroutines.Go(func() { c.renewLeases(ctx) })
 }
 
-// SetBucketCORS replaces the CORS rules of bucket.
-func (c *Client) SetBucketCORS(ctx context.Context, bucket *Bucket, rules []CORSRule) error {
-	return ErrUnavailable
+// Close stops the renewals and the calls of listeners.
+func (c *Client) Close() {
+	c.stop()
+	c.goroutines.Wait()
+	c.adoptMutex.Lock()
+	defer c.adoptMutex.Unlock()
+	c.onAdopt = func(*Configuration) error { return ErrUnavailable }
 }
 
-// BeginBucketDeletion marks bucket and returns the marked Bucket.
-func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *Bucket) (*Bucket, error) {
-	return nil, ErrUnavailable
+// Subscribe calls listener with the current Configuration and then with newer
+// ones, in order, each after it is durable. listener must not call the control group.
+func (c *Client) Subscribe(listener func(*Configuration)) {
+	c.adoptMutex.Lock()
+	defer c.adoptMutex.Unlock()
+	c.listeners = append(c.listeners, listener)
+	listener(c.GetConfiguration())
 }
 
-// FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned.
-func (c *Client) FinishBucketDeletion(ctx context.Context, marked *Bucket) error {
-	return ErrUnavailable
+// GetStatistics returns the current counters.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{Renewals: c.renewalCount.Load(), RenewalFailures: c.renewalFailureCount.Load()}
 }
 
-// AbortBucketDeletion removes the mark from the bucket that BeginBucketDeletion returned.
-func (c *Client) AbortBucketDeletion(ctx context.Context, marked *Bucket) error {
-	return ErrUnavailable
+// install persists a newer Configuration and then publishes it.
+func (c *Client) install(configuration *Configuration) error {
+	encoded, err := json.Marshal(configuration)
+	if err == nil {
+		err = storeConfiguration(c.options.FS, c.options.Directory, encoded)
+	}
+	if err != nil {
+		err = fmt.Errorf("persist the control configuration: %w", err)
+		c.options.OnFatal(err)
+		return err
+	}
+	previous := c.configuration.Swap(configuration)
+	c.setLeaseConfiguration(configuration)
+	if configuration.IsRetired(c.self) {
+		c.options.OnFatal(fmt.Errorf("node %s: %w", c.self, ErrRetired))
+		return nil
+	}
+	if configuration.Epoch != previous.Epoch {
+		c.options.Logger.Info("epoch activated", "epoch", configuration.Epoch, "primary", configuration.GetPrimary())
+		signal(c.renewNow)
+	}
+	for _, listener := range c.listeners {
+		listener(configuration)
+	}
+	return nil
+}
+
+// adoptApplied adopts what the node's own replica of the control group applies.
+func (c *Client) adoptApplied(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.onApplied:
+			if err := c.Adopt(c.applied.Load()); err != nil {
+				c.options.OnFatal(err)
+			}
+		}
+	}
+}
+
+func (c *Client) handleExchange(_ context.Context, _ topology.NodeID, request exchangeMessage) (exchangeMessage, error) {
+	if err := c.Adopt(request.Configuration); err != nil {
+		return exchangeMessage{}, err
+	}
+	configuration := c.GetConfiguration()
+	response := exchangeMessage{Revision: configuration.Revision}
+	if configuration.Revision > request.Revision {
+		response.Configuration = configuration
+	}
+	return response, nil
+}
+
+func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoch object.Epoch) (NodeReport, error) {
+	if epoch != 0 {
+		c.replicas.AdvanceEpoch(ctx, epoch)
+	}
+	return NodeReport{Shards: c.replicas.ListLedShards()}, nil
+}
+
+// signal wakes the receiver of a channel with capacity 1 without blocking.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }

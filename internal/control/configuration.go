@@ -34,6 +34,12 @@ type Configuration struct {
 	// Pending is the next epoch while it awaits activation. No lease is granted
 	// or renewed while it is set.
 	Pending *EpochRecord `json:"pending,omitempty"`
+	// Forwarding is set briefly after a switchover. The old primary's nodes
+	// then hold leases too, and send requests to the new primary's shards.
+	Forwarding bool `json:"forwarding,omitempty"`
+	// HasServed is set once a primary has led every shard. Until then a silent
+	// primary is still being installed, and no automatic failover occurs.
+	HasServed bool `json:"has_served,omitempty"`
 	// Epochs lists the activated epochs in order; the last one is Epoch.
 	Epochs []EpochRecord `json:"epochs"`
 	// DrainedThrough is the highest epoch such that neither it nor an earlier
@@ -54,8 +60,8 @@ type Configuration struct {
 	// the membership with which this Generation started.
 	Voters        []topology.NodeID `json:"voters"`
 	InitialVoters []topology.NodeID `json:"initial_voters"`
-	// DepartingVoter is no longer in Voters, but may still be in the Raft group.
-	DepartingVoter topology.NodeID `json:"departing_voter,omitempty"`
+	// DepartingVoters are no longer in Voters, but may still be in the Raft group.
+	DepartingVoters []topology.NodeID `json:"departing_voters,omitempty"`
 
 	Buckets    map[string]*Bucket      `json:"buckets"` // By name.
 	Users      map[object.UserID]*User `json:"users"`
@@ -75,9 +81,9 @@ type Cluster struct {
 	Placement [][]topology.NodeID `json:"placement"`
 	// InitialPlacement is the Placement with which this Incarnation started.
 	InitialPlacement [][]topology.NodeID `json:"initial_placement"`
-	// Departing names, for each shard that is being moved, the replica that is
+	// Departing names, for each shard that is being moved, the replicas that are
 	// no longer in Placement but may still be in the Raft group.
-	Departing map[topology.ShardID]topology.NodeID `json:"departing,omitempty"`
+	Departing map[topology.ShardID][]topology.NodeID `json:"departing,omitempty"`
 }
 
 // Settings holds the options that an operator can change at run time.
@@ -118,10 +124,36 @@ func (c *Configuration) ListNodes(site topology.Site) []topology.Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool { return node.ID.GetSite() != site })
 }
 
+// ListNodeIDs returns the IDs of the members at the given sites.
+func (c *Configuration) ListNodeIDs(sites ...topology.Site) []topology.NodeID {
+	var ids []topology.NodeID
+	for _, node := range c.Nodes {
+		if slices.Contains(sites, node.ID.GetSite()) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
 // GetReplicas returns the desired replicas of shard in cluster, preferred
 // leader first. The caller must not modify the result.
 func (c *Configuration) GetReplicas(cluster topology.Site, shard topology.ShardID) []topology.NodeID {
 	return c.Clusters[cluster].Placement[shard]
+}
+
+// IsMember reports whether node is in Nodes.
+func (c *Configuration) IsMember(node topology.NodeID) bool {
+	_, found := c.GetNode(node)
+	return found
+}
+
+// clone returns a deep copy that a command may modify.
+func (c *Configuration) clone() (*Configuration, error) {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return nil, fmt.Errorf("encode control configuration: %w", err)
+	}
+	return ParseConfiguration(encoded)
 }
 
 // IsRetired reports whether node was removed from the deployment.

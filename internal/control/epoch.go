@@ -1,9 +1,11 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // Reason says why an epoch began.
@@ -53,4 +55,169 @@ func (c *Configuration) ListEpochs(state EpochState) []object.Epoch {
 		}
 	}
 	return epochs
+}
+
+// IsSwitchingOver reports whether the pending epoch is a switchover.
+func (c *Configuration) IsSwitchingOver() bool {
+	return c.Pending != nil && c.Pending.Reason == ReasonSwitchover
+}
+
+// getNextEpoch returns the lowest unused epoch that cluster owns.
+func (c *Configuration) getNextEpoch(cluster topology.Site) object.Epoch {
+	epoch := c.Epoch + 1
+	if c.Pending != nil {
+		epoch = c.Pending.Epoch + 1
+	}
+	if topology.GetOwner(epoch) != cluster {
+		epoch++
+	}
+	return epoch
+}
+
+func (c *Configuration) activate(epoch object.Epoch, reason Reason, now time.Time) {
+	c.Epochs[len(c.Epochs)-1].State = EpochUndrained
+	c.Epochs = append(c.Epochs, EpochRecord{Epoch: epoch, Reason: reason, State: EpochActive, ActivatedAt: now})
+	c.Epoch, c.Pending, c.Forwarding = epoch, nil, false
+	c.unmarkBuckets()
+	c.updateDrainedThrough()
+}
+
+// ListDrainable returns the indexes in Epochs of the undrained epochs of cluster
+// that are drained once all of its shards have shipped through the end of the
+// given epoch. The numbers skipped after an epoch count as part of it: a
+// control group that a forced failover replaced may have activated them.
+func (c *Configuration) ListDrainable(cluster topology.Site, through object.Epoch) []int {
+	var indexes []int
+	for index, record := range c.Epochs {
+		if record.State == EpochUndrained && topology.GetOwner(record.Epoch) == cluster && c.Epochs[index+1].Epoch-1 <= through {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// settleEpochs gives the epochs of ListDrainable their final state.
+func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, now time.Time) {
+	for _, index := range c.ListDrainable(cluster, through) {
+		c.Epochs[index].State = state
+		if state == EpochDrained {
+			c.Epochs[index].DrainedAt = now
+		}
+	}
+	c.updateDrainedThrough()
+}
+
+func (c *Configuration) updateDrainedThrough() {
+	c.DrainedThrough = c.Epoch - 1
+	if undrained := c.ListEpochs(EpochUndrained); len(undrained) > 0 {
+		c.DrainedThrough = undrained[0] - 1
+	}
+}
+
+// checkPromotable returns an error if cluster must not become the primary.
+func (c *Configuration) checkPromotable(cluster topology.Site) error {
+	switch {
+	case c.Clusters[cluster] == nil:
+		return newInvalidError("site %q is not a cluster", cluster)
+	case c.Clusters[cluster].Rebuilding:
+		return newInvalidError("cluster %s is being rebuilt and has no complete copy yet", cluster)
+	}
+	return nil
+}
+
+// BeginEpoch starts to make a cluster the primary. It changes nothing if the
+// cluster is the primary or is about to be, so it can be repeated.
+type BeginEpoch struct {
+	Cluster topology.Site
+	Reason  Reason
+	// ExpectedEpoch, if not zero, must be the active epoch, with none pending.
+	ExpectedEpoch object.Epoch
+}
+
+func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
+	if err := c.checkPromotable(b.Cluster); err != nil {
+		return err
+	}
+	if b.ExpectedEpoch != 0 && (b.ExpectedEpoch != c.Epoch || c.Pending != nil) {
+		return fmt.Errorf("%w: epoch %d is ending or has ended", ErrConflict, b.ExpectedEpoch)
+	}
+	switch {
+	case c.Pending != nil && topology.GetOwner(c.Pending.Epoch) == b.Cluster:
+		if c.IsSwitchingOver() {
+			c.Pending.Reason = b.Reason // A failover does not wait for the drain.
+		}
+	case c.GetPrimary() != b.Cluster:
+		c.Pending = &EpochRecord{Epoch: c.getNextEpoch(b.Cluster), Reason: b.Reason, State: EpochPending}
+	case c.Pending != nil:
+		// The pending epoch granted no lease, so every outstanding lease is for
+		// this cluster's shards and none has to expire.
+		c.activate(c.getNextEpoch(b.Cluster), b.Reason, now)
+	}
+	return nil
+}
+
+// ActivateEpoch activates the pending epoch. The sender must know that every
+// lease of the active epoch has expired or been voided.
+type ActivateEpoch struct {
+	Epoch object.Epoch
+	// IsDrained states that the old primary has shipped through its seals.
+	IsDrained bool
+}
+
+func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
+	if c.Pending == nil || c.Pending.Epoch != a.Epoch {
+		return fmt.Errorf("%w: epoch %d is not pending", ErrConflict, a.Epoch)
+	}
+	oldPrimary, reason := c.GetPrimary(), c.Pending.Reason
+	if reason == ReasonSwitchover && !a.IsDrained {
+		reason = ReasonFailover
+	}
+	c.activate(a.Epoch, reason, now)
+	if a.IsDrained {
+		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, now)
+		c.Forwarding = true
+	}
+	return nil
+}
+
+// AbortSwitchover keeps the primary. Its shards may have sealed the active
+// epoch, so it takes a fresh one.
+type AbortSwitchover struct {
+	Epoch object.Epoch // The pending epoch.
+}
+
+func (a AbortSwitchover) apply(c *Configuration, now time.Time) error {
+	if !c.IsSwitchingOver() || c.Pending.Epoch != a.Epoch {
+		return fmt.Errorf("%w: epoch %d is not a pending switchover", ErrConflict, a.Epoch)
+	}
+	return BeginEpoch{Cluster: c.GetPrimary(), Reason: ReasonAborted}.apply(c, now)
+}
+
+// EndForwarding clears Forwarding, if Epoch is still active.
+type EndForwarding struct {
+	Epoch object.Epoch
+}
+
+func (e EndForwarding) apply(c *Configuration, _ time.Time) error {
+	c.Forwarding = c.Forwarding && c.Epoch != e.Epoch
+	return nil
+}
+
+// RecordShipped states that every shard of a cluster has shipped through the end of an epoch.
+type RecordShipped struct {
+	Cluster topology.Site
+	Through object.Epoch
+}
+
+func (r RecordShipped) apply(c *Configuration, now time.Time) error {
+	c.settleEpochs(r.Cluster, r.Through, EpochDrained, now)
+	return nil
+}
+
+// RecordServing sets HasServed.
+type RecordServing struct{}
+
+func (RecordServing) apply(c *Configuration, _ time.Time) error {
+	c.HasServed = true
+	return nil
 }

@@ -2,41 +2,30 @@ package control
 
 import (
 	"fmt"
+
+	"github.com/epochstore/epochstore/internal/transport"
 )
 
-// Error is a refusal that had no effect. It keeps its identity under errors.Is
-// when it crosses the network.
-type Error struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-// Refusals. Test for them with errors.Is.
+// Refusals, which had no effect. They keep their identity across the network.
 var (
-	ErrNotPrimary     = &Error{"not-primary", "this node holds no lease for the current epoch"}
-	ErrUnavailable    = &Error{"unavailable", "the control group has no reachable leader"}
-	ErrInvalid        = &Error{"invalid", "the request is invalid"}
-	ErrConflict       = &Error{"conflict", "the request conflicts with a concurrent change"}
-	ErrBucketExists   = &Error{"bucket-exists", "the bucket belongs to another user"}
-	ErrBucketOwned    = &Error{"bucket-owned", "the user already owns the bucket"}
-	ErrNoSuchBucket   = &Error{"no-such-bucket", "the bucket does not exist"}
-	ErrTooManyBuckets = &Error{"too-many-buckets", "the bucket limit is reached"}
-	ErrUndrained      = &Error{"undrained", "an older epoch is still undrained"}
-	ErrNoSuchUser     = &Error{"no-such-user", "the user does not exist"}
+	ErrNotPrimary     = transport.NewError(200, "this node holds no lease for the current epoch")
+	ErrUnavailable    = transport.NewError(201, "the control group has no reachable leader")
+	ErrInvalid        = transport.NewError(202, "invalid request")
+	ErrConflict       = transport.NewError(203, "conflict with a concurrent change")
+	ErrBucketExists   = transport.NewError(204, "the bucket belongs to another user")
+	ErrBucketOwned    = transport.NewError(205, "the user already owns the bucket")
+	ErrNoSuchBucket   = transport.NewError(206, "the bucket does not exist")
+	ErrTooManyBuckets = transport.NewError(207, "the bucket limit is reached")
+	ErrUndrained      = transport.NewError(208, "an older epoch is still undrained")
+	ErrNoSuchUser     = transport.NewError(209, "no such user")
+
+	errNotLeader = transport.NewError(210, "this node does not lead the control group")
 )
 
 // ErrOutcomeUnknown reports a change or a write that may still take effect.
-var ErrOutcomeUnknown = &Error{"outcome-unknown", "the outcome is unknown"}
+var ErrOutcomeUnknown = transport.NewError(211, "the outcome is unknown")
 
-func (e *Error) Error() string { return e.Message }
-
-// Is reports whether target has the same Code.
-func (e *Error) Is(target error) bool {
-	other, ok := target.(*Error)
-	return ok && other.Code == e.Code
-}
-
-// WithMessage returns an Error with the same Code and a formatted message.
-func (e *Error) WithMessage(format string, arguments ...any) *Error {
-	return &Error{Code: e.Code, Message: fmt.Sprintf(format, arguments...)}
+// newInvalidError returns an ErrInvalid with a formatted detail.
+func newInvalidError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, arguments...))
 }

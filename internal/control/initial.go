@@ -74,7 +74,7 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 			return nil, err
 		}
 	}
-	c.Voters = placement.ChooseVoters(c.Nodes, nil)
+	c.Voters = placement.ChooseVoters(c.Nodes, nil, c.GetPrimary())
 	c.InitialVoters = c.Voters
 	return c, nil
 }
@@ -85,20 +85,20 @@ func (c *Configuration) addNodes(nodes []topology.Node) error {
 		site := node.ID.GetSite()
 		switch {
 		case site < topology.ClusterA || site > topology.Witness:
-			return ErrInvalid.WithMessage("the node at %q has no valid ID", node.PeerAddress)
+			return newInvalidError("the node at %q has no valid ID", node.PeerAddress)
 		case c.IsRetired(node.ID):
-			return ErrInvalid.WithMessage("node ID %s is retired and cannot be reused", node.ID)
+			return newInvalidError("node ID %s is retired and cannot be reused", node.ID)
 		case node.PeerAddress == "":
-			return ErrInvalid.WithMessage("node %s has no peer address", node.ID)
+			return newInvalidError("node %s has no peer address", node.ID)
 		case node.FailureDomain == "" && site != topology.Witness:
-			return ErrInvalid.WithMessage("node %s has no failure domain", node.ID)
+			return newInvalidError("node %s has no failure domain", node.ID)
 		}
 		for _, member := range c.Nodes {
 			if member.ID == node.ID {
-				return ErrInvalid.WithMessage("node ID %s is already in use", node.ID)
+				return newInvalidError("node ID %s is already in use", node.ID)
 			}
 			if member.PeerAddress == node.PeerAddress && !slices.Contains(c.Leaving, member.ID) {
-				return ErrInvalid.WithMessage("nodes %s and %s have the same peer address %s", member.ID, node.ID, node.PeerAddress)
+				return newInvalidError("nodes %s and %s have the same peer address %s", member.ID, node.ID, node.PeerAddress)
 			}
 		}
 		c.Nodes = append(c.Nodes, node)
@@ -111,7 +111,7 @@ func (c *Configuration) addNodes(nodes []topology.Node) error {
 func (c *Configuration) placeCluster(site topology.Site, incarnation uint32) error {
 	replicas, err := placement.PlaceShards(c.ListNodes(site), c.ShardCount)
 	if err != nil {
-		return ErrInvalid.WithMessage("cluster %s: %v", site, err)
+		return newInvalidError("cluster %s: %v", site, err)
 	}
 	c.Clusters[site] = &Cluster{Incarnation: incarnation, Placement: replicas, InitialPlacement: replicas}
 	return nil

@@ -34,7 +34,14 @@ func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, er
 			}
 		}
 	}
-	return shards, nil
+	// Unequal failure domains leave the ring uneven where it closes.
+	for {
+		move, found := PlanBalance(shards, nodes)
+		if !found {
+			return shards, nil
+		}
+		shards[move.Shard] = move.Replicas
+	}
 }
 
 // CheckDomains returns an error unless nodes span enough failure domains to hold a shard.

@@ -11,10 +11,10 @@ const VoterCount = 5
 
 // ChooseVoters returns the control voters for the available nodes, sorted: the
 // witness and two nodes of each cluster. The votes of a site without enough
-// available nodes go to a cluster that has them, so that the group tolerates a
-// further loss. Members of current keep their votes where possible, and the
+// available nodes go to the primary, or else to the standby, so that the group
+// tolerates a further loss. Members of current keep their votes where possible, and the
 // voters of a cluster are in distinct failure domains where possible.
-func ChooseVoters(available []topology.Node, current []topology.NodeID) []topology.NodeID {
+func ChooseVoters(available []topology.Node, current []topology.NodeID, primary topology.Site) []topology.NodeID {
 	var chosen []topology.Node
 	add := func(site topology.Site) bool {
 		node, found := findVoter(available, chosen, current, site)
@@ -29,7 +29,8 @@ func ChooseVoters(available []topology.Node, current []topology.NodeID) []topolo
 		add(topology.ClusterA)
 		add(topology.ClusterB)
 	}
-	for add(topology.ClusterA) || add(topology.ClusterB) {
+	for add(primary) || add(primary.GetPeer()) {
+		continue
 	}
 	voters := make([]topology.NodeID, len(chosen))
 	for index, node := range chosen {

@@ -1,0 +1,219 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// MaxBucketCount limits the buckets of a deployment. Every node holds all of them in memory.
+const MaxBucketCount = 10000
+
+// Bucket describes one incarnation of a bucket.
+type Bucket struct {
+	ID        object.BucketID `json:"id"`
+	Name      string          `json:"name"`
+	Owner     object.UserID   `json:"owner"`
+	CreatedAt time.Time       `json:"created_at"`
+	Grants    []object.Grant  `json:"grants,omitempty"`
+	CORS      []CORSRule      `json:"cors,omitempty"`
+	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
+	// it must not send writes for the bucket.
+	Deleting bool `json:"deleting,omitempty"`
+	// DeletionRevision is the CatalogRevision at which Deleting was set: the
+	// revision of the shards' fence.
+	DeletionRevision uint64 `json:"deletion_revision,omitempty"`
+}
+
+// CORSRule is one rule of a bucket's CORS configuration.
+type CORSRule struct {
+	ID             string   `json:"id,omitempty"`
+	AllowedOrigins []string `json:"allowed_origins"`
+	AllowedMethods []string `json:"allowed_methods"`
+	AllowedHeaders []string `json:"allowed_headers,omitempty"`
+	ExposeHeaders  []string `json:"expose_headers,omitempty"`
+	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty"`
+}
+
+// CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
+func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant) error {
+	_, err := c.submitAsPrimary(ctx, createBucket{Name: name, Owner: owner, Grants: grants})
+	return err
+}
+
+// SetBucketGrants replaces the ACL of bucket.
+func (c *Client) SetBucketGrants(ctx context.Context, bucket *Bucket, grants []object.Grant) error {
+	_, err := c.submitAsPrimary(ctx, setBucketGrants{Bucket: bucket.GetReference(), Grants: grants})
+	return err
+}
+
+// SetBucketCORS replaces the CORS rules of bucket.
+func (c *Client) SetBucketCORS(ctx context.Context, bucket *Bucket, rules []CORSRule) error {
+	_, err := c.submitAsPrimary(ctx, setBucketCORS{Bucket: bucket.GetReference(), Rules: rules})
+	return err
+}
+
+// BeginBucketDeletion sets Deleting on bucket and returns the marked Bucket. It
+// returns ErrUndrained while an older epoch may still hold objects. A change of
+// epoch removes the mark, so the caller must fence and inspect the shards of an
+// epoch that it acquires after this call.
+func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *Bucket) (*Bucket, error) {
+	configuration, err := c.submitAsPrimary(ctx, markBucket{Bucket: bucket.GetReference()})
+	if err != nil {
+		return nil, err
+	}
+	marked, err := configuration.findBucket(bucket.GetReference())
+	if err == nil && !marked.Deleting {
+		return nil, fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
+	}
+	return marked, err
+}
+
+// FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
+// returns ErrConflict if the mark has been removed since.
+func (c *Client) FinishBucketDeletion(ctx context.Context, marked *Bucket) error {
+	_, err := c.Submit(ctx, deleteBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision})
+	return err
+}
+
+// AbortBucketDeletion removes the mark from the bucket that BeginBucketDeletion returned.
+func (c *Client) AbortBucketDeletion(ctx context.Context, marked *Bucket) error {
+	_, err := c.Submit(ctx, UnmarkBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision})
+	return err
+}
+
+// submitAsPrimary submits an S3 user's change, which only the primary accepts.
+func (c *Client) submitAsPrimary(ctx context.Context, command Command) (*Configuration, error) {
+	if _, err := c.AcquireWrite(ctx); err != nil {
+		return nil, err
+	}
+	c.ReleaseWrite() // The control group orders the change; a switchover need not wait for it.
+	return c.Submit(ctx, command)
+}
+
+// BucketReference names one incarnation of a bucket in a command.
+type BucketReference struct {
+	Name string
+	ID   object.BucketID
+}
+
+// GetReference returns the BucketReference of b.
+func (b *Bucket) GetReference() BucketReference { return BucketReference{Name: b.Name, ID: b.ID} }
+
+func (c *Configuration) findBucket(reference BucketReference) (*Bucket, error) {
+	if bucket := c.Buckets[reference.Name]; bucket != nil && bucket.ID == reference.ID {
+		return bucket, nil
+	}
+	return nil, ErrNoSuchBucket
+}
+
+// updateBucket raises CatalogRevision and passes the referenced bucket to update.
+func (c *Configuration) updateBucket(reference BucketReference, update func(*Bucket)) error {
+	bucket, err := c.findBucket(reference)
+	if err == nil {
+		c.CatalogRevision++
+		update(bucket)
+	}
+	return err
+}
+
+type createBucket struct {
+	Name   string
+	Owner  object.UserID
+	Grants []object.Grant
+}
+
+func (b createBucket) apply(c *Configuration, now time.Time) error {
+	switch existing := c.Buckets[b.Name]; {
+	case existing != nil && existing.Owner == b.Owner:
+		return ErrBucketOwned
+	case existing != nil:
+		return ErrBucketExists
+	case c.Users[b.Owner] == nil:
+		return ErrNoSuchUser
+	case len(c.Buckets) >= MaxBucketCount:
+		return ErrTooManyBuckets
+	}
+	c.CatalogRevision++
+	c.Buckets[b.Name] = &Bucket{ID: object.BucketID(c.CatalogRevision), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants}
+	return nil
+}
+
+type setBucketGrants struct {
+	Bucket BucketReference
+	Grants []object.Grant
+}
+
+func (s setBucketGrants) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Grants = s.Grants })
+}
+
+type setBucketCORS struct {
+	Bucket BucketReference
+	Rules  []CORSRule
+}
+
+func (s setBucketCORS) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS = s.Rules })
+}
+
+type markBucket struct {
+	Bucket BucketReference
+}
+
+func (m markBucket) apply(c *Configuration, _ time.Time) error {
+	if c.HasUndrainedEpoch() || c.Pending != nil {
+		return ErrUndrained
+	}
+	return c.updateBucket(m.Bucket, func(bucket *Bucket) {
+		if !bucket.Deleting {
+			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision
+		}
+	})
+}
+
+// UnmarkBucket ends a bucket's deletion. The raised CatalogRevision lifts the shards' fences.
+type UnmarkBucket struct {
+	Bucket           BucketReference
+	DeletionRevision uint64
+}
+
+func (u UnmarkBucket) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(u.Bucket, func(bucket *Bucket) {
+		if bucket.DeletionRevision == u.DeletionRevision {
+			bucket.Deleting, bucket.DeletionRevision = false, 0
+		}
+	})
+}
+
+// unmarkBuckets ends every deletion: its fences are on the old primary's shards only.
+func (c *Configuration) unmarkBuckets() {
+	isChanged := false
+	for _, bucket := range c.Buckets {
+		isChanged = isChanged || bucket.Deleting
+		bucket.Deleting, bucket.DeletionRevision = false, 0
+	}
+	if isChanged {
+		c.CatalogRevision++
+	}
+}
+
+type deleteBucket struct {
+	Bucket           BucketReference
+	DeletionRevision uint64
+}
+
+func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
+	bucket, err := c.findBucket(d.Bucket)
+	if err != nil {
+		return err
+	}
+	if !bucket.Deleting || bucket.DeletionRevision != d.DeletionRevision {
+		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
+	}
+	delete(c.Buckets, bucket.Name)
+	c.CatalogRevision++
+	return nil
+}

@@ -1,0 +1,90 @@
+package control
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"time"
+)
+
+// Command is a change to the Configuration. Each one is defined beside its apply method.
+type Command interface {
+	// apply modifies c, deterministically. If it returns an error, c is discarded.
+	apply(c *Configuration, now time.Time) error
+}
+
+// commandTypes gives each command its name in the log.
+var commandTypes = map[string]reflect.Type{
+	"create_bucket":     reflect.TypeFor[createBucket](),
+	"set_bucket_grants": reflect.TypeFor[setBucketGrants](),
+	"set_bucket_cors":   reflect.TypeFor[setBucketCORS](),
+	"mark_bucket":       reflect.TypeFor[markBucket](),
+	"unmark_bucket":     reflect.TypeFor[UnmarkBucket](),
+	"delete_bucket":     reflect.TypeFor[deleteBucket](),
+
+	"create_user":       reflect.TypeFor[CreateUser](),
+	"delete_user":       reflect.TypeFor[DeleteUser](),
+	"add_access_key":    reflect.TypeFor[AddAccessKey](),
+	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
+
+	"begin_epoch":      reflect.TypeFor[BeginEpoch](),
+	"activate_epoch":   reflect.TypeFor[ActivateEpoch](),
+	"abort_switchover": reflect.TypeFor[AbortSwitchover](),
+	"end_forwarding":   reflect.TypeFor[EndForwarding](),
+	"record_shipped":   reflect.TypeFor[RecordShipped](),
+	"record_serving":   reflect.TypeFor[RecordServing](),
+
+	"change_nodes":        reflect.TypeFor[ChangeNodes](),
+	"retire_node":         reflect.TypeFor[RetireNode](),
+	"set_replicas":        reflect.TypeFor[SetReplicas](),
+	"finish_move":         reflect.TypeFor[FinishMove](),
+	"set_voters":          reflect.TypeFor[SetVoters](),
+	"finish_voter_change": reflect.TypeFor[FinishVoterChange](),
+	"rebuild_cluster":     reflect.TypeFor[RebuildCluster](),
+	"finish_rebuild":      reflect.TypeFor[FinishRebuild](),
+	"change_settings":     reflect.TypeFor[ChangeSettings](),
+}
+
+// submission is the encoding of a Command on the wire and in the log.
+type submission struct {
+	// RequestID is random. It makes a repeated submission apply at most once.
+	RequestID string          `json:"request_id"`
+	Time      time.Time       `json:"time"`
+	Name      string          `json:"name"`
+	Arguments json.RawMessage `json:"arguments"`
+}
+
+func newSubmission(requestID string, command Command, now time.Time) (submission, error) {
+	for name, commandType := range commandTypes {
+		if commandType == reflect.TypeOf(command) {
+			arguments, err := json.Marshal(command)
+			return submission{RequestID: requestID, Time: now.UTC(), Name: name, Arguments: arguments}, err
+		}
+	}
+	return submission{}, fmt.Errorf("control command %T has no name", command)
+}
+
+func (s *submission) decodeCommand() (Command, error) {
+	commandType, found := commandTypes[s.Name]
+	if !found {
+		return nil, fmt.Errorf("control command %q is unknown to this version", s.Name)
+	}
+	command := reflect.New(commandType).Interface().(Command)
+	if err := json.Unmarshal(s.Arguments, command); err != nil {
+		return nil, fmt.Errorf("decode control command %q: %w", s.Name, err)
+	}
+	return command, nil
+}
+
+// Apply returns the Configuration that results from command, or the command's refusal.
+func (c *Configuration) Apply(command Command, now time.Time) (*Configuration, error) {
+	next, err := c.clone()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.apply(next, now); err != nil {
+		return nil, err
+	}
+	next.Revision++
+	return next, nil
+}

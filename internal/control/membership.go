@@ -1,0 +1,189 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// minRepairDelay keeps a pause or a restart from being taken for a lost node.
+const minRepairDelay = 5 * time.Second
+
+// GetControlGroup returns the Raft group that replicates this Configuration.
+func (c *Configuration) GetControlGroup() multiraft.GroupID {
+	return multiraft.ControlGroup + multiraft.GroupID(c.Generation)
+}
+
+// ListPossibleVoters returns the nodes that may lead the control group.
+func (c *Configuration) ListPossibleVoters() []topology.NodeID {
+	return slices.Concat(c.Voters, c.DepartingVoters)
+}
+
+// ListAssignments returns the Raft groups in which node has a replica.
+func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assignment {
+	var assignments []multiraft.Assignment
+	if slices.Contains(c.ListPossibleVoters(), node) {
+		// Leadership prefers the primary, whose renewals then stay within the cluster.
+		voters := slices.Clone(c.Voters)
+		if index := slices.IndexFunc(voters, func(voter topology.NodeID) bool { return voter.GetSite() == c.GetPrimary() }); index > 0 {
+			voters[0], voters[index] = voters[index], voters[0]
+		}
+		assignments = append(assignments, multiraft.Assignment{ID: c.GetControlGroup(), Replicas: voters, InitialReplicas: c.InitialVoters})
+	}
+	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
+		for shard, replicas := range cluster.Placement {
+			if slices.Contains(replicas, node) || slices.Contains(cluster.Departing[topology.ShardID(shard)], node) {
+				assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(shard), Replicas: replicas, InitialReplicas: cluster.InitialPlacement[shard]})
+			}
+		}
+	}
+	return assignments
+}
+
+// ListStayingNodes returns the members at site that are not leaving.
+func (c *Configuration) ListStayingNodes(site topology.Site) []topology.Node {
+	return slices.DeleteFunc(c.ListNodes(site), func(node topology.Node) bool { return slices.Contains(c.Leaving, node.ID) })
+}
+
+// ChangeNodes adds members and starts to remove others. Adding a node that is
+// already a member, or removing one that is already retired, changes nothing.
+type ChangeNodes struct {
+	Add    []topology.Node
+	Remove []topology.NodeID
+}
+
+func (n ChangeNodes) apply(c *Configuration, _ time.Time) error {
+	for _, id := range n.Remove {
+		switch {
+		case c.IsRetired(id) || slices.Contains(c.Leaving, id):
+		case !c.IsMember(id):
+			return newInvalidError("node %s is not a member", id)
+		default:
+			c.Leaving = append(c.Leaving, id)
+		}
+	}
+	added := slices.DeleteFunc(slices.Clone(n.Add), func(node topology.Node) bool { return slices.Contains(c.Nodes, node) })
+	if err := c.addNodes(added); err != nil {
+		return err
+	}
+	for _, cluster := range topology.Clusters {
+		if err := placement.CheckDomains(c.ListStayingNodes(cluster)); err != nil {
+			return newInvalidError("cluster %s after the change: %v", cluster, err)
+		}
+	}
+	if count := len(c.ListStayingNodes(topology.Witness)); count != 1 {
+		return newInvalidError("the change leaves %d witnesses, expected 1; replace the witness instead", count)
+	}
+	return nil
+}
+
+// RetireNode removes a leaving node that has no replica left.
+type RetireNode struct {
+	ID topology.NodeID
+}
+
+func (r RetireNode) apply(c *Configuration, _ time.Time) error {
+	if !slices.Contains(c.Leaving, r.ID) || len(c.ListAssignments(r.ID)) > 0 {
+		return fmt.Errorf("%w: node %s is not leaving or still has replicas", ErrConflict, r.ID)
+	}
+	c.retire(r.ID)
+	return nil
+}
+
+func (c *Configuration) retire(id topology.NodeID) {
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
+	c.Leaving = subtractNodes(c.Leaving, []topology.NodeID{id})
+	c.Retired = append(c.Retired, id)
+}
+
+// checkRevision guards a command that was planned from the Configuration at revision.
+func (c *Configuration) checkRevision(revision uint64) error {
+	if c.Revision != revision {
+		return fmt.Errorf("%w: the command was planned at revision %d, which is now %d", ErrConflict, revision, c.Revision)
+	}
+	return nil
+}
+
+// SetReplicas starts to move a shard.
+type SetReplicas struct {
+	Revision uint64
+	Cluster  topology.Site
+	Move     placement.Move
+}
+
+func (s SetReplicas) apply(c *Configuration, _ time.Time) error {
+	if err := c.checkRevision(s.Revision); err != nil {
+		return err
+	}
+	cluster, shard := c.Clusters[s.Cluster], s.Move.Shard
+	departing := subtractNodes(slices.Concat(cluster.Departing[shard], cluster.Placement[shard]), s.Move.Replicas)
+	if len(departing) > 0 {
+		if cluster.Departing == nil {
+			cluster.Departing = map[topology.ShardID][]topology.NodeID{}
+		}
+		cluster.Departing[shard] = departing
+	}
+	cluster.Placement[shard] = s.Move.Replicas
+	return nil
+}
+
+// FinishMove states that the voters of a shard are its Placement.
+type FinishMove struct {
+	Revision uint64
+	Cluster  topology.Site
+	Shard    topology.ShardID
+}
+
+func (f FinishMove) apply(c *Configuration, _ time.Time) error {
+	delete(c.Clusters[f.Cluster].Departing, f.Shard)
+	return c.checkRevision(f.Revision)
+}
+
+// SetVoters starts to change the membership of the control group.
+type SetVoters struct {
+	Revision uint64
+	Voters   []topology.NodeID
+}
+
+func (s SetVoters) apply(c *Configuration, _ time.Time) error {
+	c.Voters, c.DepartingVoters = s.Voters, subtractNodes(c.ListPossibleVoters(), s.Voters)
+	return c.checkRevision(s.Revision)
+}
+
+// FinishVoterChange states that the voters of the control group are Voters.
+type FinishVoterChange struct {
+	Revision uint64
+}
+
+func (f FinishVoterChange) apply(c *Configuration, _ time.Time) error {
+	c.DepartingVoters = nil
+	return c.checkRevision(f.Revision)
+}
+
+// ChangeSettings sets the fields of Settings that are not nil.
+type ChangeSettings struct {
+	AutomaticFailover *bool
+	RepairDelay       *time.Duration
+}
+
+func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
+	if s.AutomaticFailover != nil {
+		c.Settings.AutomaticFailover = *s.AutomaticFailover
+	}
+	if s.RepairDelay != nil {
+		if *s.RepairDelay < minRepairDelay {
+			return newInvalidError("repair delay %v is below the minimum of %v", *s.RepairDelay, minRepairDelay)
+		}
+		c.Settings.RepairDelay = *s.RepairDelay
+	}
+	return nil
+}
+
+// subtractNodes returns the members of nodes that are not in removed.
+func subtractNodes(nodes, removed []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return slices.Contains(removed, node) })
+}

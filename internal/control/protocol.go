@@ -1,0 +1,84 @@
+package control
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// Methods of the control leader.
+const (
+	methodRead transport.Method = 200 + iota
+	methodSubmit
+)
+
+// Methods of every node.
+const (
+	methodExchange transport.Method = 210 + iota
+	methodSealNode
+	methodReportShards
+)
+
+// readRequest asks for a linearizable read. One with a Report renews a lease.
+type readRequest struct {
+	Revision uint64      `json:"revision"` // Of the sender's Configuration.
+	Report   *NodeReport `json:"report,omitempty"`
+	// Marks is nil until the sender has received its stored marks.
+	Marks multiraft.Marks `json:"marks"`
+}
+
+type readResponse struct {
+	Revision      uint64          `json:"revision"`
+	Configuration *Configuration  `json:"configuration,omitempty"` // Set if it is newer than the request's.
+	StoredMarks   multiraft.Marks `json:"stored_marks,omitempty"`  // Set if the request had no Marks.
+}
+
+// exchangeMessage is the request and the response of methodExchange. Each side
+// adopts the other's Configuration if it is newer.
+type exchangeMessage struct {
+	Revision      uint64         `json:"revision"`
+	Configuration *Configuration `json:"configuration,omitempty"`
+}
+
+// NodeReport describes the shards that a node leads.
+type NodeReport struct {
+	Shards []ShardReport `json:"shards"`
+}
+
+// ShardReport is a leader's view of its shard.
+type ShardReport struct {
+	Shard   topology.ShardID  `json:"shard"`
+	Term    uint64            `json:"term"`
+	Voters  []topology.NodeID `json:"voters"`
+	Version object.Version    `json:"version"`
+	Shipped object.Version    `json:"shipped"`
+	// CopiedIncarnation is the incarnation of the other cluster that has a
+	// complete copy of the shard, or zero while a copy is in progress.
+	CopiedIncarnation uint64 `json:"copied_incarnation"`
+}
+
+// LocalReplicas is the Client's view of the Raft replicas on its node.
+type LocalReplicas interface {
+	// ListLedShards reports on the shards that the node leads.
+	ListLedShards() []ShardReport
+	// AdvanceEpoch logs epoch in the shards that the node leads, as far as it can.
+	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
+	GetMarks() multiraft.Marks
+	ConfirmMarks(stored multiraft.Marks)
+}
+
+// SealNode makes node finish its writes and void its lease. The pending epoch
+// of configuration must be a switchover.
+func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configuration *Configuration) error {
+	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodSealNode, configuration)
+	return err
+}
+
+// ReportShards returns the current report of node. If epoch is not zero, the
+// node first logs it in the shards that it leads, which seals the older ones.
+func (r *Remote) ReportShards(ctx context.Context, node topology.NodeID, epoch object.Epoch) (NodeReport, error) {
+	return transport.CallJSON[NodeReport](ctx, r.transport, node, transport.LaneControl, methodReportShards, epoch)
+}

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A forced failover cannot know what the replaced control group committed after
+// the survivor last heard from it. It skips enough numbers to stay above them.
+const (
+	forcedEpochGap    = 1000
+	forcedRevisionGap = 1 << 32
+)
+
+// ForceFailover returns the first Configuration of a new control group on the
+// available nodes of cluster, with an epoch of that cluster pending.
+func (c *Configuration) ForceFailover(cluster topology.Site, available []topology.Node) (*Configuration, error) {
+	if err := c.checkPromotable(cluster); err != nil {
+		return nil, err
+	}
+	next, err := c.clone()
+	if err != nil {
+		return nil, err
+	}
+	next.Generation++
+	next.Revision += forcedRevisionGap
+	next.CatalogRevision += forcedRevisionGap
+	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
+	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
+	next.InitialVoters, next.DepartingVoters = next.Voters, nil
+	return next, nil
+}
+
+// RebuildCluster retires every node of the standby and starts its next
+// incarnation on new, empty nodes.
+type RebuildCluster struct {
+	Cluster     topology.Site
+	Incarnation uint32 // The incarnation that is lost.
+	Nodes       []topology.Node
+	// WriteOff permits the loss of the cluster's undrained epochs.
+	WriteOff bool
+}
+
+func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
+	switch {
+	case c.Clusters[r.Cluster] == nil:
+		return newInvalidError("site %q is not a cluster", r.Cluster)
+	case c.GetPrimary() == r.Cluster || c.Pending != nil:
+		return newInvalidError("cluster %s is not the standby; complete a failover to %s first", r.Cluster, r.Cluster.GetPeer())
+	case c.Clusters[r.Cluster].Incarnation != r.Incarnation:
+		return fmt.Errorf("%w: incarnation %d of cluster %s was already replaced", ErrConflict, r.Incarnation, r.Cluster)
+	case len(c.ListDrainable(r.Cluster, c.Epoch)) > 0 && !r.WriteOff:
+		return fmt.Errorf("%w: cluster %s may hold acknowledged writes that never reached %s", ErrUndrained, r.Cluster, r.Cluster.GetPeer())
+	case slices.ContainsFunc(r.Nodes, func(node topology.Node) bool { return node.ID.GetSite() != r.Cluster }):
+		return newInvalidError("every new node must belong to cluster %s", r.Cluster)
+	}
+	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, now)
+	for _, node := range c.ListNodes(r.Cluster) {
+		c.retire(node.ID)
+	}
+	if err := c.addNodes(r.Nodes); err != nil {
+		return err
+	}
+	if err := c.placeCluster(r.Cluster, r.Incarnation+1); err != nil {
+		return err
+	}
+	c.Clusters[r.Cluster].Rebuilding = true
+	return nil
+}
+
+// FinishRebuild states that the peer has copied every record to an incarnation.
+type FinishRebuild struct {
+	Cluster     topology.Site
+	Incarnation uint32
+}
+
+func (f FinishRebuild) apply(c *Configuration, _ time.Time) error {
+	if cluster := c.Clusters[f.Cluster]; cluster.Incarnation == f.Incarnation {
+		cluster.Rebuilding = false
+	}
+	return nil
+}

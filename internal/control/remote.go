@@ -1,0 +1,210 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+const (
+	// callTimeout bounds a read or a submission, including the search for the leader.
+	callTimeout = 5 * time.Second
+	// hedgeDelay is how long the last known leader may stay silent before the
+	// other voters are asked too, and searchInterval how often they are asked.
+	hedgeDelay     = 250 * time.Millisecond
+	searchInterval = 50 * time.Millisecond
+	// exchangeTimeout bounds the wait for a node that may be paused or cut off.
+	exchangeTimeout = time.Second
+)
+
+// Remote calls the control group and follows its Configuration. Nodes and
+// operator commands both use it.
+type Remote struct {
+	transport *transport.Transport
+	now       func() time.Time
+	leader    atomic.Uint32 // The NodeID that last answered as the leader.
+
+	adoptMutex    sync.Mutex // Orders the calls of onAdopt.
+	onAdopt       func(*Configuration) error
+	configuration atomic.Pointer[Configuration]
+}
+
+// NewRemote returns a Remote that starts from the Configuration known.
+func NewRemote(t *transport.Transport, known *Configuration, now func() time.Time) *Remote {
+	remote := &Remote{transport: t, now: now}
+	remote.configuration.Store(known)
+	return remote
+}
+
+// GetConfiguration returns the latest known Configuration without blocking.
+func (r *Remote) GetConfiguration() *Configuration { return r.configuration.Load() }
+
+// Adopt makes configuration the latest known one, unless it is nil or not
+// newer. It must be committed, or the result of ForceFailover.
+func (r *Remote) Adopt(configuration *Configuration) error {
+	if configuration == nil {
+		return nil
+	}
+	r.adoptMutex.Lock()
+	defer r.adoptMutex.Unlock()
+	if configuration.Revision <= r.GetConfiguration().Revision {
+		return nil
+	}
+	if configuration.FormatVersion != FormatVersion {
+		return fmt.Errorf("received a control configuration with format_version %d, expected %d", configuration.FormatVersion, FormatVersion)
+	}
+	r.transport.SetNodes(configuration.Nodes)
+	if r.onAdopt != nil {
+		return r.onAdopt(configuration)
+	}
+	r.configuration.Store(configuration)
+	return nil
+}
+
+// Refresh returns a Configuration that includes every change completed before
+// the call, or ErrUnavailable.
+func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
+	if _, _, err := r.read(ctx, readRequest{}); err != nil {
+		return nil, err
+	}
+	return r.GetConfiguration(), nil
+}
+
+// read performs a linearizable read and adopts its result. It also returns the
+// time at which the answered request was sent.
+func (r *Remote) read(ctx context.Context, request readRequest) (readResponse, time.Time, error) {
+	request.Revision = r.GetConfiguration().Revision
+	answer := callLeader[readResponse](ctx, r, methodRead, request)
+	if answer.err != nil {
+		return readResponse{}, time.Time{}, ErrUnavailable
+	}
+	return answer.response, answer.sentAt, r.Adopt(answer.response.Configuration)
+}
+
+// Submit commits command at most once and returns a Configuration that includes
+// it. By then every reachable node has a change to buckets or users. Every
+// error but ErrOutcomeUnknown means that the command had no effect.
+func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, error) {
+	request, err := newSubmission(rand.Text(), command, r.now())
+	if err != nil {
+		return nil, err
+	}
+	answer := callLeader[*Configuration](ctx, r, methodSubmit, request)
+	if answer.err != nil {
+		return nil, answer.err
+	}
+	return answer.response, r.Adopt(answer.response)
+}
+
+// Exchange asks nodes for their Configurations and adopts the newest. If offer
+// is not nil, the nodes adopt it first. It returns the nodes that answered.
+func (r *Remote) Exchange(ctx context.Context, nodes []topology.NodeID, offer *Configuration) []topology.NodeID {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	request := exchangeMessage{Revision: r.GetConfiguration().Revision, Configuration: offer}
+	return CallNodes(nodes, func(node topology.NodeID) error {
+		response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
+		return errors.Join(err, r.Adopt(response.Configuration))
+	})
+}
+
+// CallNodes runs call for all nodes in parallel, and returns in order those for which it succeeded.
+func CallNodes(nodes []topology.NodeID, call func(topology.NodeID) error) []topology.NodeID {
+	failures := make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() { failures[index] = call(node) })
+	}
+	calls.Wait()
+	var succeeded []topology.NodeID
+	for index, node := range nodes {
+		if failures[index] == nil {
+			succeeded = append(succeeded, node)
+		}
+	}
+	return succeeded
+}
+
+// leaderAnswer is the outcome of one attempt of callLeader.
+type leaderAnswer[Response any] struct {
+	voter    topology.NodeID
+	sentAt   time.Time
+	response Response
+	err      error
+}
+
+// callLeader sends request to the last known leader and, while that fails or is
+// silent, to all voters, so that a paused leader delays it only until the next
+// election. It ends with the leader's answer, ErrUnavailable or ErrOutcomeUnknown.
+func callLeader[Response any](ctx context.Context, r *Remote, method transport.Method, request any) leaderAnswer[Response] {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	defer cancel()
+
+	answers := make(chan leaderAnswer[Response])
+	outstanding := map[topology.NodeID]bool{}
+	send := func(voter topology.NodeID) {
+		if outstanding[voter] {
+			return
+		}
+		outstanding[voter] = true
+		attempts.Go(func() {
+			answer := leaderAnswer[Response]{voter: voter, sentAt: time.Now()}
+			answer.response, answer.err = transport.CallJSON[Response](ctx, r.transport, voter, transport.LaneControl, method, request)
+			select {
+			case answers <- answer:
+			case <-ctx.Done():
+			}
+		})
+	}
+
+	search := time.NewTimer(0)
+	defer search.Stop()
+	leader := topology.NodeID(r.leader.Load())
+	if leader != 0 {
+		search.Reset(hedgeDelay)
+		send(leader)
+	}
+	failure := ErrUnavailable
+	for {
+		select {
+		case answer := <-answers:
+			delete(outstanding, answer.voter)
+			switch {
+			case isFinalAnswer(answer.err):
+				r.leader.Store(uint32(answer.voter))
+				return answer
+			case !errors.Is(answer.err, errNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
+				failure = ErrOutcomeUnknown
+			}
+			if answer.voter == leader {
+				leader = 0
+				search.Reset(0)
+			}
+		case <-search.C:
+			for _, voter := range r.GetConfiguration().ListPossibleVoters() {
+				send(voter)
+			}
+			search.Reset(searchInterval)
+		case <-ctx.Done():
+			if len(outstanding) > 0 {
+				failure = ErrOutcomeUnknown
+			}
+			return leaderAnswer[Response]{err: failure}
+		}
+	}
+}
+
+// isFinalAnswer reports whether err is a success or a command's refusal.
+func isFinalAnswer(err error) bool {
+	remote, isRemote := errors.AsType[*transport.Error](err)
+	return err == nil || isRemote && remote.Code >= 200 && !errors.Is(err, errNotLeader) && !errors.Is(err, ErrOutcomeUnknown)
+}

@@ -1,0 +1,89 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// LeaseDuration runs from the moment at which a node sent its renewal.
+	LeaseDuration = 2500 * time.Millisecond
+	// LeaseExpiry is how long after an epoch is seen pending every lease has
+	// expired, if the rates of the monotonic clocks differ by less than 10%.
+	LeaseExpiry = LeaseDuration + LeaseDuration/10
+	// RenewalInterval is the time between a node's renewals.
+	RenewalInterval = 250 * time.Millisecond
+)
+
+// renewLeases renews the lease until ctx ends. Nodes that get no lease renew
+// too: the read brings them the Configuration and carries their report.
+func (c *Client) renewLeases(ctx context.Context) {
+	// A forced failover may have replaced the control group that this node
+	// knows, and that group may still have a quorum.
+	c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+
+	ticker := time.NewTicker(RenewalInterval)
+	defer ticker.Stop()
+	areMarksConfirmed := false
+	for ctx.Err() == nil {
+		request := readRequest{Report: &NodeReport{Shards: c.replicas.ListLedShards()}}
+		if areMarksConfirmed {
+			request.Marks = c.replicas.GetMarks()
+		}
+		attempt, cancel := context.WithTimeout(ctx, LeaseDuration/2)
+		response, sentAt, err := c.read(attempt, request)
+		cancel()
+		if err != nil {
+			c.renewalFailureCount.Add(1)
+			c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+			continue
+		}
+		c.renewalCount.Add(1)
+		c.extendLease(response.Revision, sentAt)
+		if !areMarksConfirmed {
+			c.replicas.ConfirmMarks(response.StoredMarks)
+			areMarksConfirmed = true
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-c.renewNow:
+		}
+	}
+}
+
+// extendLease records a linearizable read that was sent at sentAt and returned
+// revision. If the node already knows a later revision, it renews again.
+func (c *Client) extendLease(revision uint64, sentAt time.Time) {
+	c.updateLease(func(state *leaseState) {
+		if revision >= state.eligibleSince && state.isEligible {
+			state.leaseEpoch, state.expiresAt = state.configuration.Epoch, sentAt.Add(LeaseDuration)
+			state.waitUntil = state.expiresAt.Add(lapseTimeout)
+		} else if state.isEligible {
+			signal(c.renewNow)
+		}
+	})
+}
+
+// handleSealNode voids the lease once the admitted writes have ended. Renewals
+// in flight cannot restore it, because the node now knows the pending epoch.
+func (c *Client) handleSealNode(ctx context.Context, _ topology.NodeID, configuration *Configuration) (struct{}, error) {
+	if err := c.Adopt(configuration); err != nil {
+		return struct{}{}, err
+	}
+	for c.writesInFlight.Load() > 0 && c.GetConfiguration().Epoch == configuration.Epoch {
+		select {
+		case <-ctx.Done():
+			return struct{}{}, ctx.Err()
+		case <-time.After(time.Millisecond):
+		}
+	}
+	c.updateLease(func(state *leaseState) {
+		if state.leaseEpoch <= configuration.Epoch {
+			state.expiresAt = time.Time{}
+		}
+	})
+	return struct{}{}, nil
+}

@@ -1,0 +1,172 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// Server answers reads and submissions while its node leads the control group.
+type Server struct {
+	client *Client
+	host   *multiraft.Host
+
+	mutex   sync.Mutex
+	reports map[topology.NodeID]ReceivedReport
+	marks   map[topology.NodeID]multiraft.Marks // Reported and not yet proposed.
+}
+
+// ReceivedReport is the report in a node's latest renewal.
+type ReceivedReport struct {
+	NodeReport
+	ReceivedAt time.Time
+}
+
+// NewServer registers the handlers of the control leader.
+func NewServer(client *Client, host *multiraft.Host) *Server {
+	s := &Server{client: client, host: host, reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
+	transport.HandleJSON(client.transport, methodRead, transport.AccessAll, s.handleRead)
+	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
+	return s
+}
+
+// GetGroup returns the node's replica of the current control group, or nil.
+func (s *Server) GetGroup() *multiraft.Group {
+	return s.host.GetGroup(s.client.GetConfiguration().GetControlGroup())
+}
+
+// GetReports returns the latest report that each node has sent to this one.
+func (s *Server) GetReports() map[topology.NodeID]ReceivedReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.reports)
+}
+
+// CommitMarks commits the marks reported since the last call, in one entry.
+// Nodes repeat their marks, so a failure loses nothing.
+func (s *Server) CommitMarks(ctx context.Context) error {
+	s.mutex.Lock()
+	marks := s.marks
+	s.marks = map[topology.NodeID]multiraft.Marks{}
+	s.mutex.Unlock()
+	group := s.GetGroup()
+	if len(marks) == 0 || group == nil {
+		return nil
+	}
+	return propose(ctx, group, logEntry{Marks: marks})
+}
+
+func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
+	group, err := s.getSeededGroup(ctx)
+	if err != nil {
+		return readResponse{}, err
+	}
+	if request.Report != nil {
+		s.recordRenewal(from, request, getState(group).marks[from])
+	}
+	if awaitCallback(ctx, group.ReadIndex) != nil {
+		return readResponse{}, errNotLeader
+	}
+	state := getState(group)
+	response := readResponse{Revision: state.configuration.Revision}
+	if response.Revision > request.Revision {
+		response.Configuration = state.configuration
+	}
+	if request.Marks == nil {
+		response.StoredMarks = state.marks[from]
+	}
+	return response, nil
+}
+
+func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored multiraft.Marks) {
+	// The control group's own marks would change with every entry that stores them.
+	maps.DeleteFunc(request.Marks, func(id multiraft.GroupID, mark multiraft.EntryID) bool {
+		return id.IsControl() || mark.Index <= stored[id].Index
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reports[from] = ReceivedReport{NodeReport: *request.Report, ReceivedAt: time.Now()}
+	if len(request.Marks) > 0 {
+		s.marks[from] = request.Marks
+	}
+}
+
+func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request submission) (*Configuration, error) {
+	if _, err := request.decodeCommand(); err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	group, err := s.getSeededGroup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	previous := getState(group).configuration
+	if err := propose(ctx, group, logEntry{Submission: &request}); err != nil {
+		return nil, err
+	}
+	configuration := getState(group).configuration
+	if configuration.CatalogRevision != previous.CatalogRevision || configuration.Epoch != previous.Epoch || configuration.Forwarding != previous.Forwarding {
+		// Other changes can wait for the nodes' next renewals.
+		s.client.Exchange(ctx, configuration.ListNodeIDs(topology.Clusters[:]...), configuration)
+	}
+	return configuration, nil
+}
+
+// getSeededGroup returns the control group if this node leads it. A new group
+// is first seeded with the Configuration that named it.
+func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
+	known := s.client.GetConfiguration()
+	group := s.host.GetGroup(known.GetControlGroup())
+	if group == nil || !group.GetStatus().IsLeader {
+		return nil, errNotLeader
+	}
+	if getState(group).configuration == nil && propose(ctx, group, logEntry{Seed: known}) != nil {
+		return nil, errNotLeader
+	}
+	return group, nil
+}
+
+func getState(group *multiraft.Group) *machineState {
+	return group.GetStateMachine().(*stateMachine).published.Load()
+}
+
+// propose commits entry and returns its refusal, errNotLeader or ErrOutcomeUnknown.
+func propose(ctx context.Context, group *multiraft.Group, entry logEntry) error {
+	data, err := json.Marshal(entry)
+	if err != nil {
+		return err
+	}
+	err = awaitCallback(ctx, func(done func(error)) {
+		group.Propose(data, func(result any, err error) {
+			if refusal, isRefused := result.(error); isRefused {
+				err = refusal
+			}
+			done(err)
+		})
+	})
+	switch {
+	case errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrOverloaded):
+		return errNotLeader
+	case isFinalAnswer(err):
+		return err
+	}
+	return ErrOutcomeUnknown
+}
+
+// awaitCallback runs start and waits for the error that it passes to done.
+func awaitCallback(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	start(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -192,7 +192,11 @@ func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoc
 	if epoch != 0 {
 		c.replicas.AdvanceEpoch(ctx, epoch)
 	}
-	return NodeReport{Shards: c.replicas.ListLedShards()}, nil
+	return c.getReport(), nil
+}
+
+func (c *Client) getReport() NodeReport {
+	return NodeReport{IsLeased: c.GetRole().Role == RolePrimary, Shards: c.replicas.ListLedShards()}
 }
 
 // signal wakes the receiver of a channel with capacity 1 without blocking.

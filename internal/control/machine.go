@@ -2,6 +2,7 @@ package control
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // recentRequestCount is the number of applied submissions that are remembered
@@ -24,10 +26,16 @@ type logEntry struct {
 	Marks      map[topology.NodeID]multiraft.Marks `json:"marks,omitempty"`
 }
 
+// requestOutcome is the remembered result of a submission.
+type requestOutcome struct {
+	RequestID string           `json:"request_id"`
+	Refusal   *transport.Error `json:"refusal,omitempty"`
+}
+
 // machineState is the replicated state. It is immutable once published.
 type machineState struct {
 	configuration  *Configuration // Nil until the group is seeded.
-	recentRequests []string
+	recentRequests []requestOutcome
 	// marks holds the log positions that each node has reported as durable.
 	marks map[topology.NodeID]multiraft.Marks
 }
@@ -65,9 +73,9 @@ func (s *machineState) getFields() map[string]any {
 	return map[string]any{configurationKey: &s.configuration, requestsKey: &s.recentRequests, marksKey: &s.marks}
 }
 
-// Apply sets the Result of each refused submission to its error.
+// Apply sets the Result of each submission to its requestOutcome.
 func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
-	previous := m.state.configuration
+	changedKeys := map[string]bool{}
 	for index := range commands {
 		var entry logEntry
 		if err := json.Unmarshal(commands[index].Data, &entry); err != nil {
@@ -76,18 +84,21 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 		switch {
 		case entry.Seed != nil && m.state.configuration == nil:
 			m.state.configuration = entry.Seed
+			changedKeys[configurationKey] = true
 		case entry.Submission != nil:
 			command, err := entry.Submission.decodeCommand()
 			if err != nil {
 				return err
 			}
 			commands[index].Result = m.state.applyOnce(entry.Submission, command)
+			changedKeys[configurationKey], changedKeys[requestsKey] = true, true
 		case entry.Marks != nil:
 			m.state.mergeMarks(entry.Marks)
+			changedKeys[marksKey] = true
 		}
 	}
 	for key, field := range m.state.getFields() {
-		if key != marksKey && m.state.configuration == previous {
+		if !changedKeys[key] {
 			continue
 		}
 		value, err := json.Marshal(field)
@@ -106,18 +117,25 @@ func (m *stateMachine) Publish() {
 	}
 }
 
-// applyOnce applies command unless its submission has been applied before.
-func (s *machineState) applyOnce(request *submission, command Command) error {
-	if slices.Contains(s.recentRequests, request.RequestID) {
-		return nil
+// applyOnce applies command, or repeats the outcome of its earlier submission.
+func (s *machineState) applyOnce(request *submission, command Command) requestOutcome {
+	for _, outcome := range s.recentRequests {
+		if outcome.RequestID == request.RequestID {
+			return outcome
+		}
 	}
-	next, err := s.configuration.Apply(command, request.Time)
-	if err != nil {
-		return err
+	outcome := requestOutcome{RequestID: request.RequestID}
+	if next, err := s.configuration.Apply(command, request.Time); err == nil {
+		s.configuration = next
+	} else {
+		outcome.Refusal = &transport.Error{Message: err.Error()}
+		if cause, found := errors.AsType[*transport.Error](err); found {
+			outcome.Refusal.Code = cause.Code
+		}
 	}
-	s.configuration = next
-	s.recentRequests = slices.Concat(s.recentRequests[max(0, len(s.recentRequests)+1-recentRequestCount):], []string{request.RequestID})
-	return nil
+	kept := s.recentRequests[max(0, len(s.recentRequests)+1-recentRequestCount):]
+	s.recentRequests = slices.Concat(kept, []requestOutcome{outcome})
+	return outcome
 }
 
 func (s *machineState) mergeMarks(reported map[topology.NodeID]multiraft.Marks) {

@@ -43,23 +43,6 @@ type exchangeMessage struct {
 	Configuration *Configuration `json:"configuration,omitempty"`
 }
 
-// NodeReport describes the shards that a node leads.
-type NodeReport struct {
-	Shards []ShardReport `json:"shards"`
-}
-
-// ShardReport is a leader's view of its shard.
-type ShardReport struct {
-	Shard   topology.ShardID  `json:"shard"`
-	Term    uint64            `json:"term"`
-	Voters  []topology.NodeID `json:"voters"`
-	Version object.Version    `json:"version"`
-	Shipped object.Version    `json:"shipped"`
-	// CopiedIncarnation is the incarnation of the other cluster that has a
-	// complete copy of the shard, or zero while a copy is in progress.
-	CopiedIncarnation uint64 `json:"copied_incarnation"`
-}
-
 // LocalReplicas is the Client's view of the Raft replicas on its node.
 type LocalReplicas interface {
 	// ListLedShards reports on the shards that the node leads.
@@ -75,10 +58,4 @@ type LocalReplicas interface {
 func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configuration *Configuration) error {
 	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodSealNode, configuration)
 	return err
-}
-
-// ReportShards returns the current report of node. If epoch is not zero, the
-// node first logs it in the shards that it leads, which seals the older ones.
-func (r *Remote) ReportShards(ctx context.Context, node topology.NodeID, epoch object.Epoch) (NodeReport, error) {
-	return transport.CallJSON[NodeReport](ctx, r.transport, node, transport.LaneControl, methodReportShards, epoch)
 }

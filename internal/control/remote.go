@@ -89,7 +89,7 @@ func (r *Remote) read(ctx context.Context, request readRequest) (readResponse, t
 }
 
 // Submit commits command at most once and returns a Configuration that includes
-// it. By then every reachable node has a change to buckets or users. Every
+// it. By then every reachable node has it too. Every
 // error but ErrOutcomeUnknown means that the command had no effect.
 func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, error) {
 	request, err := newSubmission(rand.Text(), command, r.now())

@@ -28,7 +28,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 	defer ticker.Stop()
 	areMarksConfirmed := false
 	for ctx.Err() == nil {
-		request := readRequest{Report: &NodeReport{Shards: c.replicas.ListLedShards()}}
+		request := readRequest{Report: new(c.getReport())}
 		if areMarksConfirmed {
 			request.Marks = c.replicas.GetMarks()
 		}
@@ -74,10 +74,8 @@ func (c *Client) handleSealNode(ctx context.Context, _ topology.NodeID, configur
 		return struct{}{}, err
 	}
 	for c.writesInFlight.Load() > 0 && c.GetConfiguration().Epoch == configuration.Epoch {
-		select {
-		case <-ctx.Done():
+		if !Sleep(ctx, time.Millisecond) {
 			return struct{}{}, ctx.Err()
-		case <-time.After(time.Millisecond):
 		}
 	}
 	c.updateLease(func(state *leaseState) {

@@ -76,7 +76,10 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	}
 	state := getState(group)
 	response := readResponse{Revision: state.configuration.Revision}
-	if response.Revision > request.Revision {
+	switch {
+	case response.Revision < request.Revision:
+		return readResponse{}, errNotLeader // A forced failover has replaced this group.
+	case response.Revision > request.Revision:
 		response.Configuration = state.configuration
 	}
 	if request.Marks == nil {
@@ -106,15 +109,11 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request su
 	if err != nil {
 		return nil, err
 	}
-	previous := getState(group).configuration
 	if err := propose(ctx, group, logEntry{Submission: &request}); err != nil {
 		return nil, err
 	}
 	configuration := getState(group).configuration
-	if configuration.CatalogRevision != previous.CatalogRevision || configuration.Epoch != previous.Epoch || configuration.Forwarding != previous.Forwarding {
-		// Other changes can wait for the nodes' next renewals.
-		s.client.Exchange(ctx, configuration.ListNodeIDs(topology.Clusters[:]...), configuration)
-	}
+	s.client.Exchange(ctx, configuration.ListNodeIDs(topology.Clusters[:]...), configuration)
 	return configuration, nil
 }
 
@@ -144,8 +143,8 @@ func propose(ctx context.Context, group *multiraft.Group, entry logEntry) error 
 	}
 	err = awaitCallback(ctx, func(done func(error)) {
 		group.Propose(data, func(result any, err error) {
-			if refusal, isRefused := result.(error); isRefused {
-				err = refusal
+			if outcome, _ := result.(requestOutcome); outcome.Refusal != nil {
+				err = outcome.Refusal
 			}
 			done(err)
 		})

@@ -39,9 +39,9 @@ func newLayout(shards [][]topology.NodeID, nodes []topology.Node) *layout {
 // PlanReplacement moves the replica of shard on node from to the best of
 // targets. nodes lists every member of the cluster. It reports false if no
 // target is in a failure domain that the other replicas leave free.
-func PlanReplacement(shards [][]topology.NodeID, nodes []topology.Node, shard topology.ShardID, from topology.NodeID, targets []topology.NodeID) (Move, bool) {
+func PlanReplacement(shards [][]topology.NodeID, nodes []topology.Node, shard topology.ShardID, from topology.NodeID, targets []topology.Node) (Move, bool) {
 	l := newLayout(shards, nodes)
-	to, found := l.findTarget(shard, from, targets)
+	to, found := l.findTarget(shard, from, listIDs(targets))
 	return l.replace(shard, from, to), found
 }
 
@@ -50,10 +50,7 @@ func PlanReplacement(shards [][]topology.NodeID, nodes []topology.Node, shard to
 // many, because each lowers the sum of the squared counts.
 func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node) (Move, bool) {
 	l := newLayout(shards, nodes)
-	targets := make([]topology.NodeID, len(nodes))
-	for index, node := range nodes {
-		targets[index] = node.ID
-	}
+	targets := listIDs(nodes)
 	var best Move
 	var bestGain []int
 	for index, replicas := range shards {
@@ -110,4 +107,12 @@ func (l *layout) replace(shard topology.ShardID, from, to topology.NodeID) Move 
 	replicas := slices.Clone(l.shards[shard])
 	replicas[slices.Index(replicas, from)] = to
 	return Move{Shard: shard, Replicas: replicas}
+}
+
+func listIDs(nodes []topology.Node) []topology.NodeID {
+	ids := make([]topology.NodeID, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.ID
+	}
+	return ids
 }

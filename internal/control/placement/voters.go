@@ -6,8 +6,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// VoterCount is the size of the control group.
-const VoterCount = 5
+// The size of the control group, and the least size that tolerates a loss.
+const (
+	VoterCount    = 5
+	MinVoterCount = 3
+)
 
 // ChooseVoters returns the control voters for the available nodes, sorted: the
 // witness and two nodes of each cluster. The votes of a site without enough
@@ -32,12 +35,7 @@ func ChooseVoters(available []topology.Node, current []topology.NodeID, primary 
 	for add(primary) || add(primary.GetPeer()) {
 		continue
 	}
-	voters := make([]topology.NodeID, len(chosen))
-	for index, node := range chosen {
-		voters[index] = node.ID
-	}
-	slices.Sort(voters)
-	return voters
+	return slices.Sorted(slices.Values(listIDs(chosen)))
 }
 
 // findVoter returns the best node at site that is not chosen yet.

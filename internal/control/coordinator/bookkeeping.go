@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// deletionTimeout is how long a bucket stays marked before its DeleteBucket counts as abandoned.
+const deletionTimeout = 30 * time.Second
+
+// planBookkeeping records what the shards' reports prove, and ends states that have timed out.
+func planBookkeeping(v *view) control.Command {
+	c := v.configuration
+	if c.Forwarding && v.now.Sub(v.phaseSince) >= control.ForwardingPeriod {
+		return control.EndForwarding{Epoch: c.Epoch}
+	}
+	if !c.HasServed && len(v.getShards(c.GetPrimary())) == c.ShardCount {
+		return control.RecordServing{}
+	}
+	for _, site := range topology.Clusters {
+		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 {
+			return control.RecordShipped{Cluster: site, Through: through}
+		}
+		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
+			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
+		}
+	}
+	for _, bucket := range c.Buckets {
+		if bucket.Deleting && v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {
+			return control.UnmarkBucket{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
+		}
+	}
+	return nil
+}
+
+// isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.
+func (v *view) isCopied(cluster topology.Site) bool {
+	c := v.configuration
+	return len(v.getShards(cluster)) == c.ShardCount && v.getShards(cluster.GetPeer()).HoldsForAll(c.ShardCount, func(report control.ShardReport) bool {
+		return report.CopiedIncarnation == uint64(c.Clusters[cluster].Incarnation)
+	})
+}

@@ -1,0 +1,168 @@
+// Package coordinator runs the control plane of a node. It keeps the node's
+// Raft groups in step with the configuration and, on the control leader, makes
+// the decisions that depend on time and on the health of nodes.
+//
+// The coordinator keeps no state that a new leader needs. Each decision is a
+// function of the configuration and the nodes' latest reports, and becomes a
+// command that the state machine checks again.
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// planInterval is the time between two rounds of decisions.
+	planInterval = control.RenewalInterval
+	// housekeepingInterval is the time between commits of marks, and between
+	// attempts to reach silent nodes.
+	housekeepingInterval = time.Second
+)
+
+// Options configures a Coordinator.
+type Options struct {
+	Node   topology.NodeID
+	Client *control.Client // Opened and not yet started.
+	Host   *multiraft.Host // Its control groups use Client.NewStateMachine.
+	Logger *slog.Logger
+}
+
+// Coordinator is the control plane of one node.
+type Coordinator struct {
+	client *control.Client
+	server *control.Server
+	logger *slog.Logger
+
+	mutex       sync.Mutex
+	observed    observation
+	changed     chan struct{} // Closed when observed is replaced.
+	leaderTerm  uint64
+	leaderSince time.Time
+
+	stop       context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Start assigns the node's Raft groups, registers the control handlers and
+// starts options.Client. Call it before the transport listens.
+func Start(options Options) *Coordinator {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Coordinator{
+		client:  options.Client,
+		server:  control.NewServer(options.Client, options.Host),
+		logger:  options.Logger,
+		changed: make(chan struct{}),
+		stop:    stop,
+	}
+	c.client.Subscribe(func(configuration *control.Configuration) {
+		options.Host.SetGroups(configuration.ListAssignments(options.Node))
+		c.observe(configuration)
+	})
+	c.client.Start(localReplicas{options.Host})
+
+	c.goroutines.Go(func() { c.runTransitions(ctx) })
+	var detector failureDetector
+	c.startPlanner(ctx, func(v *view) control.Command {
+		if command := detector.planFailover(v); command != nil {
+			return command
+		}
+		return planBookkeeping(v)
+	})
+	c.startPlanner(ctx, planMembership)
+	c.startPeriodic(ctx, housekeepingInterval, func(*view) {
+		if err := c.server.CommitMarks(ctx); err != nil {
+			c.logger.Debug("marks not committed", "error", err)
+		}
+	})
+	c.startPeriodic(ctx, housekeepingInterval, func(v *view) {
+		// A new or long absent node may know none of the current voters.
+		c.client.Exchange(ctx, v.listSilentNodes(), v.configuration)
+	})
+	return c
+}
+
+// Close stops the Coordinator and its Client. Call it before closing the Host.
+func (c *Coordinator) Close() {
+	c.stop()
+	c.goroutines.Wait()
+	c.client.Close()
+}
+
+// startPeriodic calls task every interval while the node leads the control group.
+func (c *Coordinator) startPeriodic(ctx context.Context, interval time.Duration, task func(*view)) {
+	c.goroutines.Go(func() {
+		for ctx.Err() == nil {
+			if _, changed := c.getObservation(); c.server.GetGroup() == nil {
+				select { // Only a new configuration can make the node a voter.
+				case <-changed:
+				case <-ctx.Done():
+				}
+			} else if control.Sleep(ctx, interval) {
+				if v := c.getLeaderView(); v != nil {
+					task(v)
+				}
+			}
+		}
+	})
+}
+
+// startPlanner submits the command of plan, if there is one, every planInterval.
+func (c *Coordinator) startPlanner(ctx context.Context, plan func(*view) control.Command) {
+	c.startPeriodic(ctx, planInterval, func(v *view) {
+		if command := plan(v); command != nil {
+			c.submit(ctx, command)
+		}
+	})
+}
+
+// submit logs the outcome of command. After a failure, the next round plans anew.
+func (c *Coordinator) submit(ctx context.Context, command control.Command) {
+	description := fmt.Sprintf("%T%+v", command, command)
+	if _, err := c.client.Submit(ctx, command); err != nil {
+		c.logger.Warn("control command failed", "command", description, "error", err)
+		return
+	}
+	c.logger.Info("control command committed", "command", description)
+}
+
+func (c *Coordinator) observe(configuration *control.Configuration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.observed = c.observed.advance(configuration, time.Now())
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// getObservation returns the latest observation and a channel that is closed when it changes.
+func (c *Coordinator) getObservation() (observation, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.observed, c.changed
+}
+
+// getLeaderView returns nil unless the node leads the control group.
+func (c *Coordinator) getLeaderView() *view {
+	group := c.server.GetGroup()
+	if group == nil {
+		return nil
+	}
+	status := group.GetStatus()
+	if !status.IsLeader {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if status.Term != c.leaderTerm {
+		c.leaderTerm, c.leaderSince = status.Term, now
+	}
+	return &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports()}
+}

@@ -1,0 +1,107 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// nodesPerMove paces rebalancing: a cluster copies one shard at a time for
+// every nodesPerMove nodes.
+const nodesPerMove = 8
+
+// planMembership returns the next step towards a placement in which every
+// replica and vote is on a reachable member and the load is even.
+func planMembership(v *view) control.Command {
+	c := v.configuration
+	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime {
+		return nil // A new leader has yet to hear from the nodes.
+	}
+	if command := planVoters(v); command != nil {
+		return command
+	}
+	for _, node := range c.Leaving {
+		if len(c.ListAssignments(node)) == 0 {
+			return control.RetireNode{ID: node}
+		}
+	}
+	for _, site := range []topology.Site{c.GetPrimary(), c.GetPrimary().GetPeer()} {
+		if command := planShards(v, site); command != nil {
+			return command
+		}
+	}
+	return nil
+}
+
+func planVoters(v *view) control.Command {
+	c := v.configuration
+	available := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool {
+		return v.isEvacuating(node.ID) || !v.isAlive(node.ID) && !slices.Contains(c.Voters, node.ID)
+	})
+	voters := placement.ChooseVoters(available, c.Voters, c.GetPrimary())
+	switch {
+	case len(voters) >= placement.MinVoterCount && !haveSameNodes(voters, c.Voters):
+		return control.SetVoters{Revision: c.Revision, Voters: voters}
+	case len(c.DepartingVoters) > 0 && haveSameNodes(v.controlVoters, c.Voters):
+		return control.FinishVoterChange{Revision: c.Revision}
+	}
+	return nil
+}
+
+func planShards(v *view, site topology.Site) control.Command {
+	c := v.configuration
+	cluster, reports := c.Clusters[site], v.getShards(site)
+	activeMoveCount := 0
+	for shard := range cluster.Departing {
+		report, hasLeader := reports[shard]
+		if hasLeader && haveSameNodes(report.Voters, cluster.Placement[shard]) {
+			return control.FinishMove{Revision: c.Revision, Cluster: site, Shard: shard}
+		}
+		// A move that cannot proceed must not block the others.
+		if hasLeader && !slices.ContainsFunc(cluster.Placement[shard], v.isEvacuating) {
+			activeMoveCount++
+		}
+	}
+	nodes := c.ListNodes(site)
+	if activeMoveCount*nodesPerMove >= len(nodes) {
+		return nil
+	}
+	targets := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return !v.isAlive(node.ID) || v.isEvacuating(node.ID) })
+	move, found := planEvacuation(v, site, reports, targets)
+	if !found {
+		// Balancing is optional, so it waits until the cluster is healthy.
+		isHealthy := len(reports) == c.ShardCount && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !v.isAlive(node.ID) && !v.isEvacuating(node.ID) })
+		move, found = placement.PlanBalance(cluster.Placement, targets)
+		found = found && isHealthy && cluster.Departing[move.Shard] == nil
+	}
+	if !found {
+		return nil
+	}
+	return control.SetReplicas{Revision: c.Revision, Cluster: site, Move: move}
+}
+
+// planEvacuation moves one replica from a lost or leaving node to one of targets.
+func planEvacuation(v *view, site topology.Site, reports control.ShardReports, targets []topology.Node) (placement.Move, bool) {
+	cluster := v.configuration.Clusters[site]
+	for index, replicas := range cluster.Placement {
+		shard := topology.ShardID(index)
+		if _, hasLeader := reports[shard]; !hasLeader {
+			continue // Only a leader can change a group's membership.
+		}
+		for _, from := range replicas {
+			// A shard makes one move at a time, unless a lost replica may be blocking it.
+			if v.isLost(from) || v.isEvacuating(from) && cluster.Departing[shard] == nil {
+				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
+					return move, true
+				}
+			}
+		}
+	}
+	return placement.Move{}, false
+}
+
+func haveSameNodes(x, y []topology.NodeID) bool {
+	return slices.Equal(slices.Sorted(slices.Values(x)), slices.Sorted(slices.Values(y)))
+}

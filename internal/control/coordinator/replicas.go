@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"context"
+	"iter"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// localReplicas implements control.LocalReplicas on the node's Raft host.
+type localReplicas struct {
+	*multiraft.Host
+}
+
+// iterateLedShards yields the shards that the node leads.
+func (r localReplicas) iterateLedShards() iter.Seq2[*multiraft.Group, *shard.Shard] {
+	return func(yield func(*multiraft.Group, *shard.Shard) bool) {
+		for _, group := range r.ListGroups() {
+			replica, isShard := group.GetStateMachine().(*shard.Shard)
+			if isShard && group.GetStatus().IsLeader && !yield(group, replica) {
+				return
+			}
+		}
+	}
+}
+
+func (r localReplicas) ListLedShards() []control.ShardReport {
+	var reports []control.ShardReport
+	for group, replica := range r.iterateLedShards() {
+		status, err := replica.GetStatus()
+		if err != nil {
+			continue // A shard without a report counts as unknown.
+		}
+		raftStatus := group.GetStatus()
+		report := control.ShardReport{
+			Shard:   topology.ShardID(group.GetID()),
+			Term:    raftStatus.Term,
+			Voters:  raftStatus.Voters,
+			Version: status.Version,
+			Shipped: status.Shipped,
+		}
+		if !status.IsCopying {
+			report.CopiedIncarnation = status.PeerIncarnation
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (r localReplicas) AdvanceEpoch(ctx context.Context, epoch object.Epoch) {
+	var proposals []chan struct{}
+	for group, replica := range r.iterateLedShards() {
+		if replica.GetEpoch() < epoch {
+			done := make(chan struct{})
+			// The caller learns the outcome from the shard's next report.
+			group.Propose(shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: epoch}), func(any, error) { close(done) })
+			proposals = append(proposals, done)
+		}
+	}
+	for _, done := range proposals {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// reportLifetime is how long a node counts as alive after its last renewal.
+const reportLifetime = 6 * control.RenewalInterval
+
+// observation is a configuration, with the times on this node's monotonic clock
+// at which parts of it were first seen. Each part was committed before its
+// time, so a timeout measured from it is never too short, on any node.
+type observation struct {
+	configuration *control.Configuration
+	// phaseSince is when Epoch or Forwarding last changed.
+	phaseSince   time.Time
+	pendingSince time.Time
+	// deletingSince holds the start of each bucket deletion, by DeletionRevision.
+	deletingSince map[uint64]time.Time
+}
+
+// advance returns the observation of a newer configuration.
+func (o observation) advance(configuration *control.Configuration, now time.Time) observation {
+	previous := o.configuration
+	if previous == nil || previous.Epoch != configuration.Epoch || previous.Forwarding != configuration.Forwarding {
+		o.phaseSince = now
+	}
+	if previous == nil || getPendingEpoch(previous) != getPendingEpoch(configuration) {
+		o.pendingSince = now
+	}
+	deletingSince := map[uint64]time.Time{}
+	for _, bucket := range configuration.Buckets {
+		if since, found := o.deletingSince[bucket.DeletionRevision]; found {
+			deletingSince[bucket.DeletionRevision] = since
+		} else if bucket.Deleting {
+			deletingSince[bucket.DeletionRevision] = now
+		}
+	}
+	o.configuration, o.deletingSince = configuration, deletingSince
+	return o
+}
+
+func getPendingEpoch(configuration *control.Configuration) object.Epoch {
+	if configuration.Pending == nil {
+		return 0
+	}
+	return configuration.Pending.Epoch
+}
+
+// view is what the control leader knows at one moment.
+type view struct {
+	observation
+	now           time.Time
+	leaderSince   time.Time
+	controlVoters []topology.NodeID
+	reports       map[topology.NodeID]control.ReceivedReport
+}
+
+// isAlive reports whether node has renewed recently.
+func (v *view) isAlive(node topology.NodeID) bool {
+	report, found := v.reports[node]
+	return found && v.now.Sub(report.ReceivedAt) < reportLifetime
+}
+
+// isLost reports whether this leader has heard nothing from node for the repair delay.
+func (v *view) isLost(node topology.NodeID) bool {
+	cutoff := v.now.Add(-v.configuration.Settings.RepairDelay)
+	return v.leaderSince.Before(cutoff) && v.reports[node].ReceivedAt.Before(cutoff)
+}
+
+// isEvacuating reports whether the replicas and the vote of node belong elsewhere.
+func (v *view) isEvacuating(node topology.NodeID) bool {
+	return v.isLost(node) || slices.Contains(v.configuration.Leaving, node)
+}
+
+func (v *view) listSilentNodes() []topology.NodeID {
+	return slices.DeleteFunc(v.configuration.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness), v.isAlive)
+}
+
+// getShards returns the reports of the live members of cluster.
+func (v *view) getShards(cluster topology.Site) control.ShardReports {
+	shards := control.ShardReports{}
+	for _, node := range v.configuration.ListNodeIDs(cluster) {
+		if v.isAlive(node) {
+			shards.Add(v.reports[node].NodeReport)
+		}
+	}
+	return shards
+}

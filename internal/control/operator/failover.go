@@ -1,0 +1,165 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// bootTimeout is how long the cluster to promote may take to elect its shard leaders.
+	bootTimeout = 10 * time.Second
+	// maxSwitchoverLag is the replication lag below which a switchover starts.
+	// Requests are held for about that long.
+	maxSwitchoverLag = 400 * time.Millisecond
+)
+
+// Failover makes cluster the primary without waiting for the other one, and
+// returns when it accepts writes.
+func (o *Operator) Failover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	configuration, err := o.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if configuration.GetPrimary() != cluster || configuration.Pending != nil {
+		if err := o.checkCandidate(ctx, cluster); err != nil {
+			return nil, err
+		}
+		if _, err := o.submitIdempotent(ctx, control.BeginEpoch{Cluster: cluster, Reason: control.ReasonFailover}); err != nil {
+			return nil, err
+		}
+	}
+	return o.waitUntilWritable(ctx, cluster)
+}
+
+// ForceFailover is Failover for a control group that has lost its quorum: it
+// starts a new group on the nodes of cluster. The caller vouches that the other
+// cluster is stopped, because nothing else fences it.
+func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	if configuration, err := o.Failover(ctx, cluster); !errors.Is(err, control.ErrUnavailable) {
+		return configuration, err
+	}
+	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness), nil)
+	known := o.GetConfiguration()
+	if running := o.Exchange(ctx, known.ListNodeIDs(cluster.GetPeer()), nil); len(running) > 0 {
+		return nil, fmt.Errorf("nodes %v of cluster %s are running; stop them, or restore the control group's quorum", running, cluster.GetPeer())
+	}
+	reachable := o.Exchange(ctx, known.ListNodeIDs(cluster), nil)
+	if len(reachable) == 0 {
+		return nil, fmt.Errorf("no node of cluster %s is reachable", cluster)
+	}
+	if err := o.checkCandidate(ctx, cluster); err != nil {
+		return nil, err
+	}
+	known = o.GetConfiguration()
+	available := slices.DeleteFunc(known.ListStayingNodes(cluster), func(node topology.Node) bool { return !slices.Contains(reachable, node.ID) })
+	forced, err := known.ForceFailover(cluster, available)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.Adopt(forced); err != nil {
+		return nil, err
+	}
+	o.Exchange(ctx, reachable, forced)
+	return o.waitUntilWritable(ctx, cluster)
+}
+
+// checkCandidate returns an error if promoting cluster would serve no more shards than the other one does.
+func (o *Operator) checkCandidate(ctx context.Context, cluster topology.Site) error {
+	shardCount := o.GetConfiguration().ShardCount
+	ledCount := o.countLedShards(ctx, cluster, bootTimeout)
+	if ledCount < shardCount && ledCount <= o.countLedShards(ctx, cluster.GetPeer(), probeTimeout) {
+		return fmt.Errorf("cluster %s can serve only %d of %d shards, no more than cluster %s; nothing was changed", cluster, ledCount, shardCount, cluster.GetPeer())
+	}
+	return ctx.Err()
+}
+
+// waitUntilWritable returns once the pending epoch has ended and the reachable nodes of cluster hold leases.
+func (o *Operator) waitUntilWritable(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	for {
+		configuration, err := o.WaitUntil(ctx, func(c *control.Configuration) bool { return c.Pending == nil })
+		if err != nil {
+			return nil, fmt.Errorf("wait until cluster %s accepts writes: %w", cluster, err)
+		}
+		if configuration.GetPrimary() != cluster {
+			reason := configuration.Epochs[len(configuration.Epochs)-1].Reason
+			return nil, fmt.Errorf("%w: cluster %s is the primary, in epoch %d (%s)", control.ErrConflict, cluster.GetPeer(), configuration.Epoch, reason)
+		}
+		if o.waitForLeases(ctx, configuration.ListNodeIDs(cluster)) {
+			return configuration, nil
+		}
+	}
+}
+
+// waitForLeases waits for each reachable one of nodes to hold a lease, and reports whether any does.
+func (o *Operator) waitForLeases(ctx context.Context, nodes []topology.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	leased := control.CallNodes(nodes, func(node topology.NodeID) error {
+		for {
+			report, err := o.GetReport(ctx, node, 0)
+			if control.Sleep(ctx, pollInterval); err != nil || report.IsLeased {
+				return err
+			}
+		}
+	})
+	return len(leased) > 0
+}
+
+// Switchover makes cluster the primary with no change left to drain and no
+// request refused. It returns when the old primary has stopped forwarding.
+func (o *Operator) Switchover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	configuration, err := o.WaitUntil(ctx, func(c *control.Configuration) bool { return c.Pending == nil })
+	if err != nil {
+		return nil, err
+	}
+	if configuration.GetPrimary() != cluster {
+		if err := o.prepareSwitchover(ctx, configuration); err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed", err)
+		}
+		command := control.BeginEpoch{Cluster: cluster, Reason: control.ReasonSwitchover, ExpectedEpoch: configuration.Epoch}
+		// After a conflict, the epoch that won decides the result.
+		if _, err := o.submitIdempotent(ctx, command); err != nil && !errors.Is(err, control.ErrConflict) {
+			return nil, err
+		}
+	}
+	if _, err := o.waitUntilWritable(ctx, cluster); err != nil {
+		return nil, err
+	}
+	configuration, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Forwarding })
+	if err == nil {
+		o.Exchange(ctx, configuration.ListNodeIDs(cluster.GetPeer()), configuration)
+	}
+	return configuration, err
+}
+
+// prepareSwitchover waits until both clusters are complete and the primary's backlog is small.
+func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control.Configuration) error {
+	primary, shardCount := configuration.GetPrimary(), configuration.ShardCount
+	if configuration.Clusters[primary.GetPeer()].Rebuilding {
+		return fmt.Errorf("cluster %s is being rebuilt", primary.GetPeer())
+	}
+	for _, cluster := range topology.Clusters {
+		if ledCount := o.countLedShards(ctx, cluster, bootTimeout); ledCount < shardCount {
+			return fmt.Errorf("cluster %s serves %d of %d shards, and a switchover needs all of them", cluster, ledCount, shardCount)
+		}
+	}
+	for {
+		start := time.Now()
+		written, _ := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
+		_, isShipped := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool {
+			return reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
+		})
+		if !isShipped {
+			return fmt.Errorf("the replication lag of cluster %s did not fall below %v: %w", primary, maxSwitchoverLag, context.Cause(ctx))
+		}
+		if time.Since(start) < maxSwitchoverLag {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package control
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// pollInterval is the pause between PollShards' requests to one node.
+const pollInterval = 15 * time.Millisecond
+
+// NodeReport describes a node's lease and the shards that it leads.
+type NodeReport struct {
+	IsLeased bool          `json:"is_leased"`
+	Shards   []ShardReport `json:"shards"`
+}
+
+// ShardReport is a leader's view of its shard.
+type ShardReport struct {
+	Shard   topology.ShardID  `json:"shard"`
+	Term    uint64            `json:"term"`
+	Voters  []topology.NodeID `json:"voters"`
+	Version object.Version    `json:"version"`
+	Shipped object.Version    `json:"shipped"`
+	// CopiedIncarnation is the incarnation of the other cluster that has a
+	// complete copy of the shard, or zero while a copy is in progress.
+	CopiedIncarnation uint64 `json:"copied_incarnation"`
+}
+
+// ShardReports holds the latest report on each shard of one cluster that has a leader.
+type ShardReports map[topology.ShardID]ShardReport
+
+// Add keeps the reports of node, except those that a later leader has replaced.
+func (r ShardReports) Add(node NodeReport) {
+	for _, report := range node.Shards {
+		if report.Term >= r[report.Shard].Term {
+			r[report.Shard] = report
+		}
+	}
+}
+
+// HoldsForAll reports whether all shardCount shards have a report that satisfies condition.
+func (r ShardReports) HoldsForAll(shardCount int, condition func(ShardReport) bool) bool {
+	for _, report := range r {
+		if !condition(report) {
+			return false
+		}
+	}
+	return len(r) == shardCount
+}
+
+// GetShippedThrough returns the highest epoch through whose end all shardCount
+// shards have shipped. It is zero if a shard has no report.
+func (r ShardReports) GetShippedThrough(shardCount int) object.Epoch {
+	if len(r) != shardCount {
+		return 0
+	}
+	through := object.Epoch(math.MaxUint32)
+	for _, report := range r {
+		epoch := report.Shipped.Epoch
+		if epoch > 0 && report.Shipped != epoch.GetEndVersion() {
+			epoch--
+		}
+		through = min(through, epoch)
+	}
+	return through
+}
+
+// GetReport returns the current report of node. If sealEpoch is not zero, the
+// node first logs it in the shards that it leads, which seals the older epochs.
+func (r *Remote) GetReport(ctx context.Context, node topology.NodeID, sealEpoch object.Epoch) (NodeReport, error) {
+	return transport.CallJSON[NodeReport](ctx, r.transport, node, transport.LaneControl, methodReportShards, sealEpoch)
+}
+
+// PollShards repeats GetReport on every node of cluster until isDone accepts
+// the reports or ctx ends. It returns the reports, and whether isDone accepted
+// them. A silent node delays only the shards that it leads.
+func (r *Remote) PollShards(ctx context.Context, cluster topology.Site, sealEpoch object.Epoch, isDone func(ShardReports) bool) (ShardReports, bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	defer cancel()
+
+	received := make(chan NodeReport)
+	for _, node := range r.GetConfiguration().ListNodeIDs(cluster) {
+		pollers.Go(func() {
+			for ctx.Err() == nil {
+				if report, err := r.GetReport(ctx, node, sealEpoch); err == nil {
+					select {
+					case received <- report:
+					case <-ctx.Done():
+					}
+				}
+				Sleep(ctx, pollInterval)
+			}
+		})
+	}
+	reports := ShardReports{}
+	for {
+		select {
+		case report := <-received:
+			if reports.Add(report); isDone(reports) {
+				return reports, true
+			}
+		case <-ctx.Done():
+			return reports, false
+		}
+	}
+}
+
+// Sleep waits for duration and reports whether it elapsed before ctx ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -27,6 +27,8 @@ func newRootCommand() *cobra.Command {
 	// Deployment.
 
 	// Operation.
+	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand())
+	root.AddCommand(newNodeCommand(), newUserCommand(), newSettingsCommand())
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 
 	// Measurement and testing.

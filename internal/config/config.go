@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -60,6 +61,8 @@ type Node struct {
 	AdminAddress  string          `toml:"admin_address"`
 	// Added marks a node that was not a member at the first start of the deployment.
 	Added bool `toml:"added,omitempty"`
+	// Predecessor names the node whose addresses this one takes over.
+	Predecessor topology.NodeID `toml:"predecessor,omitempty"`
 }
 
 // GetTopology returns the node as other packages describe it.
@@ -107,7 +110,7 @@ func (f *File) FindNode(id topology.NodeID) (Node, error) {
 func (f *File) GetEndpoints(cluster topology.Site) []string {
 	var endpoints []string
 	for _, node := range f.Nodes {
-		if node.Name.GetSite() == cluster {
+		if node.Name.GetSite() == cluster && !hasSuccessor(f.Nodes, node.Name) {
 			endpoints = append(endpoints, f.GetS3Scheme()+"://"+node.S3Address)
 		}
 	}
@@ -156,4 +159,19 @@ func (f *File) resolvePath(path string) string {
 		return path
 	}
 	return filepath.Join(filepath.Dir(f.Path), path)
+}
+
+// GetUnusedID returns the ID after the highest one that the file has at site.
+func (f *File) GetUnusedID(site topology.Site) topology.NodeID {
+	index := 0
+	for _, node := range f.Nodes {
+		if node.Name.GetSite() == site {
+			index = max(index, node.Name.GetIndex()+1)
+		}
+	}
+	return topology.NewNodeID(site, index)
+}
+
+func hasSuccessor(nodes []Node, id topology.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Predecessor == id })
 }

@@ -58,6 +58,9 @@ func validateNodes(nodes []Node) error {
 			return fmt.Errorf("failure_domain of node %s is missing", node.Name)
 		}
 		names[node.Name] = true
+		if hasSuccessor(nodes, node.Name) {
+			continue
+		}
 
 		addresses := [][2]string{{"peer_address", node.PeerAddress}, {"admin_address", node.AdminAddress}}
 		if node.Name.GetSite() != topology.Witness {

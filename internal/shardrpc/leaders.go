@@ -41,11 +41,7 @@ func (r *Router) getLeader(route *route) topology.NodeID {
 // listReplicas returns every node that may lead the shard, preferred leader first.
 func (r *Router) listReplicas(address Address) []topology.NodeID {
 	cluster := r.getConfiguration().Clusters[address.Cluster]
-	replicas := cluster.Placement[address.Shard]
-	if departing, found := cluster.Departing[address.Shard]; found {
-		return append(slices.Clip(replicas), departing)
-	}
-	return replicas
+	return slices.Concat(cluster.Placement[address.Shard], cluster.Departing[address.Shard])
 }
 
 // replaceLeader records that failed does not serve the shard. Without a hint,

@@ -11,7 +11,7 @@ import (
 )
 
 // ChangeNodes adds running nodes and starts to remove others. The coordinator
-// then moves replicas and votes; IsSettled tells when it has finished.
+// then moves replicas and votes, for which WaitUntilSettled waits.
 func (o *Operator) ChangeNodes(ctx context.Context, added []topology.Node, removed []topology.NodeID) error {
 	if err := o.checkRunning(ctx, added); err != nil {
 		return err
@@ -25,6 +25,7 @@ func (o *Operator) ChangeNodes(ctx context.Context, added []topology.Node, remov
 func (o *Operator) checkRunning(ctx context.Context, nodes []topology.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
+	o.transport.SetNodes(slices.Concat(o.GetConfiguration().Nodes, nodes))
 	for _, node := range nodes {
 		for {
 			_, err := o.GetReport(ctx, node.ID, 0)
@@ -39,32 +40,44 @@ func (o *Operator) checkRunning(ctx context.Context, nodes []topology.Node) erro
 	return nil
 }
 
-// IsSettled reports whether no node is leaving and no replica or vote is moving or due to move.
-func IsSettled(c *control.Configuration) bool {
-	for site, cluster := range c.Clusters {
-		if _, isUneven := placement.PlanBalance(cluster.Placement, c.ListNodes(site)); isUneven || len(cluster.Departing) > 0 {
+// WaitUntilSettled returns when every leaving node is retired, no replica or
+// vote is moving, and the load on the running nodes is even.
+func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration, error) {
+	return o.WaitUntil(ctx, func(c *control.Configuration) bool {
+		if len(c.Leaving) > 0 || len(c.DepartingVoters) > 0 {
 			return false
 		}
-	}
-	return len(c.Leaving) == 0 && len(c.DepartingVoters) == 0 && slices.Equal(c.Voters, placement.ChooseVoters(c.Nodes, c.Voters, c.GetPrimary()))
+		for site, cluster := range c.Clusters {
+			if len(cluster.Departing) > 0 {
+				return false
+			}
+			// The coordinator postpones balancing while a node is down.
+			nodes := c.ListNodes(site)
+			if _, isUneven := placement.PlanBalance(cluster.Placement, nodes); isUneven && len(o.Exchange(ctx, c.ListNodeIDs(site), nil)) == len(nodes) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // Rebuild replaces the lost cluster with running, empty nodes and starts the
 // copy from the primary. writeOff permits the loss of its undrained epochs.
-func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) (*control.Configuration, error) {
+func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
-		return nil, err
+		return err
 	}
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	incarnation := configuration.Clusters[cluster].Incarnation
 	if incarnation > 1 && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !configuration.IsMember(node.ID) }) {
-		return configuration, nil // An earlier run has started this rebuild.
+		return nil // An earlier run has started this rebuild.
 	}
 	if o.countLedShards(ctx, cluster, probeTimeout) == configuration.ShardCount {
-		return nil, fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
+		return fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
 	}
-	return o.Submit(ctx, control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff})
+	_, err = o.Submit(ctx, control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff})
+	return err
 }

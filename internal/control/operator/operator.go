@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 )
@@ -24,6 +26,7 @@ const (
 // Operator runs procedures against a deployment.
 type Operator struct {
 	*control.Remote
+	transport *transport.Transport
 }
 
 // New returns an Operator that finds the control leader among nodes. Until its
@@ -31,8 +34,24 @@ type Operator struct {
 func New(t *transport.Transport, nodes []topology.Node) *Operator {
 	placeholder := &control.Configuration{Nodes: nodes}
 	placeholder.Voters = placeholder.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness)
-	return &Operator{control.NewRemote(t, placeholder, time.Now)}
+	return &Operator{Remote: control.NewRemote(t, placeholder, time.Now), transport: t}
 }
+
+// Dial returns an Operator that authenticates with the operator certificate of file.
+func Dial(file *config.File) (*Operator, error) {
+	tlsConfig, err := file.LoadTLS(pki.Operator)
+	if err != nil {
+		return nil, err
+	}
+	t, err := transport.New(transport.Options{Self: transport.Operator, Nodes: file.GetNodes(), TLS: tlsConfig})
+	if err != nil {
+		return nil, err
+	}
+	return New(t, file.GetNodes()), nil
+}
+
+// Close closes the Operator's transport.
+func (o *Operator) Close() error { return o.transport.Close() }
 
 // WaitUntil returns the first current Configuration that satisfies condition.
 func (o *Operator) WaitUntil(ctx context.Context, condition func(*control.Configuration) bool) (*control.Configuration, error) {

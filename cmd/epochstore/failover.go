@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// promotion makes cluster the primary.
+type promotion func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error)
+
+func newFailoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "failover --to CLUSTER",
+		Short: "Make a cluster the primary without waiting for the other one",
+		Long: "Make a cluster the primary, and return when it accepts writes. Changes that the old primary\n" +
+			"has not shipped drain when it is reachable again. If both clusters are up, use switchover.",
+	}
+	force := command.Flags().Bool("force", false, "replace the control group if the other cluster and the witness are both lost")
+	stopped := command.Flags().String("confirm-stopped", "", "with --force, state that every node of the other `cluster` is stopped")
+	setPromotionRunner(command, time.Minute, func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error) {
+		other := cluster.GetPeer()
+		if *force {
+			if *stopped != other.String() {
+				return nil, fmt.Errorf("--force cannot fence cluster %s; stop all of its nodes, then add --confirm-stopped %s", other, other)
+			}
+			return client.ForceFailover(ctx, cluster)
+		}
+		configuration, err := client.Failover(ctx, cluster)
+		if errors.Is(err, control.ErrUnavailable) {
+			err = fmt.Errorf("%w; if cluster %s and the witness are both lost, see --force", err, other)
+		}
+		return configuration, err
+	})
+	return command
+}
+
+func newSwitchoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "switchover --to CLUSTER",
+		Short: "Move the primary role between two healthy clusters without failing a request",
+		Long: "Wait until the backlog is small, hold new requests, drain the rest, and make a cluster the\n" +
+			"primary. The old primary forwards requests for 3 s, and the command returns after that.",
+	}
+	setPromotionRunner(command, 10*time.Minute, func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error) {
+		return client.Switchover(ctx, cluster)
+	})
+	return command
+}
+
+func setPromotionRunner(command *cobra.Command, defaultTimeout time.Duration, promote promotion) {
+	command.Args = cobra.NoArgs
+	target := command.Flags().String("to", "", "the `cluster` to make the primary: a or b")
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
+	setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
+		cluster, err := topology.ParseCluster(*target)
+		if err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
+		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout of %v elapsed", *timeout))
+		defer cancel()
+		configuration, err := promote(ctx, client, cluster)
+		if err != nil {
+			return err
+		}
+		message := fmt.Sprintf("Cluster %s is the primary in epoch %d.\n", cluster, configuration.Epoch)
+		if configuration.HasUndrainedEpoch() {
+			message += fmt.Sprintf("Undrained epochs: %v. Watch them with: epochstore status --watch\n", configuration.ListEpochs(control.EpochUndrained))
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), message)
+		return err
+	})
+}

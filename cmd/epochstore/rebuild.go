@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func newRebuildCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebuild CLUSTER NAME...",
+		Short: "Replace a destroyed standby with new nodes, and copy everything from the primary",
+		Long: "Retire every node of a destroyed standby, and copy every record from the primary to the named\n" +
+			"nodes. Create them with \"node create\" and start them first. The primary keeps taking writes.",
+		Args: cobra.MinimumNArgs(2),
+	}
+	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the cluster never shipped")
+	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the copy")
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
+		cluster, clusterError := topology.ParseCluster(arguments[0])
+		nodes, nodesError := findMembers(file, arguments[1:])
+		if err := errors.Join(clusterError, nodesError); err != nil {
+			return err
+		}
+		err := client.Rebuild(command.Context(), cluster, nodes, *writeOff)
+		if errors.Is(err, control.ErrUndrained) {
+			return fmt.Errorf("%w; start it on its disks to drain them, or give them up with --write-off", err)
+		}
+		if err != nil || *noWait {
+			return err
+		}
+		command.PrintErrln("Copying. This continues if the command is interrupted; see: epochstore status --watch")
+		configuration, err := client.WaitUntil(command.Context(), func(c *control.Configuration) bool { return !c.Clusters[cluster].Rebuilding })
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster %s has a complete copy. Abandoned epochs: %v.\n", cluster, configuration.ListEpochs(control.EpochAbandoned))
+		return err
+	})
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+)
+
+func newSettingsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "settings",
+		Short:   "Show or change the settings of a running deployment",
+		Example: "  epochstore settings --automatic-failover=false --repair-delay 30m",
+		Args:    cobra.NoArgs,
+	}
+	automaticFailover := command.Flags().Bool("automatic-failover", false, "promote a healthy standby when the primary stops serving")
+	repairDelay := command.Flags().Duration("repair-delay", 0, "how long a node is unreachable before its replicas are re-created elsewhere")
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
+		var change control.ChangeSettings
+		if command.Flags().Changed("automatic-failover") {
+			change.AutomaticFailover = automaticFailover
+		}
+		if command.Flags().Changed("repair-delay") {
+			change.RepairDelay = repairDelay
+		}
+		if change != (control.ChangeSettings{}) {
+			if _, err := client.Submit(command.Context(), change); err != nil {
+				return err
+			}
+		}
+		configuration, err := client.Refresh(command.Context())
+		if err != nil {
+			return err
+		}
+		return printReport(command.OutOrStdout(), configuration.Settings, false, func(s control.Settings) string {
+			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\n", s.AutomaticFailover, s.RepairDelay)
+		})
+	})
+}

@@ -20,7 +20,7 @@ import (
 const (
 	defaultSegmentSize  = 64 << 20
 	defaultCacheBytes   = 16 << 20
-	defaultSyncInterval = time.Millisecond
+	defaultSyncInterval = 5 * time.Millisecond
 
 	// maxPayloadSize keeps every offset within 32 bits.
 	maxPayloadSize = 1 << 30
@@ -49,7 +49,8 @@ type Options struct {
 	SegmentSize int
 	// CacheBytes is the amount of recently appended data that stays in memory.
 	CacheBytes int
-	// SyncInterval is the minimum time between the starts of two group commits.
+	// SyncInterval is the longest interval to which the log paces its group
+	// commits. The pace follows the disk's latency. Default 5 ms.
 	SyncInterval time.Duration
 	// ReserveBytes is the free space below which IsFull reports true. The
 	// default is 5% of the file system, at most 2 GiB.

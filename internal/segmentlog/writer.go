@@ -13,13 +13,25 @@ import (
 // mistaken for a torn write.
 const confirmationDelay = time.Second
 
+// pacingFactor is the interval between group commits as a multiple of their
+// average duration. Back-to-back commits saturate a shared disk, which raises
+// both latency and CPU use (journal/segment-log.md).
+const pacingFactor = 4
+
+// preallocationSteps is the number of steps in which a segment's disk space is
+// reserved, so that most commits allocate no blocks.
+const preallocationSteps = 16
+
 // writer is the goroutine that performs group commits.
 type writer struct {
 	log *Log
 
-	file       vfs.File // The segment being written; nil before the first commit.
-	segment    uint32
-	lastCommit time.Time
+	file          vfs.File // The segment being written; nil before the first commit.
+	segment       uint32
+	allocatedSize int64
+
+	lastCommit      time.Time
+	averageDuration time.Duration
 
 	extents   []extent
 	callbacks []func()
@@ -46,7 +58,7 @@ func (w *writer) commitUntilClosed() error {
 				idleTimer.Reset(confirmationDelay)
 				isTimerRunning = true
 			}
-			time.Sleep(l.options.SyncInterval - time.Since(w.lastCommit))
+			time.Sleep(min(l.options.SyncInterval, pacingFactor*w.averageDuration) - time.Since(w.lastCommit))
 		case <-idleTimer.C:
 			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
 				idleTimer.Reset(remaining)
@@ -92,7 +104,9 @@ func (w *writer) commit() error {
 			return fmt.Errorf("write segment %d in %s: %w", w.segment, l.options.Directory, err)
 		}
 		l.syncCount.Add(1)
-		l.syncNanoseconds.Add(int64(time.Since(w.lastCommit)))
+		duration := time.Since(w.lastCommit)
+		l.syncNanoseconds.Add(int64(duration))
+		w.averageDuration += (duration - w.averageDuration) / 8
 	}
 	for _, callback := range w.callbacks {
 		callback()
@@ -112,6 +126,7 @@ func (w *writer) writeExtents() error {
 				return err
 			}
 		}
+		w.preallocate(int64(offset) + int64(len(extent.data)))
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
@@ -126,6 +141,16 @@ func (w *writer) writeExtents() error {
 	return nil
 }
 
+func (w *writer) preallocate(size int64) {
+	step := int64(w.log.options.SegmentSize/preallocationSteps + 1)
+	if size > w.allocatedSize {
+		length := max(step, size-w.allocatedSize)
+		// Only an optimization: the write itself reports a lack of space.
+		_ = w.file.Preallocate(w.allocatedSize, length)
+		w.allocatedSize += length
+	}
+}
+
 // startSegment completes the current segment before it creates the next, so
 // only the newest segment can have a torn tail.
 func (w *writer) startSegment(segment uint32, header []byte) error {
@@ -134,7 +159,7 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 			return err
 		}
 	}
-	w.segment = segment
+	w.segment, w.allocatedSize = segment, 0
 	file, err := w.log.segments.create(segment, header)
 	w.file = file
 	return err

@@ -1,0 +1,186 @@
+package rowstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// checkpoint does what the Raft host does to release the log.
+func (r *replica) checkpoint() {
+	segment := r.log.Rotate()
+	requireNoError(r.t, r.store.Flush())
+	r.store.SetRetentionFloor(segment)
+}
+
+func (r *replica) compact() {
+	r.checkpoint()
+	time.Sleep(idleCycleInterval + 2*compactionPollInterval)
+}
+
+// putSparseRows writes rows between dead bytes, so that their segments are
+// worth emptying.
+func (r *replica) putSparseRows(rows map[string]string) {
+	for key, value := range rows {
+		r.putRows(map[string]string{key: value})
+		r.log.AppendBody(make([]byte, 3000))
+	}
+}
+
+func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, liveBytes = 300, 300 * 1010
+		r := newReplica(t)
+		random := rand.New(rand.NewPCG(1, 0))
+		rows := makeRows(0, rowCount, "first")
+		r.putRows(rows)
+		for round := range 150 {
+			changes := makeRows(random.IntN(rowCount-50), 50, fmt.Sprint(round))
+			r.putRows(changes)
+			maps.Copy(rows, changes)
+			r.checkpoint()
+			time.Sleep(compactionPollInterval)
+			if size := r.log.GetStatistics().SizeBytes; size > 3*liveBytes {
+				t.Fatalf("round %d: the log has %d bytes for %d live bytes", round, size, liveBytes)
+			}
+		}
+		r.requireRows(rows)
+
+		batch := r.table.NewBatch()
+		batch.DeleteRange(nil, nil)
+		requireNoError(t, batch.Commit())
+		r.compact()
+		if count := r.log.GetStatistics().SegmentCount; count != 1 {
+			t.Errorf("%d segments remain after deleting every row", count)
+		}
+	})
+}
+
+func TestReadFollowsRelocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		r.putSparseRows(map[string]string{"kept": "same", "replaced": "same"})
+		kept, replaced := r.getBody("kept"), r.getBody("replaced")
+		r.putSparseRows(map[string]string{"replaced": "same"})
+		r.compact()
+
+		if r.getBody("kept").Location == kept.Location {
+			t.Fatal("the body was not relocated")
+		}
+		if data, err := r.table.ReadBody([]byte("kept"), kept, nil); err != nil || !bytes.Equal(data, makeBody("same")) {
+			t.Errorf("ReadBody at the old location: wrong bytes or error %v", err)
+		}
+		// An equal length and CRC must not be taken for the same body.
+		if _, err := r.table.ReadBody([]byte("replaced"), replaced, nil); !errors.Is(err, ErrBodyReplaced) {
+			t.Errorf("ReadBody of a replaced body: error = %v", err)
+		}
+	})
+}
+
+func TestCompactionFindsBodyMovedBehindItsScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		var r *replica
+		moveBody := sync.OnceFunc(func() {
+			batch := r.table.NewBatch()
+			row, _, err := batch.Get([]byte("z"))
+			batch.Delete([]byte("z"))
+			batch.Set([]byte("a"), row.Value, row.Body)
+			requireNoError(t, errors.Join(err, batch.Commit()))
+		})
+		// The compactor's first read of a segment follows its scan of the rows.
+		r = openReplica(t, disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Path == "/log/0000000001.log" {
+				moveBody()
+			}
+			return nil
+		})))
+		r.putSparseRows(map[string]string{"z": "moved"})
+		r.log.AppendBody(make([]byte, 2*testSegmentSize))
+		r.compact()
+		if r.store.GetStatistics().RemovedSegmentCount == 0 {
+			t.Fatal("no segment was removed")
+		}
+		r.requireRows(map[string]string{"a": "moved"})
+	})
+}
+
+func TestPowerLossAtEveryStepOfCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		var mutex sync.Mutex
+		var crashes []*vfs.MemFS
+		random := rand.New(rand.NewPCG(1, 0))
+		r := openReplica(t, disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if crashes != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			}
+			return nil
+		})))
+		rows := makeRows(0, 50, "v1")
+		r.putSparseRows(rows)
+		r.checkpoint()
+		mutex.Lock()
+		crashes = []*vfs.MemFS{}
+		mutex.Unlock()
+		time.Sleep(2 * compactionPollInterval)
+		if r.store.GetStatistics().RemovedSegmentCount == 0 {
+			t.Fatal("no segment was removed")
+		}
+		r.checkpoint() // Creates a segment, which makes the removals durable.
+		r.close()
+
+		for _, crashed := range crashes {
+			restarted := openReplica(t, crashed, crashed)
+			restarted.requireRows(rows)
+			restarted.close()
+		}
+	})
+}
+
+func TestCorruptBodyIsRepairedAndNeverServed(t *testing.T) {
+	const key = "key-00003"
+	for name, detectCorruption := range map[string]func(*replica){
+		"read":       func(r *replica) { _, _ = r.table.ReadBody([]byte(key), r.getBody(key), nil) },
+		"compaction": (*replica).compact,
+		"scrub":      func(*replica) { time.Sleep(defaultScrubInterval + time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				rows := makeRows(0, 10, "v1")
+				r, corruptPeer, stalePeer, healthyPeer := newReplica(t), newReplica(t), newReplica(t), newReplica(t)
+				for _, replica := range []*replica{r, corruptPeer, healthyPeer} {
+					replica.putSparseRows(rows)
+				}
+				stalePeer.putRows(makeRows(0, 10, "v0"))
+				r.corruptBody(key)
+				corruptPeer.corruptBody(key)
+
+				r.setPeers(corruptPeer, stalePeer)
+				detectCorruption(r)
+				if _, err := r.table.ReadBody([]byte(key), r.getBody(key), nil); !errors.Is(err, ErrBodyCorrupt) {
+					t.Fatalf("ReadBody without a good copy: error = %v", err)
+				}
+
+				r.setPeers(corruptPeer, stalePeer, healthyPeer)
+				detectCorruption(r)
+				r.setPeers()
+				r.requireRows(rows)
+				if count := r.store.GetStatistics().RepairedBodyCount; count != 1 {
+					t.Errorf("RepairedBodyCount = %d", count)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,303 @@
+package segmentlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	testDirectory   = "/node/log"
+	testSegmentSize = 32 << 10
+)
+
+type entry struct {
+	kind     uint8
+	location Location
+	payload  []byte
+}
+
+func isSameEntry(a, b entry) bool {
+	return a.kind == b.kind && a.location == b.location && bytes.Equal(a.payload, b.payload)
+}
+
+func makeOptions(t testing.TB, fs vfs.FS) Options {
+	return Options{
+		FS: fs, Directory: testDirectory, SegmentSize: testSegmentSize,
+		OnFatal: func(err error) { t.Errorf("OnFatal: %v", err) },
+	}
+}
+
+func openLog(t testing.TB, options Options) *Log {
+	t.Helper()
+	log, err := Open(options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, log.Close()) })
+	return log
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func appendRandomEntry(log *Log, random *rand.Rand, maxLength int) entry {
+	payload := make([]byte, random.IntN(maxLength+1))
+	for index := range payload {
+		payload[index] = byte(random.Uint32())
+	}
+	kind, split := uint8(random.Uint32()), random.IntN(len(payload)+1)
+	return entry{kind: kind, location: log.Append(kind, payload[:split], payload[split:]), payload: payload}
+}
+
+func replayEntries(log *Log, fromSegment uint32) (entries []entry, err error) {
+	err = log.Replay(fromSegment, func(kind uint8, location Location, payload []byte) error {
+		entries = append(entries, entry{kind: kind, location: location, payload: bytes.Clone(payload)})
+		return nil
+	})
+	return entries, err
+}
+
+// openAndReplay returns the entries of the log in fs, or the first error.
+func openAndReplay(t testing.TB, fs vfs.FS) ([]entry, error) {
+	log, err := Open(makeOptions(t, fs))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := replayEntries(log, 1)
+	return entries, errors.Join(err, log.Close())
+}
+
+func getSegmentBytes(t testing.TB, fs *vfs.MemFS, segment uint32) []byte {
+	data, err := fs.UnsafeGetFileDataBuffer((&segmentSet{fs: fs, directory: testDirectory}).getPath(segment))
+	requireNoError(t, err)
+	return data
+}
+
+func TestReadReturnsAnyRangeWhileAppending(t *testing.T) {
+	for name, options := range map[string]Options{
+		"memory": makeOptions(t, vfs.NewMem()),
+		"disk":   {FS: vfs.Default, Directory: t.TempDir(), SegmentSize: 1 << 20, CacheBytes: 1, OnFatal: func(err error) { t.Error(err) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := openLog(t, options)
+			var writers sync.WaitGroup
+			for seed := range uint64(4) {
+				writers.Go(func() {
+					random := rand.New(rand.NewPCG(seed, 0))
+					var entries []entry
+					for range 60 {
+						entries = append(entries, appendRandomEntry(log, random, 2*testSegmentSize))
+						if random.IntN(4) == 0 && log.WaitDurable() != nil {
+							t.Error("WaitDurable failed")
+						}
+						for _, expected := range []entry{entries[len(entries)-1], entries[random.IntN(len(entries))]} {
+							offset := random.IntN(len(expected.payload) + 1)
+							length := random.IntN(len(expected.payload) - offset + 1)
+							data, err := log.Read(expected.location.Slice(offset, length), nil)
+							if err != nil || !bytes.Equal(data, expected.payload[offset:offset+length]) {
+								t.Errorf("Read of %d bytes at %d in %v: wrong bytes or error %v", length, offset, expected.location, err)
+							}
+						}
+					}
+				})
+			}
+			writers.Wait()
+			if log.GetStatistics().DiskReadCount == 0 {
+				t.Error("no read reached the disk")
+			}
+		})
+	}
+}
+
+// TestPowerLossKeepsDurablePrefix cuts the power at a random file operation,
+// again and again on the same disk, and keeps a random subset of unsynced blocks.
+func TestPowerLossKeepsDurablePrefix(t *testing.T) {
+	for seed := range uint64(100) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			disk := vfs.NewCrashableMem()
+			var appended []entry
+			var durableCount int
+			var durablePosition uint64
+			for range 6 {
+				var crashed atomic.Pointer[vfs.MemFS]
+				var remaining atomic.Int32
+				remaining.Store(1 + random.Int32N(60))
+				crash := vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))}
+				log := openLog(t, makeOptions(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if remaining.Add(-1) == 0 {
+						crashed.Store(disk.CrashClone(crash))
+					}
+					return nil
+				}))))
+				replayed, err := replayEntries(log, 0)
+				requireNoError(t, err)
+				if len(replayed) < durableCount || len(replayed) > len(appended) || !slices.EqualFunc(replayed, appended[:len(replayed)], isSameEntry) {
+					t.Fatalf("seed %d: replayed %d entries, expected a prefix of %d with at least %d", seed, len(replayed), len(appended), durableCount)
+				}
+				if log.GetRecoveredPosition() < durablePosition {
+					t.Fatalf("seed %d: recovered position %#x is below durable position %#x", seed, log.GetRecoveredPosition(), durablePosition)
+				}
+				for appended = replayed; crashed.Load() == nil; {
+					durableCount, durablePosition = len(appended), log.GetDurablePosition()
+					if crashed.Load() != nil {
+						t.Fatal("the idle log performed a file operation")
+					}
+					for range random.IntN(8) {
+						appended = append(appended, appendRandomEntry(log, random, 6000))
+					}
+					requireNoError(t, log.WaitDurable())
+				}
+				requireNoError(t, log.Close())
+				disk = crashed.Load()
+			}
+		})
+	}
+}
+
+func TestDamageToDurableBytesIsCorruption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		log := openLog(t, makeOptions(t, disk))
+		random := rand.New(rand.NewPCG(1, 0))
+		var last entry
+		for index := range 6 {
+			if index == 3 {
+				log.Rotate()
+			}
+			last = appendRandomEntry(log, random, 20)
+			requireNoError(t, log.WaitDurable())
+		}
+		time.Sleep(2 * confirmationDelay)
+
+		for segment, length := range map[uint32]int{1: len(getSegmentBytes(t, disk, 1)), 2: int(last.location.Offset + last.location.Length)} {
+			for offset := range length {
+				damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+				getSegmentBytes(t, damaged, segment)[offset] ^= 0x40
+				if _, err := openAndReplay(t, damaged); !errors.Is(err, ErrCorrupt) {
+					t.Errorf("segment %d, offset %d: error = %v, expected ErrCorrupt", segment, offset, err)
+				}
+			}
+		}
+	})
+}
+
+func TestReplayStartsAtSegmentAndDetectsGaps(t *testing.T) {
+	disk := vfs.NewMem()
+	log := openLog(t, makeOptions(t, disk))
+	var locations []Location
+	for index := range 4 {
+		log.AppendBody([]byte("not replayed"))
+		locations = append(locations, log.Append(1, fmt.Append(nil, index)))
+		log.Rotate()
+	}
+	requireNoError(t, log.Close())
+
+	log = openLog(t, makeOptions(t, disk))
+	requireNoError(t, log.Remove(2))
+	if _, err := log.Read(locations[1], nil); !errors.Is(err, ErrSegmentRemoved) {
+		t.Errorf("Read from a removed segment: error = %v", err)
+	}
+	if err := log.Remove(log.GetActiveSegment()); err == nil {
+		t.Error("Remove accepted the active segment")
+	}
+	entries, err := replayEntries(log, 3)
+	expected := []entry{{1, locations[2], []byte("2")}, {1, locations[3], []byte("3")}}
+	if err != nil || !slices.EqualFunc(entries, expected, isSameEntry) {
+		t.Errorf("Replay(3) = %v, %v; expected %v", entries, err, expected)
+	}
+	for _, fromSegment := range []uint32{1, 2, 99} {
+		if _, err := replayEntries(log, fromSegment); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("Replay(%d): error = %v, expected ErrCorrupt", fromSegment, err)
+		}
+	}
+}
+
+func TestFailedFsyncIsFatalAndNeverAcknowledged(t *testing.T) {
+	var isFailing atomic.Bool
+	options := makeOptions(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		// Only one fsync fails, because a retry that succeeds proves nothing.
+		if operation.Kind == errorfs.OpFileSyncData && isFailing.Swap(false) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	fatal := make(chan error, 1)
+	options.OnFatal = func(err error) { fatal <- err }
+	log := openLog(t, options)
+	position := log.GetDurablePosition()
+
+	isFailing.Store(true)
+	log.Append(1, []byte("lost"))
+	log.Sync(func() { t.Error("a callback ran after the failed fsync") })
+	if err := <-fatal; !errors.Is(err, errorfs.ErrInjected) {
+		t.Errorf("OnFatal(%v), expected the injected error", err)
+	}
+	if err := log.WaitDurable(); !errors.Is(err, ErrClosed) || log.GetDurablePosition() != position {
+		t.Errorf("WaitDurable = %v, durable position %#x; expected ErrClosed and %#x", err, log.GetDurablePosition(), position)
+	}
+}
+
+func TestIsFullFollowsFreeSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		log := openLog(t, makeOptions(t, disk))
+		for _, availableBytes := range []uint64{500, 49, 50} {
+			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1000})
+			time.Sleep(spaceCheckInterval)
+			if isFull := log.IsFull(); isFull != (availableBytes < 50) {
+				t.Errorf("IsFull = %t with %d of 1000 bytes available", isFull, availableBytes)
+			}
+		}
+	})
+}
+
+// FuzzRecovery overwrites part of a segment and truncates it. Recovery must
+// fail or deliver a prefix of the original entries.
+func FuzzRecovery(f *testing.F) {
+	original := vfs.NewMem()
+	log := openLog(f, makeOptions(f, original))
+	random := rand.New(rand.NewPCG(2, 0))
+	var appended []entry
+	for range 10 {
+		appended = append(appended, appendRandomEntry(log, random, 40), appendRandomEntry(log, random, 40))
+		requireNoError(f, log.WaitDurable())
+	}
+	requireNoError(f, log.Close())
+	segment := getSegmentBytes(f, original, 1)
+
+	f.Add(uint16(0), []byte{}, uint16(0))
+	f.Add(uint16(segmentHeaderSize), make([]byte, 100), uint16(0))
+	f.Add(uint16(300), segment[segmentHeaderSize:200], uint16(70))
+	f.Fuzz(func(t *testing.T, offset uint16, patch []byte, truncatedLength uint16) {
+		damaged := bytes.Clone(segment)
+		copy(damaged[int(offset)%len(damaged):], patch)
+		damaged = damaged[:len(damaged)-int(truncatedLength)%len(damaged)]
+		disk := vfs.NewMem()
+		requireNoError(t, disk.MkdirAll(testDirectory, 0o700))
+		file, err := (&segmentSet{fs: disk, directory: testDirectory}).create(1, damaged)
+		requireNoError(t, err)
+		requireNoError(t, file.Close())
+
+		replayed, err := openAndReplay(t, disk)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("error = %v, expected ErrCorrupt", err)
+		}
+		if len(replayed) > len(appended) || !slices.EqualFunc(replayed, appended[:len(replayed)], isSameEntry) {
+			t.Fatalf("the %d replayed entries are not a prefix of the appended ones", len(replayed))
+		}
+	})
+}

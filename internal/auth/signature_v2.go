@@ -3,7 +3,7 @@ package auth
 import (
 	"cmp"
 	"crypto/hmac"
-	"crypto/sha1" //nolint:gosec // Signature Version 2 is defined on HMAC-SHA1.
+	"crypto/sha1"
 	"encoding/base64"
 	"net/mail"
 	"slices"

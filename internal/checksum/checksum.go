@@ -2,8 +2,8 @@
 package checksum
 
 import (
-	"crypto/md5"  //nolint:gosec // An integrity check that the protocol prescribes.
-	"crypto/sha1" //nolint:gosec // An integrity check that the protocol prescribes.
+	"crypto/md5"
+	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"

@@ -112,10 +112,6 @@ func (r *request) authorizeEdit(permission object.Permission) (gateway.Condition
 
 // editObject applies a metadata edit to the request's object.
 func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
-	result, err := r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition)
-	if err != nil {
-		return result, r.hideMissingKey(r.bucket, err)
-	}
-	r.addVersionHeader(result.Version)
-	return result, nil
+	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
+	return result, r.hideMissingKey(r.bucket, err)
 }

@@ -2,7 +2,7 @@ package s3
 
 import (
 	"bytes"
-	"crypto/md5" //nolint:gosec // The protocol defines the ETag as an MD5.
+	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"hash"
@@ -85,7 +85,7 @@ func (b *bodyReader) expectDigests(headers auth.Fields) (err error) {
 
 func (b *bodyReader) enableMD5() {
 	if b.reusableMD5 == nil {
-		b.reusableMD5 = md5.New() //nolint:gosec // See the import.
+		b.reusableMD5 = md5.New()
 	}
 	b.md5 = b.reusableMD5
 	b.md5.Reset()
@@ -160,7 +160,7 @@ func (r *request) readDocument(root string, schema s3xml.Schema, maxSize int64, 
 		return nil, err
 	}
 	if r.body.expectedSize == 0 {
-		return nil, nil //nolint:nilnil // The document is optional.
+		return nil, nil // The document is optional.
 	}
 	if err := r.body.expectDigests(digestHeaders); err != nil {
 		return nil, err

@@ -2,7 +2,7 @@ package s3
 
 import (
 	"cmp"
-	"crypto/md5" //nolint:gosec // Only for its Size.
+	"crypto/md5"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -48,11 +48,10 @@ func completeUpload(r *request) error {
 		}
 		return r.computeObjectChecksum(upload.Checksum, parts)
 	}
-	result, err := r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion)
+	result, err := r.reportWrite(r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion))
 	if err != nil {
 		return err
 	}
-	r.addVersionHeader(result.Version)
 	xml := r.startXML("CompleteMultipartUploadResult")
 	xml.AddString("Location", r.getObjectURL())
 	xml.AddString("Bucket", r.bucketName)

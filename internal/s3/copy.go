@@ -103,12 +103,9 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	algorithm := cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, algorithm, func(body gateway.Body) (err error) {
-		result, err = r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition)
+		result, err = r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition))
 		return err
 	})
-	if err == nil {
-		r.addVersionHeader(result.Version)
-	}
 	return result, err
 }
 

@@ -21,11 +21,9 @@ func deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return newNotImplementedError("DELETE with If-None-Match")
 	}
-	result, err := r.server.gateway.DeleteObject(r.server.ctx, r.bucket, r.key, condition)
-	if err != nil {
+	if _, err := r.reportWrite(r.server.gateway.DeleteObject(r.server.ctx, r.bucket, r.key, condition)); err != nil {
 		return err
 	}
-	r.addVersionHeader(result.Version)
 	return r.sendNoContent()
 }
 
@@ -52,6 +50,7 @@ func deleteObjects(r *request) error {
 	isQuiet := strings.EqualFold(strings.TrimSpace(document.GetText("Quiet")), "true")
 	xml := r.startXML("DeleteResult")
 	for index, result := range results {
+		r.reportLease(result.Lease)
 		if result.Err != nil {
 			protocolError := r.convertError(result.Err)
 			xml.OpenElement("Error")

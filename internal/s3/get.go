@@ -1,16 +1,13 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
-	"io"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3error"
 )
@@ -37,9 +34,11 @@ func getObject(r *request) error {
 	case stored.Record.Content.IsInline():
 		r.http.Response.SetBodyRaw(stored.GetInlineBody()[selected.offset:][:selected.length])
 	default:
-		if err := r.streamRange(stored, selected.byteRange); err != nil {
+		reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
+		if err != nil {
 			return err
 		}
+		r.http.SetBodyStream(reader, int(selected.length)) // fasthttp closes it.
 	}
 	r.addObjectHeaders(&stored.Record, &selected)
 	return nil
@@ -58,31 +57,6 @@ func headObject(r *request) error {
 	r.http.Response.Header.SetContentLength(int(selected.length))
 	return nil
 }
-
-// streamRange makes a range of a chunked object the response body. It waits
-// for the first byte, because a failure after the status line can only cut
-// the connection.
-func (r *request) streamRange(stored *gateway.Object, selected byteRange) error {
-	reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
-	if err != nil {
-		return err
-	}
-	first := make([]byte, 1)
-	if _, err := io.ReadFull(reader, first); err != nil {
-		_ = reader.Close()
-		return err
-	}
-	r.http.SetBodyStream(&responseStream{Reader: io.MultiReader(bytes.NewReader(first), reader), Closer: reader}, int(selected.length))
-	return nil
-}
-
-type responseStream struct {
-	io.Reader
-	io.Closer
-}
-
-// WriteTo passes whole chunks to the socket, without an intermediate buffer.
-func (s *responseStream) WriteTo(writer io.Writer) (int64, error) { return io.Copy(writer, s.Reader) }
 
 // selectContent evaluates the conditions, the range and the part number of a read.
 func (r *request) selectContent(record *object.Record) (selected selection, err error) {

@@ -116,7 +116,7 @@ func (o *operation) isWrite() bool {
 func (o *operation) isCopy() bool { return o.name == "CopyObject" || o.name == "UploadPartCopy" }
 
 func (a accessRule) getBucketPermission() object.Permission {
-	switch a { //nolint:exhaustive // The other rules involve no bucket ACL.
+	switch a { // The other rules involve no bucket ACL.
 	case needsBucketRead:
 		return object.PermissionRead
 	case needsBucketWrite, needsUserWithWrite:

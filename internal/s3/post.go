@@ -55,7 +55,7 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, err := r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, gateway.Condition{})
+	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, gateway.Condition{}))
 	if err != nil {
 		return err
 	}

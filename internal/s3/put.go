@@ -14,7 +14,7 @@ func putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, err := r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition)
+	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition))
 	if err != nil {
 		return err
 	}
@@ -52,5 +52,4 @@ func (r *request) openContent() (gateway.Body, error) {
 func (r *request) addPutHeaders(result gateway.WriteResult) {
 	r.addETagHeader(result.ETag)
 	r.addChecksumHeaders(result.Checksum, 0)
-	r.addVersionHeader(result.Version)
 }

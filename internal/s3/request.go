@@ -34,7 +34,7 @@ type request struct {
 	bucketName string
 	key        string
 	bucket     gateway.Bucket     // Set once resolved.
-	role       control.RoleStatus // Set by a read; otherwise sampled for the response.
+	role       control.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.

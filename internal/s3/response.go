@@ -8,8 +8,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -32,9 +34,21 @@ func (r *request) addETagHeader(etag string) {
 
 func quoteETag(etag string) string { return `"` + etag + `"` }
 
-// addVersionHeader reports the version that a write was given.
-func (r *request) addVersionHeader(version object.Version) {
-	r.addHeaderBytes("x-epochstore-version", version.Append(r.scratch[:0]))
+// reportWrite reports the lease under which a shard decided a write, and the
+// version if it was applied. It passes the gateway's results through.
+func (r *request) reportWrite(result gateway.WriteResult, err error) (gateway.WriteResult, error) {
+	r.reportLease(result.Lease)
+	if err == nil {
+		r.addHeaderBytes("x-epochstore-version", result.Version.Append(r.scratch[:0]))
+	}
+	return result, err
+}
+
+func (r *request) reportLease(lease gateway.Lease) {
+	if lease.Epoch != 0 {
+		owner := topology.GetOwner(lease.Epoch)
+		r.role = control.RoleStatus{Role: control.RolePrimary, Cluster: owner, Primary: owner, Epoch: lease.Epoch, Undrained: lease.Undrained}
+	}
 }
 
 // addVersionsHeader reports the versions of the registers that a read saw.

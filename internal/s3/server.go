@@ -88,7 +88,7 @@ func NewServer(options Options) *Server {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
 	s.requests.New = func() any { return &request{server: s} }
-	s.lastRequestID.Store(rand.Uint64()) //nolint:gosec // Request IDs only correlate logs.
+	s.lastRequestID.Store(rand.Uint64())
 	s.http = &fasthttp.Server{
 		Handler:       s.handleRequest,
 		ExpectHandler: s.handleExpectation,

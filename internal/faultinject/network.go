@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // pollInterval is how often a blocked dial or a cut connection looks for the end of the cut.
@@ -31,7 +32,7 @@ func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error)
 		case <-time.After(pollInterval):
 		}
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", node.PeerAddress)
+	socket, err := transport.DialTCP(ctx, node)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (n Network) wrapSocket(socket net.Conn, remoteSite topology.Site) net.Conn 
 
 // Listen accepts peer connections on address.
 func (n Network) Listen(address string) (net.Listener, error) {
-	socket, err := net.Listen("tcp", address)
+	socket, err := transport.ListenTCP(address)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/epochstore/epochstore/internal/rawsocket"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -52,12 +53,17 @@ type DialFunc func(ctx context.Context, node topology.Node) (net.Conn, error)
 
 // ListenTCP is the ListenFunc of a production node.
 func ListenTCP(address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.WrapListener(listener), nil
 }
 
 // DialTCP is the DialFunc of a production node.
 func DialTCP(ctx context.Context, node topology.Node) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", node.PeerAddress)
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", node.PeerAddress)
+	return rawsocket.Wrap(dialed), err
 }
 
 // Options configures a Transport.

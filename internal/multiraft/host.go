@@ -1,8 +1,14 @@
 package multiraft
 
 import (
-	"errors"
+	"cmp"
+	"context"
+	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/segmentlog"
@@ -10,41 +16,242 @@ import (
 	"github.com/epochstore/epochstore/internal/transport"
 )
 
+const (
+	methodFrame transport.Method = 100 + iota
+	methodOpenExport
+	methodReadExport
+	methodFetchBody
+)
+
+const defaultCheckpointBytes = 128 << 20
+
 // Options configures a Host. The caller closes Log, Store and Transport after the Host.
 type Options struct {
 	Node      topology.NodeID
-	Log       *segmentlog.Log // Opened and not yet replayed.
+	Log       *segmentlog.Log
 	Store     *rowstore.Store
 	Transport *transport.Transport
 	// NewStateMachine returns an empty state machine for a replica.
 	NewStateMachine func(id GroupID) StateMachine
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
-	OnFatal            func(error)
-	Logger             *slog.Logger
+	// OnFatal receives the first error after which the node must stop. It must
+	// not wait for Close.
+	OnFatal func(error)
+	Logger  *slog.Logger
+	// CheckpointBytes is the amount of log between checkpoints, which bounds the
+	// replay at the next start. The default is 128 MiB.
+	CheckpointBytes int
 }
 
-// Host runs the replicas of one node.
-type Host struct{}
+// Host runs the replicas of one node. It is safe for concurrent use.
+type Host struct {
+	options  Options
+	ctx      context.Context //nolint:containedctx // Ends the host's goroutines.
+	cancel   context.CancelFunc
+	workers  workerSet
+	failOnce sync.Once
 
-// Group is the local replica of one Raft group.
-type Group struct{}
+	loop     *loop
+	exports  exportRegistry
+	counters counters
 
-// Statistics holds the counters of a Host.
-type Statistics struct{}
+	// groupsMutex serializes SetGroups and Close. Readers load groups, which is copied on write.
+	groupsMutex sync.Mutex
+	groups      atomic.Pointer[map[GroupID]*Group]
 
-func Open(options Options) (*Host, error) { return nil, errors.ErrUnsupported }
+	marksMutex sync.Mutex
+	marks      Marks
+}
 
-func (h *Host) SetGroups(assignments []Assignment) {}
-func (h *Host) GetGroup(id GroupID) *Group         { return nil }
-func (h *Host) ListGroups() []*Group               { return nil }
-func (h *Host) GetMarks() Marks                    { return nil }
-func (h *Host) ConfirmMarks(stored Marks)          {}
-func (h *Host) GetStatistics() Statistics          { return Statistics{} }
-func (h *Host) Close()                             {}
+// Open replays the log, starts the replicas that it describes and registers the
+// host's handlers with options.Transport. It fails with segmentlog.ErrCorrupt if
+// the log is damaged or does not match the row store.
+func Open(options Options) (*Host, error) {
+	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	host := &Host{options: options, marks: Marks{}}
+	host.groups.Store(&map[GroupID]*Group{})
 
-func (g *Group) GetID() GroupID                                        { return 0 }
-func (g *Group) GetStateMachine() StateMachine                         { return nil }
-func (g *Group) GetStatus() Status                                     { return Status{} }
-func (g *Group) Propose(data []byte, done func(result any, err error)) {}
-func (g *Group) ReadIndex(done func(error))                            {}
+	replayStart, err := loadReplayStart(options.Store)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := replayLog(options.Log, replayStart)
+	if err != nil {
+		return nil, err
+	}
+	if err := dropOrphanedTables(options.Store, stored); err != nil {
+		return nil, err
+	}
+	host.loop = newLoop(host, replayStart)
+	groups := map[GroupID]*Group{}
+	for _, id := range slices.Sorted(maps.Keys(stored)) {
+		replica, err := openReplica(host, id, stored[id])
+		if err != nil {
+			return nil, fmt.Errorf("open group %v: %w", id, err)
+		}
+		groups[id] = replica.group
+		host.loop.inbox.post(func() { host.loop.addReplica(replica) })
+	}
+	host.groups.Store(&groups)
+
+	host.ctx, host.cancel = context.WithCancel(context.Background())
+	options.Transport.Handle(methodFrame, host.loop.inbox.receiveFrame)
+	host.handleBlocking(methodOpenExport, host.openExport)
+	host.handleBlocking(methodReadExport, host.readExport)
+	host.handleBlocking(methodFetchBody, host.serveBody)
+	options.Store.SetBodyFetcher(host.fetchBody)
+	host.workers.start(host.loop.run)
+	host.workers.start(host.loop.backfiller.run)
+	return host, nil
+}
+
+// SetGroups declares every group of this node. It creates the replicas that are
+// missing and destroys, with their data, those that are not listed. Leaders then
+// converge membership and leadership in the background.
+func (h *Host) SetGroups(assignments []Assignment) {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	if h.ctx.Err() != nil {
+		return
+	}
+	previous := *h.groups.Load()
+	groups := make(map[GroupID]*Group, len(assignments))
+	for _, assignment := range assignments {
+		group := previous[assignment.ID]
+		if group == nil {
+			created, err := openReplica(h, assignment.ID, newStoredReplica(assignment.InitialReplicas))
+			if err != nil {
+				h.fail(fmt.Errorf("create group %v: %w", assignment.ID, err))
+				return
+			}
+			group = created.group
+			h.loop.inbox.post(func() { h.loop.addReplica(created) })
+		}
+		groups[assignment.ID] = group
+		desired := slices.Clone(assignment.Replicas)
+		h.loop.inbox.post(func() { h.loop.replicasByID[assignment.ID].desiredVoters = desired })
+	}
+	h.groups.Store(&groups)
+	for id, group := range previous {
+		if groups[id] == nil {
+			h.destroyGroup(group)
+		}
+	}
+}
+
+// destroyGroup logs the removal before it drops the table, so that a crash in
+// between leaves an orphaned table and never a log without its table.
+func (h *Host) destroyGroup(group *Group) {
+	removed := make(chan struct{})
+	h.loop.inbox.post(func() {
+		h.loop.removeReplica(group.id)
+		close(removed)
+	})
+	select {
+	case <-removed:
+	case <-h.ctx.Done():
+		return
+	}
+	group.workers.stop()
+	h.exports.closeIf(func(session *exportSession) bool { return session.group == group.id })
+	if h.options.Log.WaitDurable() != nil {
+		return // The log reports its own failure.
+	}
+	if err := h.options.Store.DropTable(uint32(group.id)); err != nil {
+		h.fail(fmt.Errorf("destroy group %v: %w", group.id, err))
+	}
+}
+
+// GetGroup returns the local replica of group id, or nil if there is none.
+func (h *Host) GetGroup(id GroupID) *Group { return (*h.groups.Load())[id] }
+
+// ListGroups returns the local replicas in ascending order of ID.
+func (h *Host) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+}
+
+// GetMarks returns the marks that the control group should store for this node.
+// They include those passed to ConfirmMarks.
+func (h *Host) GetMarks() Marks {
+	h.marksMutex.Lock()
+	defer h.marksMutex.Unlock()
+	return maps.Clone(h.marks)
+}
+
+// ConfirmMarks supplies the marks that the control group stored for this node
+// before the present start; stored is empty if there are none. Only the first
+// call has an effect.
+func (h *Host) ConfirmMarks(stored Marks) {
+	stored = maps.Clone(stored)
+	h.raiseMarks(stored)
+	h.loop.inbox.post(func() { h.loop.setStoredMarks(stored) })
+}
+
+func (h *Host) raiseMarks(marks Marks) {
+	h.marksMutex.Lock()
+	defer h.marksMutex.Unlock()
+	h.marks.Merge(marks)
+}
+
+// Close stops every replica and completes every outstanding callback.
+func (h *Host) Close() {
+	h.cancel()
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	h.workers.stop()
+	h.loop.stopReplicas()
+	h.exports.closeIf(func(*exportSession) bool { return true })
+}
+
+// fail stops the host and reports err, unless the host is already stopping.
+func (h *Host) fail(err error) {
+	if h.ctx.Err() != nil {
+		return
+	}
+	h.cancel()
+	h.failOnce.Do(func() { h.options.OnFatal(err) })
+}
+
+// handleBlocking serves each request for method on a goroutine of its own.
+func (h *Host) handleBlocking(method transport.Method, serve func(payload []byte) ([]byte, error)) {
+	h.options.Transport.Handle(method, func(request *transport.Request) {
+		isStarted := h.workers.start(func() {
+			reply, err := serve(request.Payload)
+			if err != nil {
+				request.ReplyError(err)
+				return
+			}
+			request.Reply(reply)
+		})
+		if !isStarted {
+			request.ReplyError(transport.ErrClosed)
+		}
+	})
+}
+
+// workerSet is a sync.WaitGroup that refuses new goroutines once it is stopped.
+type workerSet struct {
+	mutex     sync.Mutex
+	isStopped bool
+	running   sync.WaitGroup
+}
+
+// start runs work on a new goroutine and reports whether it did.
+func (w *workerSet) start(work func()) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isStopped {
+		w.running.Go(work)
+	}
+	return !w.isStopped
+}
+
+// stop waits for the running goroutines.
+func (w *workerSet) stop() {
+	w.mutex.Lock()
+	w.isStopped = true
+	w.mutex.Unlock()
+	w.running.Wait()
+}

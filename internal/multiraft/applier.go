@@ -1,0 +1,273 @@
+package multiraft
+
+import (
+	"fmt"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/rowstore"
+)
+
+// applyWakeBytes is the amount of entry data after which the applier and the
+// Raft loop wake each other instead of waiting for a tick.
+const applyWakeBytes = 512 << 10
+
+var appliedStateKey = []byte("\x00applied")
+
+// appliedState is the row that says which entries a table reflects.
+type appliedState struct {
+	entry      EntryID
+	membership membership
+}
+
+func (s appliedState) encode() []byte {
+	value := appendUvarints(nil, s.entry.Term, s.entry.Index)
+	return appendNodes(appendNodes(value, s.membership.voters), s.membership.learners)
+}
+
+func (s appliedState) toSnapshot() raftpb.Snapshot {
+	return raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Term: s.entry.Term, Index: s.entry.Index, ConfState: s.membership.toConfState()}}
+}
+
+type rowReader interface {
+	Get(key []byte) (rowstore.Row, bool, error)
+}
+
+func loadAppliedState(rows rowReader) (state appliedState, found bool, err error) {
+	row, found, err := rows.Get(appliedStateKey)
+	if !found || err != nil {
+		return appliedState{}, false, err
+	}
+	input := decoder{remaining: row.Value}
+	state = appliedState{entry: input.readEntryID(), membership: membership{voters: input.readNodes(), learners: input.readNodes()}}
+	if input.err != nil {
+		return appliedState{}, false, fmt.Errorf("decode the applied state: %w", input.err)
+	}
+	return state, true, nil
+}
+
+type committedEntry struct {
+	logEntry
+	index     uint64
+	proposals []proposal // One per command if this node proposed the entry.
+}
+
+// applyTask is work for the applier, which runs the fields in order.
+type applyTask struct {
+	entries   []committedEntry
+	responses []raftpb.Message
+	// hasSuccessor means that Raft withholds more entries until it gets responses.
+	hasSuccessor bool
+	reads        []func(error)
+}
+
+// applier runs one group's state machine on its own goroutine.
+type applier struct {
+	replica *replica // Only its immutable fields, except in tasks posted to the Raft loop.
+	signal  chan struct{}
+
+	mutex       sync.Mutex
+	queue       applyTask // The concatenation of the tasks not yet started.
+	queuedBytes int
+
+	// applyMutex excludes a snapshot install from the state machine and the fields below.
+	applyMutex      sync.Mutex
+	applied         appliedState
+	commands        []Command
+	unreportedBytes int
+}
+
+func newApplier(r *replica) *applier {
+	return &applier{replica: r, signal: make(chan struct{}, 1), applied: r.applied}
+}
+
+// enqueue adds task to the next batch. Unless isUrgent, the batch may wait for
+// the next tick: nobody waits for a follower, and large batches cost less.
+func (a *applier) enqueue(task applyTask, isUrgent bool) {
+	a.mutex.Lock()
+	for index := range task.entries {
+		a.queuedBytes += int(task.entries[index].location.Length)
+		isUrgent = isUrgent || task.entries[index].proposals != nil
+	}
+	isUrgent = isUrgent || task.hasSuccessor || a.queuedBytes >= applyWakeBytes
+	a.queue.entries = concatenate(a.queue.entries, task.entries)
+	a.queue.responses = concatenate(a.queue.responses, task.responses)
+	a.queue.reads = concatenate(a.queue.reads, task.reads)
+	a.queue.hasSuccessor = a.queue.hasSuccessor || task.hasSuccessor
+	a.mutex.Unlock()
+	if isUrgent {
+		notify(a.signal)
+	}
+}
+
+// concatenate is append, except that it takes ownership of tail when head is empty.
+func concatenate[T any](head, tail []T) []T {
+	if len(head) == 0 {
+		return tail
+	}
+	return append(head, tail...)
+}
+
+func (a *applier) wakeIfQueued() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.queue.entries) > 0 {
+		notify(a.signal)
+	}
+}
+
+func (a *applier) takeQueue() applyTask {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	task := a.queue
+	a.queue, a.queuedBytes = applyTask{}, 0
+	return task
+}
+
+// close fails the tasks that have not started.
+func (a *applier) close() { a.abandon(a.takeQueue()) }
+
+func (a *applier) abandon(task applyTask) {
+	for index := range task.entries {
+		a.replica.group.failProposals(task.entries[index].proposals, ErrOutcomeUnknown)
+	}
+	completeReads(task.reads, ErrNotLeader)
+}
+
+func (a *applier) run() {
+	group := a.replica.group
+	for {
+		select {
+		case <-a.signal:
+		case <-a.replica.ctx.Done():
+			return
+		}
+		task := a.takeQueue()
+		if len(task.entries) > 0 {
+			if err := a.applyEntries(task); err != nil {
+				group.host.fail(fmt.Errorf("apply entries of group %v from index %d: %w", group.id, task.entries[0].index, err))
+				a.abandon(task)
+				return
+			}
+		}
+		completeReads(task.reads, nil)
+	}
+}
+
+func (a *applier) applyEntries(task applyTask) error {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	defer func() {
+		clear(a.commands)
+		a.commands = a.commands[:0]
+	}()
+	changes, err := a.decodeEntries(task.entries)
+	if err != nil {
+		return err
+	}
+	if err := a.commitBatch(); err != nil {
+		return err
+	}
+	a.report(task, changes)
+	a.completeProposals(task.entries)
+	return nil
+}
+
+// decodeEntries fills commands, advances applied and returns the membership changes.
+func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChange, error) {
+	var changes []raftpb.ConfChange
+	for index := range entries {
+		entry := &entries[index]
+		data, err := entry.loadData(a.replica.group.host.options.Log)
+		if err != nil {
+			return nil, err
+		}
+		a.applied.entry = EntryID{Term: entry.term, Index: entry.index}
+		a.unreportedBytes += len(data)
+		if entry.entryType == raftpb.EntryConfChange {
+			var change raftpb.ConfChange
+			if err := change.Unmarshal(data); err != nil {
+				return nil, err
+			}
+			a.applied.membership = a.applied.membership.applyChange(change)
+			changes = append(changes, change)
+			continue
+		}
+		input := decoder{remaining: data}
+		for len(input.remaining) > 0 {
+			command := input.readBytes()
+			location := entry.location.Slice(len(data)-len(input.remaining)-len(command), len(command))
+			a.commands = append(a.commands, Command{Data: command, Location: location, IsLocal: entry.proposals != nil})
+		}
+		if input.err != nil {
+			return nil, input.err
+		}
+	}
+	return changes, nil
+}
+
+func (a *applier) commitBatch() error {
+	group := a.replica.group
+	batch := group.table.NewBatch()
+	if len(a.commands) > 0 {
+		if err := group.stateMachine.Apply(batch, a.commands); err != nil {
+			batch.Abort()
+			return err
+		}
+	}
+	batch.Set(appliedStateKey, a.applied.encode(), rowstore.Body{})
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	if len(a.commands) > 0 {
+		group.stateMachine.Publish()
+	}
+	group.host.counters.appliedBatches.Add(1)
+	group.host.counters.appliedCommands.Add(uint64(len(a.commands)))
+	return nil
+}
+
+// report tells the Raft loop what was applied, and wakes it only if it may be waiting for that.
+func (a *applier) report(task applyTask, changes []raftpb.ConfChange) {
+	r, applied, responses := a.replica, a.applied, task.responses
+	r.loop.inbox.enqueue(func() { r.finishApply(applied, changes, responses) })
+	if task.hasSuccessor || len(changes) > 0 || a.unreportedBytes >= applyWakeBytes {
+		a.unreportedBytes = 0
+		r.loop.inbox.wake()
+	}
+}
+
+// completeProposals relies on the local commands being in the order of their proposals.
+func (a *applier) completeProposals(entries []committedEntry) {
+	commands := a.commands
+	for index := range entries {
+		proposals := entries[index].proposals
+		if proposals == nil {
+			continue
+		}
+		for !commands[0].IsLocal {
+			commands = commands[1:]
+		}
+		a.replica.group.releaseProposals(proposals)
+		for offset := range proposals {
+			proposals[offset].done(commands[offset].Result, nil)
+		}
+		commands = commands[len(proposals):]
+	}
+}
+
+// installSnapshot durably replaces the table with imported, which reflects applied.
+func (a *applier) installSnapshot(imported *rowstore.Import, applied appliedState) error {
+	a.applyMutex.Lock()
+	defer a.applyMutex.Unlock()
+	group := a.replica.group
+	if err := imported.Commit(); err != nil {
+		return err
+	}
+	a.applied = applied
+	if err := group.stateMachine.Load(group.table); err != nil {
+		return fmt.Errorf("load the state machine: %w", err)
+	}
+	return group.host.options.Store.Flush()
+}

@@ -1,0 +1,126 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochstore/epochstore/internal/rowstore"
+)
+
+const (
+	replayStartKey = "multiraft/replay-start"
+
+	// Besides Options.CheckpointBytes, these trigger a checkpoint.
+	checkpointEntries = 128 << 10
+	checkpointTicks   = int(30 * time.Second / tickInterval)
+
+	// A leader keeps entries for an absent follower for this many checkpoints.
+	retainedCheckpoints = 8
+	// Limits on the applied entries that one replica indexes, at 56 bytes each.
+	maxRetainedEntries            = 32 << 10
+	maxRetainedEntriesForFollower = 512 << 10
+)
+
+// checkpointer is the Raft loop's checkpoint state. A checkpoint flushes the row
+// store and advances the segment from which the next start replays the log.
+type checkpointer struct {
+	isRunning bool
+	lastTick  int
+	// replayStarts holds the replay starts of the latest checkpoints, oldest first.
+	replayStarts []uint32
+}
+
+func loadReplayStart(store *rowstore.Store) (uint32, error) {
+	value, found, err := store.GetMetadata(replayStartKey)
+	if !found || err != nil {
+		return 0, err
+	}
+	input := decoder{remaining: value}
+	return uint32(input.readUvarint()), input.err
+}
+
+func (l *loop) isCheckpointDue() bool {
+	c, records := &l.checkpointer, &l.records
+	if c.isRunning {
+		return false
+	}
+	if records.writtenBytes >= l.host.options.CheckpointBytes || records.writtenEntries >= checkpointEntries {
+		return true
+	}
+	// An idle node checkpoints until it retains nothing before its active segment.
+	return l.tick-c.lastTick >= checkpointTicks && (records.writtenBytes > 0 || c.replayStarts[0] < records.log.GetActiveSegment())
+}
+
+func (l *loop) startCheckpointIfDue() {
+	if !l.isCheckpointDue() {
+		return
+	}
+	// The replay must find each group's state and every entry that its table may lack.
+	replayStart := l.records.log.GetActiveSegment()
+	for _, replica := range l.replicas {
+		l.records.writeState(replica)
+		if unapplied := replica.log.getEntry(replica.applied.entry.Index + 1); unapplied != nil {
+			replayStart = min(replayStart, unapplied.location.Segment)
+		}
+	}
+	l.records.writtenBytes, l.records.writtenEntries = 0, 0
+	l.checkpointer.isRunning, l.checkpointer.lastTick = true, l.tick
+	l.host.workers.start(func() {
+		if err := saveReplayStart(l.host.options.Store, replayStart); err != nil {
+			l.host.fail(fmt.Errorf("checkpoint at segment %d: %w", replayStart, err))
+			return
+		}
+		l.inbox.post(func() { l.finishCheckpoint(replayStart) })
+	})
+}
+
+// saveReplayStart relies on the store to make its writes durable in order, and
+// only after every earlier record of the log.
+func saveReplayStart(store *rowstore.Store, segment uint32) error {
+	if err := store.SetMetadata(replayStartKey, appendUvarints(nil, uint64(segment))); err != nil {
+		return err
+	}
+	return store.Flush()
+}
+
+// finishCheckpoint truncates the replicas' logs and releases the segments that they no longer need.
+func (l *loop) finishCheckpoint(replayStart uint32) {
+	c := &l.checkpointer
+	c.isRunning = false
+	c.replayStarts = append(c.replayStarts, replayStart)
+	c.replayStarts = c.replayStarts[max(0, len(c.replayStarts)-retainedCheckpoints):]
+	retentionFloor := replayStart
+	for _, replica := range l.replicas {
+		replica.truncateLog(c.replayStarts)
+		if len(replica.log.entries) > 0 {
+			retentionFloor = min(retentionFloor, replica.log.entries[0].location.Segment)
+		}
+	}
+	l.host.options.Store.SetRetentionFloor(retentionFloor)
+	l.host.counters.checkpoints.Add(1)
+}
+
+// truncateLog discards the applied entries that precede the previous checkpoint,
+// unless this replica leads a follower that needs them.
+func (r *replica) truncateLog(replayStarts []uint32) {
+	appliedIndex := r.applied.entry.Index
+	getIndexBefore := func(count uint64) uint64 { return appliedIndex - min(appliedIndex, count) }
+	index := max(r.log.findLastIndexBefore(replayStarts[len(replayStarts)-2]), getIndexBefore(maxRetainedEntries))
+	if r.isLeading() {
+		r.refreshProgress()
+		expiredIndex := r.log.findLastIndexBefore(replayStarts[0])
+		for _, node := range slices.Concat(r.applied.membership.voters, r.applied.membership.learners) {
+			progress := r.leader.getFollower(node).progress
+			if r.isActive(node) && progress.State == tracker.StateReplicate {
+				index = min(index, progress.Match)
+			} else {
+				index = min(index, max(progress.Match, expiredIndex))
+			}
+		}
+	}
+	index = min(index, r.group.host.exports.getOldestIndex(r.group.id))
+	r.log.discardThrough(min(appliedIndex, max(index, getIndexBefore(maxRetainedEntriesForFollower))))
+}

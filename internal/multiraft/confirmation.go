@@ -1,0 +1,364 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Raft assumes that a replica never forgets a vote or an acknowledgement, and a
+// replica cannot tell from its own disk whether it has. So every start begins
+// with a confirmation: the replica stays silent and probes the other voters until
+// the replies intersect every quorum that it can have been part of. From then on
+// it grants no vote in a term that it may have voted in, nor to a log that lacks
+// what it may have acknowledged. docs/replicas.md has the argument.
+
+const (
+	// markTimeoutTicks is how long a shard replica waits for Host.ConfirmMarks
+	// before it relies on its peers alone.
+	markTimeoutTicks = 10
+	// absentVoterTicks is how long a replica waits for enough replies before it
+	// relies on a bare quorum and its mark.
+	absentVoterTicks = 5
+	// floorTimeoutTicks is how long an intact replica withholds its vote for an
+	// entry that only an absent voter has.
+	floorTimeoutTicks = 20
+)
+
+// probe asks a peer for its state, and tells a leader what the sender's disk holds.
+type probe struct {
+	nonce uint64 // Identifies one start of the replica.
+	last  EntryID
+}
+
+type probeReply struct {
+	nonce        uint64
+	term         uint64
+	last         EntryID // The last entry, or the vote floor if that is later.
+	appliedIndex uint64
+	voters       []topology.NodeID
+	isConfirmed  bool
+	// isSenderBehind means that the probe's sender lost entries that it had
+	// acknowledged to this leader. Such a reply carries nothing else.
+	isSenderBehind bool
+}
+
+type confirmation struct {
+	nonce      uint64
+	lastAtOpen EntryID
+	ageTicks   int
+	// replies also lists the peers whose Raft messages are admitted: a peer that has
+	// replied no longer counts on acknowledgements from before this start.
+	replies map[topology.NodeID]probeReply
+
+	isBehind      bool // A leader reported that the disk lost entries.
+	isGroupBehind bool // Every voter replied, and none has the marked entry.
+	isConfirmed   bool
+	confirmedTick int
+	// groupLast is the latest entry that any voter had at the confirmation.
+	groupLast EntryID
+	// No vote is granted in a term at or below termFloor, or to a log that ends before voteFloor.
+	termFloor uint64
+	voteFloor EntryID
+
+	// The mark is an applied entry whose record is known to be synced.
+	mark, nextMark EntryID
+	nextMarkSync   uint64
+}
+
+func newConfirmation(last EntryID) confirmation {
+	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, replies: map[topology.NodeID]probeReply{}} //nolint:gosec // Not a secret.
+}
+
+// isRecovering reports whether the disk is known to be old or empty and has not caught up.
+func (r *replica) isRecovering() bool { return r.state.recoveryTarget != EntryID{} }
+
+func (r *replica) canCampaign() bool {
+	return !r.isRecovering() && !r.log.getLast().isBefore(r.confirmation.voteFloor)
+}
+
+// admitMessage reports whether Raft may see message.
+func (r *replica) admitMessage(from topology.NodeID, message *raftpb.Message) bool {
+	c := &r.confirmation
+	if _, hasReplied := c.replies[from]; !hasReplied {
+		r.sendProbe(from)
+		return false
+	}
+	if !c.isConfirmed {
+		return false
+	}
+	switch message.Type { //nolint:exhaustive // Other types are local to a replica.
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgSnap:
+		return true
+	case raftpb.MsgHeartbeat:
+		if message.Commit > r.log.getLastIndex() {
+			// An acknowledgement from before this start reached the leader after the probe.
+			delete(c.replies, from)
+			return false
+		}
+		return true
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		isTermOpen := message.Type == raftpb.MsgPreVote || message.Term > c.termFloor
+		return isTermOpen && !r.isRecovering() && !(EntryID{message.LogTerm, message.Index}).isBefore(c.voteFloor)
+	case raftpb.MsgTimeoutNow:
+		return r.canCampaign()
+	default:
+		return false
+	}
+}
+
+func (r *replica) sendProbe(to topology.NodeID) {
+	r.loop.outbox.getFrame(r.group.id, to).writeProbe(r.group.id, probe{nonce: r.confirmation.nonce, last: r.log.getLast()})
+}
+
+// sendProbes probes every possible member until the confirmation, and afterwards those that have not replied.
+func (r *replica) sendProbes() {
+	c := &r.confirmation
+	peers := slices.Concat(r.applied.membership.voters, r.desiredVoters)
+	if !c.isConfirmed {
+		peers = append(peers, r.findLatestVoters()...)
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if _, hasReplied := c.replies[peer]; peer != r.self && (!hasReplied || !c.isConfirmed) {
+			r.sendProbe(peer)
+		}
+	}
+}
+
+func (r *replica) handleProbe(from topology.NodeID, request probe) {
+	status := r.node.BasicStatus()
+	reply := probeReply{nonce: request.nonce}
+	if status.RaftState == raft.StateLeader && r.hasLostEntries(from, request.last) {
+		reply.isSenderBehind = true
+		r.restartTermWithout(from)
+	} else {
+		reply.term, reply.last = status.Term, r.log.getLast()
+		for _, floor := range [...]EntryID{r.confirmation.voteFloor, r.state.recoveryTarget} {
+			if reply.last.isBefore(floor) {
+				reply.last = floor
+			}
+		}
+		reply.appliedIndex, reply.voters = r.applied.entry.Index, r.applied.membership.voters
+		reply.isConfirmed = r.confirmation.isConfirmed
+	}
+	r.loop.outbox.getFrame(r.group.id, from).writeProbeReply(r.group.id, reply)
+}
+
+// hasLostEntries reports whether a log that ends at last may lack entries that
+// peer has acknowledged to this leader.
+func (r *replica) hasLostEntries(peer topology.NodeID, last EntryID) bool {
+	var matchIndex uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == uint64(peer) {
+			matchIndex = progress.Match
+		}
+	})
+	isPrefix := last.Term == r.node.BasicStatus().Term || r.log.contains(last)
+	return matchIndex > 0 && (last.Index < matchIndex || !isPrefix)
+}
+
+// restartTermWithout makes the leader forget what peer has acknowledged, which
+// Raft does only in a new term. It campaigns at once, so requests wait for one
+// round trip and one sync. It does nothing until it can win without peer.
+func (r *replica) restartTermWithout(peer topology.NodeID) {
+	if !r.isLeading() || r.leader.commitSamples[0] == 0 {
+		return
+	}
+	r.refreshProgress()
+	voters, voteCount := r.applied.membership.voters, 0
+	for _, voter := range voters {
+		if voter != peer && r.isCaughtUp(voter) {
+			voteCount++
+		}
+	}
+	if voteCount >= getQuorumSize(len(voters)) {
+		r.logger.Warn("starting a new term because a follower lost acknowledged entries", "follower", peer)
+		r.raiseTerm(r.leader.term + 1)
+		r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow})
+	}
+}
+
+func (r *replica) handleProbeReply(from topology.NodeID, reply probeReply) {
+	c := &r.confirmation
+	switch {
+	case reply.nonce != c.nonce:
+	case reply.isSenderBehind:
+		c.isBehind = true
+	default:
+		c.replies[from] = reply
+		r.confirmIfPossible()
+	}
+}
+
+func (r *replica) tickConfirmation() {
+	c := &r.confirmation
+	c.ageTicks++
+	r.sendProbes()
+	r.confirmIfPossible()
+	if _, isMarkKnown := r.getStoredMark(); isMarkKnown && r.leaderlessTicks > floorTimeoutTicks {
+		// The voter that had the floor's entry is absent. Had it been absent at the
+		// start, a bare quorum and the mark would have confirmed this replica.
+		c.voteFloor = EntryID{}
+	}
+}
+
+// getStoredMark returns the mark that the control group holds for this replica.
+// A control group cannot vouch for its own replicas, which therefore have none.
+func (r *replica) getStoredMark() (mark EntryID, isKnown bool) {
+	return r.loop.storedMarks[r.group.id], r.loop.hasStoredMarks || r.group.id.IsControl()
+}
+
+// findLatestVoters returns the voters according to the replica that has applied the most.
+func (r *replica) findLatestVoters() []topology.NodeID {
+	voters, appliedIndex := r.applied.membership.voters, r.applied.entry.Index
+	for _, reply := range r.confirmation.replies {
+		if reply.appliedIndex > appliedIndex {
+			voters, appliedIndex = reply.voters, reply.appliedIndex
+		}
+	}
+	return voters
+}
+
+// replySummary aggregates the replies of the other voters and the replica's own state.
+type replySummary struct {
+	voterCount     int
+	peerCount      int
+	replyCount     int
+	confirmedCount int
+	term           uint64
+	last           EntryID
+}
+
+func (r *replica) summarizeReplies() replySummary {
+	voters := r.findLatestVoters()
+	summary := replySummary{voterCount: len(voters), term: r.hardState.Term, last: r.confirmation.lastAtOpen}
+	for _, voter := range voters {
+		if voter == r.self {
+			continue
+		}
+		summary.peerCount++
+		reply, hasReplied := r.confirmation.replies[voter]
+		if !hasReplied {
+			continue
+		}
+		summary.replyCount++
+		if reply.isConfirmed {
+			summary.confirmedCount++
+		}
+		summary.term = max(summary.term, reply.term)
+		if summary.last.isBefore(reply.last) {
+			summary.last = reply.last
+		}
+	}
+	return summary
+}
+
+func (r *replica) confirmIfPossible() {
+	c := &r.confirmation
+	mark, isMarkKnown := r.getStoredMark()
+	if c.isConfirmed || !isMarkKnown && c.ageTicks < markTimeoutTicks {
+		return
+	}
+	summary := r.summarizeReplies()
+	quorumSize := getQuorumSize(summary.voterCount)
+	// Any intersectionSize of the other voters include a member of every quorum.
+	intersectionSize := min(summary.voterCount-quorumSize+1, summary.peerCount)
+	isEmpty := c.lastAtOpen == initialEntry
+	isBehind := c.isBehind || c.lastAtOpen.isBefore(mark) || isEmpty && summary.last != initialEntry
+
+	var isConfirmed bool
+	switch {
+	case summary.last.isBefore(mark):
+		if summary.replyCount == summary.peerCount && !c.isGroupBehind {
+			c.isGroupBehind = true
+			r.logger.Error("no voter has a committed entry: the group's disks are old", "entry", mark)
+			r.publishStatus()
+		}
+	case isBehind:
+		// An unconfirmed peer may have lost the same entries.
+		isConfirmed = summary.confirmedCount >= intersectionSize
+	case summary.replyCount >= intersectionSize:
+		isConfirmed = true
+	default:
+		isConfirmed = !isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.replyCount+1 >= quorumSize
+	}
+	if isConfirmed {
+		r.confirm(summary, isBehind)
+	}
+}
+
+func (r *replica) confirm(summary replySummary, isBehind bool) {
+	c := &r.confirmation
+	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
+	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
+	r.raiseTerm(summary.term)
+	if isBehind {
+		r.beginRecovery(summary.last)
+	}
+	r.publishStatus()
+	r.campaignIfPreferred()
+}
+
+func (r *replica) beginRecovery(target EntryID) {
+	if r.log.getLast().isBefore(target) && r.state.recoveryTarget.isBefore(target) {
+		r.logger.Warn("replica is old or empty and will not vote until it has caught up", "last", r.log.getLast(), "target", target)
+		r.group.host.counters.recoveries.Add(1)
+		r.state.recoveryTarget = target
+		r.saveState()
+	}
+}
+
+// finishRecoveryIfCaughtUp need not wait for a sync, because a vote does.
+func (r *replica) finishRecoveryIfCaughtUp() {
+	if r.isRecovering() && !r.log.getLast().isBefore(r.state.recoveryTarget) {
+		r.logger.Info("replica has caught up", "last", r.log.getLast())
+		r.state.recoveryTarget = EntryID{}
+		r.saveState()
+		r.publishStatus()
+	}
+}
+
+func (l *loop) setStoredMarks(marks Marks) {
+	if l.hasStoredMarks {
+		return
+	}
+	l.storedMarks, l.hasStoredMarks = marks, true
+	for _, replica := range l.replicas {
+		if replica.confirmation.isConfirmed {
+			replica.checkLateMark(marks[replica.group.id])
+		} else {
+			replica.confirmIfPossible()
+		}
+	}
+}
+
+// checkLateMark handles a mark that arrives after the peers alone confirmed the replica.
+func (r *replica) checkLateMark(mark EntryID) {
+	c := &r.confirmation
+	switch {
+	case c.groupLast.isBefore(mark):
+		// The group may already have reused the lost indexes, so no disk can repair it.
+		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", mark)
+		r.state.isStale = true
+		r.saveState()
+		r.raiseTerm(r.node.BasicStatus().Term + 1)
+	case c.lastAtOpen.isBefore(mark):
+		r.beginRecovery(c.groupLast)
+	}
+	r.publishStatus()
+}
+
+// advanceMark returns the latest entry that is known to be both committed and on this disk.
+func (r *replica) advanceMark() EntryID {
+	c := &r.confirmation
+	if c.nextMarkSync <= r.loop.completedSyncs.Load() {
+		c.mark, c.nextMark, c.nextMarkSync = c.nextMark, r.applied.entry, r.lastSync
+	}
+	return c.mark
+}

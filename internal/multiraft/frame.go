@@ -1,0 +1,130 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// A frame is a sequence of items for any number of groups. Each item starts
+// with its group ID and its kind.
+type itemKind uint8
+
+const (
+	itemMessage itemKind = iota
+	itemProbe
+	itemProbeReply
+)
+
+// maxFrameBytes is the size at which a frame is sent before the end of the round.
+const maxFrameBytes = 1 << 20
+
+// frameItem is a decoded item. Only the field that kind selects is set.
+type frameItem struct {
+	group   GroupID
+	kind    itemKind
+	message raftpb.Message
+	probe   probe
+	reply   probeReply
+}
+
+// writeMessage omits From and To, which the connection supplies, and Snapshot:
+// a MsgSnap only tells the follower to fetch one.
+func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
+	w.writeUvarints(uint64(group), uint64(itemMessage), uint64(message.Type), message.Term, message.LogTerm,
+		message.Index, message.Commit, encodeBool(message.Reject), message.RejectHint)
+	w.scratch = appendBytes(w.scratch, message.Context)
+	w.writeEntries(message.Entries)
+}
+
+func (w *partWriter) writeProbe(group GroupID, request probe) {
+	w.writeUvarints(uint64(group), uint64(itemProbe), request.nonce, request.last.Term, request.last.Index)
+}
+
+func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
+	w.writeUvarints(uint64(group), uint64(itemProbeReply), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
+		reply.appliedIndex, encodeBool(reply.isConfirmed), encodeBool(reply.isSenderBehind))
+	w.scratch = appendNodes(w.scratch, reply.voters)
+}
+
+func (d *decoder) readFrameItem(item *frameItem) {
+	item.group, item.kind = GroupID(d.readUvarint()), itemKind(d.readUvarint())
+	switch item.kind {
+	case itemMessage:
+		item.message = raftpb.Message{
+			Type: raftpb.MessageType(d.readUvarint()), Term: d.readUvarint(), LogTerm: d.readUvarint(),
+			Index: d.readUvarint(), Commit: d.readUvarint(), Reject: d.readBool(), RejectHint: d.readUvarint(),
+			Context: d.readBytes(),
+		}
+		item.message.Entries = d.readEntries(item.message.Index + 1)
+	case itemProbe:
+		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID()}
+	case itemProbeReply:
+		item.reply = probeReply{
+			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
+			isConfirmed: d.readBool(), isSenderBehind: d.readBool(), voters: d.readNodes(),
+		}
+	default:
+		d.fail()
+	}
+}
+
+type destination struct {
+	node topology.NodeID
+	lane transport.Lane
+}
+
+func getDestination(group GroupID, node topology.NodeID) destination {
+	if group.IsControl() {
+		return destination{node, transport.LaneControl}
+	}
+	return destination{node, transport.LaneRaft}
+}
+
+// outbox collects one frame per peer and lane during a round of the Raft loop.
+type outbox struct {
+	host    *Host
+	frames  map[destination]*partWriter
+	pending []destination
+	// refused lists the destinations whose frames the transport did not accept.
+	refused []destination
+}
+
+// getFrame returns the frame to which the caller adds one item.
+func (o *outbox) getFrame(group GroupID, node topology.NodeID) *partWriter {
+	to := getDestination(group, node)
+	frame := o.frames[to]
+	switch {
+	case frame == nil:
+		frame = &partWriter{}
+		o.frames[to] = frame
+		fallthrough
+	case frame.getLength() == 0:
+		o.pending = append(o.pending, to)
+	case frame.getLength() >= maxFrameBytes:
+		o.sendFrame(to)
+	}
+	return frame
+}
+
+func (o *outbox) flush() {
+	for _, to := range o.pending {
+		o.sendFrame(to)
+	}
+	o.pending = o.pending[:0]
+}
+
+func (o *outbox) sendFrame(to destination) {
+	frame := o.frames[to]
+	if !o.host.sendFrame(to, frame) {
+		o.refused = append(o.refused, to)
+	}
+}
+
+// sendFrame sends and resets frame, and reports whether the transport accepted it.
+func (h *Host) sendFrame(to destination, frame *partWriter) bool {
+	h.counters.framesSent.Add(1)
+	defer frame.reset()
+	return h.options.Transport.Send(to.node, to.lane, methodFrame, frame.finish()...)
+}

@@ -1,0 +1,201 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// activeTicks is how long a follower counts as active after a heartbeat response.
+	activeTicks = 3
+	// catchUpTicks is the interval at which a leader samples its commit index. A
+	// follower is caught up once it has applied the sample before last.
+	catchUpTicks = 3
+	// snapshotReminderTicks is the interval at which a follower is told to fetch a snapshot.
+	snapshotReminderTicks = 5
+)
+
+// leadership is the state that a replica keeps for one term as the leader.
+type leadership struct {
+	term      uint64
+	startTick int
+	// lastIndex is the last entry that Raft has appended in this term, which may
+	// not be in the entry log yet. It is zero until the term's first entry is.
+	lastIndex uint64
+	followers map[topology.NodeID]*follower
+
+	readSequence uint64
+	readBatches  []readBatch
+
+	commitSamples    [2]uint64 // The older first.
+	nextChangeTick   int       // The earliest tick for the next membership change.
+	nextTransferTick int
+	isDiskFull       bool
+}
+
+// follower is what a leader knows of a peer.
+type follower struct {
+	progress       tracker.Progress // Raft's, as of refreshProgress.
+	appliedIndex   uint64
+	isDiskFull     bool
+	heartbeatTick  int // When the last heartbeat response arrived.
+	lastAppendTick int
+	backfillCount  int // Appends queued in the backfiller.
+}
+
+func (l *leadership) getFollower(node topology.NodeID) *follower {
+	known := l.followers[node]
+	if known == nil {
+		known = &follower{heartbeatTick: -activeTicks - 1, lastAppendTick: -1}
+		l.followers[node] = known
+	}
+	return known
+}
+
+// annotateHeartbeatResponse reports a follower's state in fields that Raft leaves unused.
+func annotateHeartbeatResponse(response *raftpb.Message, appliedIndex uint64, isDiskFull bool) {
+	response.Index, response.Reject = appliedIndex, isDiskFull
+}
+
+func (f *follower) recordHeartbeatResponse(response *raftpb.Message, tick int) {
+	f.appliedIndex, f.isDiskFull, f.heartbeatTick = response.Index, response.Reject, tick
+}
+
+// updateLeadership follows a change of Raft's term, role or leader.
+func (r *replica) updateLeadership() {
+	status := r.node.BasicStatus()
+	r.leaderID = topology.NodeID(status.Lead)
+	isLeader := status.RaftState == raft.StateLeader
+	if r.leader != nil && (!isLeader || r.leader.term != status.Term) {
+		r.endLeadership()
+	}
+	if isLeader && r.leader == nil {
+		r.leader = &leadership{term: status.Term, startTick: r.loop.tick, followers: map[topology.NodeID]*follower{}}
+		r.group.setAccepting(true)
+		r.group.host.counters.electionsWon.Add(1)
+		r.announceLeadership()
+	}
+	r.publishStatus()
+}
+
+func (r *replica) endLeadership() {
+	ended := r.leader
+	if ended == nil {
+		return
+	}
+	r.leader = nil
+	r.announceLeadership()
+	r.group.setAccepting(false)
+	for _, batch := range ended.readBatches {
+		completeReads(batch.reads, ErrNotLeader)
+	}
+	for index := range r.proposed {
+		r.proposed[index].tick = r.loop.tick
+	}
+}
+
+func (r *replica) announceLeadership() {
+	r.publishStatus()
+	r.logger.Info("leadership changed", "is_leader", r.leader != nil, "term", r.group.GetStatus().Term)
+	if announce := r.group.host.options.OnLeadershipChange; announce != nil {
+		announce(r.group.id, r.leader != nil)
+	}
+}
+
+// isLeading reports whether Raft is still in the term of r.leader. The two differ
+// between a step and the Ready that reports it.
+func (r *replica) isLeading() bool {
+	if r.leader == nil {
+		return false
+	}
+	status := r.node.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.Term == r.leader.term
+}
+
+func (r *replica) refreshProgress() {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		r.leader.getFollower(topology.NodeID(id)).progress = progress
+	})
+}
+
+func (r *replica) tickLeadership() {
+	if !r.isLeading() {
+		return
+	}
+	leader := r.leader
+	r.refreshProgress()
+	age := r.loop.tick - leader.startTick
+	if age%catchUpTicks == 1 {
+		leader.commitSamples = [2]uint64{leader.commitSamples[1], r.hardState.Commit}
+	}
+	isDiskFull := r.group.host.options.Log.IsFull()
+	for node, peer := range leader.followers {
+		isDiskFull = isDiskFull || peer.isDiskFull && r.isActive(node) && r.applied.membership.isVoter(node)
+		// The follower drives the transfer, so the leader merely repeats the request.
+		if peer.progress.State == tracker.StateSnapshot && age%snapshotReminderTicks == 0 {
+			r.node.ReportSnapshot(uint64(node), raft.SnapshotFailure)
+		}
+	}
+	if isDiskFull != leader.isDiskFull {
+		leader.isDiskFull = isDiskFull
+		r.publishStatus()
+	}
+	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {
+		r.convergeMembership()
+		r.convergeLeadership()
+	}
+}
+
+func (r *replica) isActive(node topology.NodeID) bool {
+	return node == r.self || r.loop.tick-r.leader.getFollower(node).heartbeatTick <= activeTicks
+}
+
+// isCaughtUp reports whether node could lead, or count toward a quorum, without delaying requests.
+func (r *replica) isCaughtUp(node topology.NodeID) bool {
+	if node == r.self {
+		return true
+	}
+	peer, target := r.leader.getFollower(node), r.leader.commitSamples[0]
+	return r.isActive(node) && peer.progress.State == tracker.StateReplicate && min(peer.progress.Match, peer.appliedIndex) >= target
+}
+
+// convergeLeadership transfers leadership to the preferred leader, or to any
+// suitable voter if this replica is leaving the group or its disk has stalled.
+func (r *replica) convergeLeadership() {
+	const (
+		retryTicks   = 50
+		stalledTicks = 20
+	)
+	if r.loop.tick < r.leader.nextTransferTick {
+		return
+	}
+	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
+	candidates := r.desiredVoters[:1]
+	if isStalled || r.isLeaving() {
+		candidates = r.desiredVoters
+	}
+	for _, node := range candidates {
+		if node != r.self && r.applied.membership.isVoter(node) && r.isCaughtUp(node) {
+			r.leader.nextTransferTick = r.loop.tick + retryTicks
+			r.node.TransferLeader(uint64(node))
+			return
+		}
+	}
+}
+
+// routeAppend reports whether message belongs in this round's frame.
+//
+// An append without entries announces a commit index or checks for a lost
+// message. A shard sends one only to a follower that has had no append in this
+// tick; otherwise the next entry or heartbeat does the same at no cost.
+func (r *replica) routeAppend(to topology.NodeID, message *raftpb.Message) bool {
+	peer := r.leader.getFollower(to)
+	if len(message.Entries) == 0 && peer.lastAppendTick == r.loop.tick && !r.group.id.IsControl() {
+		return false
+	}
+	peer.lastAppendTick = r.loop.tick
+	return !r.backfillIfNeeded(peer, message)
+}

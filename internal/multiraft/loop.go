@@ -1,0 +1,233 @@
+package multiraft
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// tickInterval is the heartbeat interval and the unit of every Raft timeout.
+const tickInterval = 100 * time.Millisecond
+
+type receivedFrame struct {
+	from    topology.NodeID
+	payload []byte
+}
+
+// inbox carries work from other goroutines to the Raft loop.
+type inbox struct {
+	signal chan struct{}
+
+	mutex  sync.Mutex
+	frames []receivedFrame
+	tasks  []func()
+}
+
+func (i *inbox) wake() { notify(i.signal) }
+
+// notify makes signal, a channel of capacity 1, ready to receive.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// post runs task on the Raft loop. Tasks run in order.
+func (i *inbox) post(task func()) {
+	i.enqueue(task)
+	i.wake()
+}
+
+// enqueue is like post for a task that can wait for the next round, at most one tick.
+func (i *inbox) enqueue(task func()) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.tasks = append(i.tasks, task)
+}
+
+func (i *inbox) receiveFrame(request *transport.Request) {
+	i.mutex.Lock()
+	i.frames = append(i.frames, receivedFrame{request.From, request.Payload})
+	i.mutex.Unlock()
+	i.wake()
+}
+
+// swap returns the queued work and keeps the capacity of the arguments for reuse.
+func (i *inbox) swap(frames []receivedFrame, tasks []func()) ([]receivedFrame, []func()) {
+	clear(frames)
+	clear(tasks)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	frames, i.frames = i.frames, frames[:0]
+	tasks, i.tasks = i.tasks, tasks[:0]
+	return frames, tasks
+}
+
+// loop is the state of the Raft loop. It works in rounds: a round consumes the
+// inbox, advances every replica, sends at most one frame per peer and lane, and
+// requests at most one sync.
+type loop struct {
+	host         *Host
+	inbox        inbox
+	outbox       outbox
+	records      recordWriter
+	backfiller   backfiller
+	checkpointer checkpointer
+
+	replicas     []*replica
+	replicasByID map[GroupID]*replica
+	tick         int
+
+	// Syncs are numbered from 1. The log's goroutine advances completedSyncs.
+	requestedSyncs uint64
+	completedSyncs atomic.Uint64
+	needsSync      bool
+	onSynced       func()
+
+	storedMarks    Marks
+	hasStoredMarks bool
+
+	frames []receivedFrame
+	tasks  []func()
+}
+
+func newLoop(host *Host, replayStart uint32) *loop {
+	l := &loop{
+		host:         host,
+		inbox:        inbox{signal: make(chan struct{}, 1)},
+		outbox:       outbox{host: host, frames: map[destination]*partWriter{}},
+		records:      recordWriter{log: host.options.Log},
+		backfiller:   backfiller{host: host, queue: make(chan backfill, backfillQueueLength)},
+		checkpointer: checkpointer{replayStarts: []uint32{replayStart}},
+		replicasByID: map[GroupID]*replica{},
+	}
+	l.onSynced = func() {
+		l.completedSyncs.Add(1)
+		l.inbox.wake()
+	}
+	return l
+}
+
+func (l *loop) run() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.inbox.signal:
+			l.runRound(false)
+		case <-ticker.C:
+			l.runRound(true)
+		case <-l.host.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *loop) runRound(isTick bool) {
+	l.host.counters.rounds.Add(1)
+	l.frames, l.tasks = l.inbox.swap(l.frames, l.tasks)
+	for _, task := range l.tasks {
+		task()
+	}
+	for _, frame := range l.frames {
+		l.handleFrame(frame)
+	}
+	if isTick {
+		l.handleTick()
+	}
+	completedSyncs := l.completedSyncs.Load()
+	for _, replica := range l.replicas {
+		replica.advance(completedSyncs)
+	}
+	// The frames leave first, so that a leader's sync overlaps its followers'.
+	l.outbox.flush()
+	if l.needsSync {
+		l.needsSync = false
+		l.requestedSyncs++
+		l.host.options.Log.Sync(l.onSynced)
+	}
+	l.reportRefusedFrames()
+	l.startCheckpointIfDue()
+}
+
+// requestSync returns the number of the sync that covers the records written so far.
+func (l *loop) requestSync() uint64 {
+	l.needsSync = true
+	return l.requestedSyncs + 1
+}
+
+func (l *loop) handleFrame(frame receivedFrame) {
+	input := decoder{remaining: frame.payload}
+	var item frameItem
+	for len(input.remaining) > 0 {
+		if input.readFrameItem(&item); input.err != nil {
+			l.host.options.Logger.Error("discarding a Raft frame", "from", frame.from, "error", input.err)
+			return
+		}
+		replica := l.replicasByID[item.group]
+		if replica == nil || replica.state.isStale || replica.snapshot.isInstalling {
+			continue
+		}
+		switch item.kind {
+		case itemMessage:
+			replica.handleMessage(frame.from, &item.message)
+		case itemProbe:
+			replica.handleProbe(frame.from, item.probe)
+		case itemProbeReply:
+			replica.handleProbeReply(frame.from, item.reply)
+		}
+	}
+}
+
+func (l *loop) handleTick() {
+	l.tick++
+	marks := Marks{}
+	for _, replica := range l.replicas {
+		replica.handleTick()
+		if !replica.group.id.IsControl() {
+			marks[replica.group.id] = replica.advanceMark()
+		}
+	}
+	l.host.raiseMarks(marks)
+	l.host.expireExports()
+}
+
+// reportRefusedFrames makes leaders stop streaming entries to peers that are down or congested.
+func (l *loop) reportRefusedFrames() {
+	for _, to := range l.outbox.refused {
+		for _, replica := range l.replicas {
+			if replica.leader != nil && getDestination(replica.group.id, to.node) == to {
+				replica.node.ReportUnreachable(uint64(to.node))
+			}
+		}
+	}
+	l.outbox.refused = l.outbox.refused[:0]
+}
+
+func (l *loop) addReplica(added *replica) {
+	l.replicas = append(l.replicas, added)
+	l.replicasByID[added.group.id] = added
+	added.start()
+}
+
+func (l *loop) removeReplica(id GroupID) {
+	removed := l.replicasByID[id]
+	removed.stop()
+	delete(l.replicasByID, id)
+	l.replicas = slices.DeleteFunc(l.replicas, func(r *replica) bool { return r == removed })
+	l.records.writeDestroy(id)
+}
+
+// stopReplicas runs after the loop has ended.
+func (l *loop) stopReplicas() {
+	for _, replica := range l.replicas {
+		replica.stop()
+		replica.group.workers.stop()
+	}
+	l.replicas = nil
+}

@@ -1,0 +1,380 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"reflect"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// A follower campaigns after between one and two times this many ticks without a leader.
+	shardElectionTicks   = 6
+	controlElectionTicks = 10
+
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 16
+	maxApplyingBytes    = 4 << 20
+)
+
+// unsyncedResponses are messages that may be delivered only after a sync.
+type unsyncedResponses struct {
+	sync     uint64
+	tick     int // When the sync was requested.
+	messages []raftpb.Message
+}
+
+// replica is the protocol state of one group. Only the Raft loop uses it.
+type replica struct {
+	group   *Group
+	loop    *loop
+	self    topology.NodeID
+	logger  *slog.Logger
+	node    *raft.RawNode
+	applier *applier
+	ctx     context.Context //nolint:containedctx // Ends the replica's goroutines.
+	cancel  context.CancelFunc
+
+	hardState raftpb.HardState
+	state     persistentState
+	log       entryLog
+	unsynced  []unsyncedResponses
+	lastSync  uint64 // Covers every record of this replica.
+
+	applied       appliedState
+	applyingIndex uint64 // The last entry given to the applier.
+	// evictableIndex is applyingIndex as of the previous tick.
+	evictableIndex uint64
+
+	desiredVoters   []topology.NodeID
+	leader          *leadership // Nil unless this replica is the leader.
+	leaderID        topology.NodeID
+	leaderlessTicks int
+	// proposed holds the local proposals whose entries are not yet with the
+	// applier, in log order. They outlive a leadership by a few ticks.
+	proposed []proposedEntry
+
+	confirmation confirmation
+	snapshot     snapshotImport
+}
+
+// openReplica loads a replica's state machine. The Raft loop must then start it.
+func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error) {
+	table, err := host.options.Store.OpenTable(uint32(id))
+	if err != nil {
+		return nil, err
+	}
+	applied, found, err := loadAppliedState(table)
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		applied = appliedState{entry: initialEntry, membership: newMembership(stored.state.initialVoters)}
+	}
+	if err := stored.reconcile(applied.entry); err != nil {
+		return nil, err
+	}
+	group := &Group{id: id, host: host, table: table, stateMachine: host.options.NewStateMachine(id)}
+	if err := group.stateMachine.Load(table); err != nil {
+		return nil, fmt.Errorf("load the state machine: %w", err)
+	}
+	r := &replica{
+		group: group, loop: host.loop, self: host.options.Node, logger: host.options.Logger.With("group", id.String()),
+		hardState: stored.hardState, state: stored.state, log: stored.log,
+		applied: applied, applyingIndex: applied.entry.Index,
+		confirmation: newConfirmation(stored.log.getLast()),
+	}
+	r.applier = newApplier(r)
+	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {
+		return nil, err
+	}
+	r.publishStatus()
+	return r, nil
+}
+
+func (r *replica) newRaftConfig() *raft.Config {
+	electionTicks := shardElectionTicks
+	if r.group.id.IsControl() {
+		electionTicks = controlElectionTicks
+	}
+	return &raft.Config{
+		ID:                        uint64(r.self),
+		Storage:                   raftStorage{r},
+		Applied:                   r.applied.entry.Index,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    newRaftLogger(r.logger),
+	}
+}
+
+func (r *replica) start() {
+	r.ctx, r.cancel = context.WithCancel(r.group.host.ctx)
+	r.group.workers.start(r.applier.run)
+	r.saveState()
+	r.sendProbes()
+}
+
+// stop completes the callbacks that the Raft loop holds and tells the replica's goroutines to end.
+func (r *replica) stop() {
+	r.cancel()
+	r.leaderID = 0
+	r.endLeadership()
+	r.abandonProposals()
+	r.applier.close()
+}
+
+// saveState logs the hard state and the persistent state.
+func (r *replica) saveState() {
+	r.loop.records.writeState(r)
+	r.lastSync = r.loop.requestSync()
+}
+
+// step passes message to Raft, whose errors only mean that it ignored the message.
+func (r *replica) step(message *raftpb.Message) { _ = r.node.Step(*message) }
+
+// raiseTerm makes the replica a follower in term, if that is above its own.
+func (r *replica) raiseTerm(term uint64) {
+	if term > r.node.BasicStatus().Term {
+		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader, Term: term})
+	}
+}
+
+func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
+	message.From, message.To = uint64(from), uint64(r.self)
+	if !r.admitMessage(from, message) {
+		return
+	}
+	if message.Type == raftpb.MsgSnap {
+		r.startSnapshotImport(from)
+		return
+	}
+	if message.Type == raftpb.MsgHeartbeatResp && r.leader != nil {
+		r.leader.getFollower(from).recordHeartbeatResponse(message, r.loop.tick)
+	}
+	r.step(message)
+}
+
+func (r *replica) handleTick() {
+	r.log.evictThrough(r.evictableIndex)
+	r.evictableIndex = r.applyingIndex
+	r.applier.wakeIfQueued()
+	if r.state.isStale || r.snapshot.isInstalling {
+		return
+	}
+	r.tickConfirmation()
+	if !r.confirmation.isConfirmed {
+		return
+	}
+	r.node.Tick()
+	if r.leader != nil {
+		r.tickLeadership()
+	} else {
+		r.tickFollower()
+	}
+}
+
+func (r *replica) tickFollower() {
+	const (
+		// abandonTicks is how long a deposed leader waits to learn the fate of its entries.
+		abandonTicks = 3
+		// startupTicks is how long after its confirmation a preferred leader campaigns on every tick.
+		startupTicks = 10
+	)
+	if len(r.proposed) > 0 && r.loop.tick-r.proposed[len(r.proposed)-1].tick > abandonTicks {
+		r.abandonProposals()
+	}
+	if r.leaderID != 0 {
+		r.leaderlessTicks = 0
+		return
+	}
+	r.leaderlessTicks++
+	if r.loop.tick-r.confirmation.confirmedTick < startupTicks {
+		r.campaignIfPreferred()
+	}
+}
+
+// campaignIfPreferred saves the election timeout at startup. With PreVote it
+// cannot disturb a live leader.
+func (r *replica) campaignIfPreferred() {
+	isPreferred := len(r.desiredVoters) > 0 && r.desiredVoters[0] == r.self
+	if isPreferred && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
+		r.step(&raftpb.Message{Type: raftpb.MsgHup})
+	}
+}
+
+// advance runs the replica's part of a round.
+func (r *replica) advance(completedSyncs uint64) {
+	if r.snapshot.isInstalling {
+		return
+	}
+	for len(r.unsynced) > 0 && r.unsynced[0].sync <= completedSyncs {
+		r.deliverResponses(r.unsynced[0].messages)
+		r.unsynced[0].messages = nil
+		r.unsynced = r.unsynced[1:]
+	}
+	for !r.snapshot.isInstalling {
+		r.submitRequests()
+		if !r.node.HasReady() {
+			if !r.offerSnapshot() {
+				return
+			}
+			continue
+		}
+		r.handleReady()
+	}
+}
+
+func (r *replica) handleReady() {
+	ready := r.node.Ready()
+	// Leadership is settled first: the rest of this Ready may belong to a new term.
+	if ready.SoftState != nil || ready.Term > r.hardState.Term {
+		r.updateLeadership()
+	}
+	for index := range ready.Messages {
+		switch message := &ready.Messages[index]; message.To {
+		case raft.LocalAppendThread:
+			r.handleStorageAppend(message)
+		case raft.LocalApplyThread:
+			r.handleStorageApply(message)
+		default:
+			r.send(message)
+		}
+	}
+	if r.leader != nil {
+		r.completeReadIndexes(ready.ReadStates)
+	}
+}
+
+func (r *replica) handleStorageAppend(message *raftpb.Message) {
+	if message.Snapshot != nil {
+		r.beginSnapshotInstall(message)
+		return
+	}
+	needsSave, commitIndex := false, r.hardState.Commit
+	if message.Term != 0 {
+		needsSave, commitIndex = message.Term != r.hardState.Term || message.Vote != r.hardState.Vote, message.Commit
+		r.hardState.Term, r.hardState.Vote = message.Term, message.Vote
+	}
+	if len(message.Entries) > 0 {
+		r.appendEntries(message.Entries, commitIndex)
+	}
+	// A new commit index alone is not written: the next record carries it.
+	r.hardState.Commit = commitIndex
+	if needsSave {
+		r.saveState()
+	}
+	r.finishRecoveryIfCaughtUp()
+	r.respondAfterSync(message.Responses)
+}
+
+func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
+	r.log.discardFrom(entries[0].Index)
+	for index := range entries {
+		entry := &entries[index]
+		r.hardState.Commit = min(commitIndex, entry.Index)
+		r.log.appendEntry(newLogEntry(entry, r.loop.records.writeEntry(r, entry)))
+	}
+	r.lastSync = r.loop.requestSync()
+}
+
+// respondAfterSync holds votes and acknowledgements, the leader's own included,
+// until the replica's records are durable.
+//
+// MsgStorageAppendResp is exempt. It only lets Raft read the entries from
+// raftStorage and apply those that a quorum has synced, and the row store never
+// flushes ahead of the log. A leader with a slow disk therefore commits and
+// applies at the pace of its followers.
+func (r *replica) respondAfterSync(responses []raftpb.Message) {
+	if last := len(responses) - 1; last >= 0 && responses[last].Type == raftpb.MsgStorageAppendResp {
+		r.step(&responses[last])
+		responses = responses[:last]
+	}
+	switch {
+	case len(responses) == 0:
+	case len(r.unsynced) == 0 && r.lastSync <= r.loop.completedSyncs.Load():
+		r.deliverResponses(responses)
+	default:
+		r.unsynced = append(r.unsynced, unsyncedResponses{sync: r.lastSync, tick: r.loop.tick, messages: responses})
+	}
+}
+
+func (r *replica) deliverResponses(responses []raftpb.Message) {
+	for index := range responses {
+		if response := &responses[index]; response.To == uint64(r.self) {
+			r.step(response)
+		} else {
+			r.send(response)
+		}
+	}
+}
+
+func (r *replica) handleStorageApply(message *raftpb.Message) {
+	task := applyTask{entries: make([]committedEntry, len(message.Entries)), responses: message.Responses}
+	for offset := range message.Entries {
+		index := message.Entries[offset].Index
+		entry := r.log.getEntry(index)
+		task.entries[offset] = committedEntry{logEntry: *entry, index: index, proposals: r.takeProposals(EntryID{entry.term, index})}
+		r.applyingIndex = index
+	}
+	task.hasSuccessor = r.applyingIndex < r.hardState.Commit
+	r.applier.enqueue(task, r.leader != nil || r.group.id.IsControl())
+}
+
+// finishApply runs after the applier has committed the entries through applied.
+func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChange, responses []raftpb.Message) {
+	r.applied = applied
+	for _, change := range changes {
+		r.node.ApplyConfChange(change)
+	}
+	r.deliverResponses(responses)
+	if len(changes) > 0 {
+		r.logger.Info("membership changed", "voters", applied.membership.voters, "learners", applied.membership.learners)
+		r.publishStatus()
+	}
+}
+
+func (r *replica) send(message *raftpb.Message) {
+	to := topology.NodeID(message.To)
+	switch message.Type { //nolint:exhaustive // Other types are sent unchanged.
+	case raftpb.MsgApp:
+		if r.leader == nil || !r.routeAppend(to, message) {
+			return
+		}
+	case raftpb.MsgPreVote:
+		if !r.canCampaign() {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		annotateHeartbeatResponse(message, r.applied.entry.Index, r.group.host.options.Log.IsFull())
+	}
+	r.loop.outbox.getFrame(r.group.id, to).writeMessage(r.group.id, message)
+}
+
+func (r *replica) publishStatus() {
+	status := &Status{
+		Leader:     r.leaderID,
+		IsLeader:   r.leader != nil,
+		Term:       r.node.BasicStatus().Term,
+		Voters:     r.applied.membership.voters,
+		Learners:   r.applied.membership.learners,
+		Recovering: !r.confirmation.isConfirmed || r.isRecovering(),
+		IsStale:    r.state.isStale || r.confirmation.isGroupBehind,
+		IsDiskFull: r.leader != nil && r.leader.isDiskFull,
+	}
+	if !reflect.DeepEqual(status, r.group.status.Load()) {
+		r.group.status.Store(status)
+	}
+}

@@ -1,0 +1,144 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// maxEntryBytes bounds an entry of several commands.
+const maxEntryBytes = 1 << 20
+
+// proposedEntry holds the proposals whose commands form the entry id.
+type proposedEntry struct {
+	id        EntryID
+	proposals []proposal
+	tick      int // When it was proposed, or when its leadership ended.
+}
+
+// readBatch holds the reads that share one read index.
+type readBatch struct {
+	sequence uint64
+	index    uint64 // Zero until a quorum has confirmed the leader.
+	reads    []func(error)
+}
+
+// submitRequests passes queued proposals and reads to Raft.
+//
+// A shard keeps one small entry in flight. Whatever arrives meanwhile forms the
+// next entry, whose message also carries the new commit index. The batch size
+// thus follows the load, without a timer. Control groups cross slow links and
+// have little traffic, so they do not wait.
+func (r *replica) submitRequests() {
+	if r.leader == nil {
+		return
+	}
+	status := r.node.BasicStatus()
+	if status.RaftState != raft.StateLeader || status.Term != r.leader.term {
+		return
+	}
+	isControl := r.group.id.IsControl()
+	r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
+	if status.LeadTransferee == raft.None {
+		r.propose(r.group.takeProposals(!isControl && status.Commit < r.leader.lastIndex))
+	}
+	batches := r.leader.readBatches
+	if reads := r.group.takeReads(!isControl && len(batches) > 0 && batches[len(batches)-1].index == 0); reads != nil {
+		r.leader.readSequence++
+		r.leader.readBatches = append(batches, readBatch{sequence: r.leader.readSequence, reads: reads})
+		r.node.ReadIndex(appendUvarints(nil, r.leader.term, r.leader.readSequence))
+		r.group.host.counters.readIndexes.Add(1)
+	}
+}
+
+func (r *replica) propose(proposals []proposal) {
+	host := r.group.host
+	if len(proposals) > 0 && host.options.Log.GetPendingBytes() > maxUnsyncedBytes {
+		host.counters.overloadRefusals.Add(uint64(len(proposals)))
+		r.refuseProposals(proposals, ErrOverloaded)
+		return
+	}
+	for len(proposals) > 0 {
+		data, count := encodeCommands(proposals)
+		if r.node.Propose(data) != nil {
+			r.refuseProposals(proposals, ErrNotLeader)
+			return
+		}
+		r.leader.lastIndex++
+		id := EntryID{Term: r.leader.term, Index: r.leader.lastIndex}
+		r.proposed = append(r.proposed, proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick})
+		proposals = proposals[count:]
+		host.counters.proposedEntries.Add(1)
+		host.counters.proposedCommands.Add(uint64(count))
+	}
+}
+
+// refuseProposals fails proposals that were taken from the queue but started no
+// entry, and arranges another round for those queued since.
+func (r *replica) refuseProposals(proposals []proposal, err error) {
+	r.group.failProposals(proposals, err)
+	r.loop.inbox.wake()
+}
+
+// encodeCommands returns the data of an entry that holds the first count proposals.
+func encodeCommands(proposals []proposal) (data []byte, count int) {
+	size := 0
+	for count < len(proposals) && (count == 0 || size+len(proposals[count].data) <= maxEntryBytes) {
+		size += binary.MaxVarintLen32 + len(proposals[count].data)
+		count++
+	}
+	data = make([]byte, 0, size)
+	for _, next := range proposals[:count] {
+		data = appendBytes(data, next.data)
+	}
+	return data, count
+}
+
+// takeProposals returns the proposals that await the committed entry id. It fails
+// those whose entry another leader replaced.
+func (r *replica) takeProposals(id EntryID) []proposal {
+	var taken []proposal
+	r.proposed = slices.DeleteFunc(r.proposed, func(proposed proposedEntry) bool {
+		switch {
+		case proposed.id == id:
+			taken = proposed.proposals
+		case proposed.id.Index == id.Index || proposed.id.Index > id.Index && proposed.id.Term < id.Term:
+			// No log can hold both entries, and id is committed.
+			r.group.failProposals(proposed.proposals, ErrNotLeader)
+		default:
+			return false
+		}
+		return true
+	})
+	return taken
+}
+
+// abandonProposals fails every proposal that is in the log but not known to be committed.
+func (r *replica) abandonProposals() {
+	for _, proposed := range r.proposed {
+		r.group.failProposals(proposed.proposals, ErrOutcomeUnknown)
+	}
+	r.proposed = nil
+}
+
+// completeReadIndexes queues each confirmed batch behind the entries that it must observe.
+func (r *replica) completeReadIndexes(states []raft.ReadState) {
+	leader := r.leader
+	for _, state := range states {
+		input := decoder{remaining: state.RequestCtx}
+		term, sequence := input.readUvarint(), input.readUvarint()
+		for index := range leader.readBatches {
+			if batch := &leader.readBatches[index]; term == leader.term && batch.sequence == sequence {
+				batch.index = state.Index
+			}
+		}
+	}
+	leader.readBatches = slices.DeleteFunc(leader.readBatches, func(batch readBatch) bool {
+		isReady := batch.index != 0 && batch.index <= r.applyingIndex
+		if isReady {
+			r.applier.enqueue(applyTask{reads: batch.reads}, true)
+		}
+		return isReady
+	})
+}

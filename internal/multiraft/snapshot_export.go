@@ -1,0 +1,156 @@
+package multiraft
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/rowstore"
+)
+
+// exportTimeout is how long an export outlives its last request. Until then it
+// also keeps the entries that follow it, for the importer to catch up with.
+const exportTimeout = 10 * time.Second
+
+// exportSession is a point-in-time view of a table that one follower is copying.
+type exportSession struct {
+	group        GroupID
+	appliedIndex uint64
+	lastUsed     time.Time // Guarded by exportRegistry.mutex.
+
+	// mutex is held exclusively to close export.
+	mutex  sync.RWMutex
+	export *rowstore.Export // Nil once closed.
+}
+
+type exportRegistry struct {
+	mutex    sync.Mutex
+	sessions map[uint64]*exportSession
+}
+
+func (e *exportRegistry) add(session *exportSession) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.sessions == nil {
+		e.sessions = map[uint64]*exportSession{}
+	}
+	id := rand.Uint64() //nolint:gosec // Only has to differ across restarts.
+	session.lastUsed = time.Now()
+	e.sessions[id] = session
+	return id
+}
+
+// renew returns the session with id, or nil, and restarts its timeout.
+func (e *exportRegistry) renew(id uint64) *exportSession {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	session := e.sessions[id]
+	if session != nil {
+		session.lastUsed = time.Now()
+	}
+	return session
+}
+
+// getOldestIndex returns the lowest applied index among the exports of group, or math.MaxUint64.
+func (e *exportRegistry) getOldestIndex(group GroupID) uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	oldest := uint64(math.MaxUint64)
+	for _, session := range e.sessions {
+		if session.group == group {
+			oldest = min(oldest, session.appliedIndex)
+		}
+	}
+	return oldest
+}
+
+func (e *exportRegistry) removeIf(matches func(*exportSession) bool) []*exportSession {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var removed []*exportSession
+	for id, session := range e.sessions {
+		if matches(session) {
+			removed = append(removed, session)
+			delete(e.sessions, id)
+		}
+	}
+	return removed
+}
+
+// closeIf closes the matching sessions after their requests in progress.
+func (e *exportRegistry) closeIf(matches func(*exportSession) bool) {
+	for _, session := range e.removeIf(matches) {
+		session.mutex.Lock()
+		session.export.Close()
+		session.export = nil
+		session.mutex.Unlock()
+	}
+}
+
+func (e *exportRegistry) hasExpired() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, session := range e.sessions {
+		if session.isExpired() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *exportSession) isExpired() bool { return time.Since(s.lastUsed) > exportTimeout }
+
+// expireExports does not block.
+func (h *Host) expireExports() {
+	if h.exports.hasExpired() {
+		h.workers.start(func() { h.exports.closeIf((*exportSession).isExpired) })
+	}
+}
+
+// readGroup returns the local replica of the group whose ID is next in input.
+func (h *Host) readGroup(input *decoder) (*Group, error) {
+	id := GroupID(input.readUvarint())
+	if input.err != nil {
+		return nil, input.err
+	}
+	group := h.GetGroup(id)
+	if group == nil {
+		return nil, fmt.Errorf("node %v has no replica of group %v", h.options.Node, id)
+	}
+	return group, nil
+}
+
+// openExport takes a group ID and returns a session ID.
+func (h *Host) openExport(payload []byte) ([]byte, error) {
+	group, err := h.readGroup(&decoder{remaining: payload})
+	if err != nil {
+		return nil, err
+	}
+	export := group.table.NewExport()
+	applied, found, err := loadAppliedState(export)
+	if err == nil && !found {
+		err = fmt.Errorf("group %v has applied no entry", group.id)
+	}
+	if err != nil {
+		export.Close()
+		return nil, err
+	}
+	h.counters.snapshotsExported.Add(1)
+	return appendUvarints(nil, h.exports.add(&exportSession{group: group.id, appliedIndex: applied.entry.Index, export: export})), nil
+}
+
+// readExport takes a session ID followed by a request of rowstore.Table.Import.
+func (h *Host) readExport(payload []byte) ([]byte, error) {
+	input := decoder{remaining: payload}
+	id := input.readUvarint()
+	if session := h.exports.renew(id); session != nil {
+		session.mutex.RLock()
+		defer session.mutex.RUnlock()
+		if session.export != nil {
+			return session.export.Serve(input.remaining)
+		}
+	}
+	return nil, fmt.Errorf("export %d has expired", id)
+}

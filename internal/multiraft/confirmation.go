@@ -72,7 +72,7 @@ type confirmation struct {
 }
 
 func newConfirmation(last EntryID) confirmation {
-	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, replies: map[topology.NodeID]probeReply{}} //nolint:gosec // Not a secret.
+	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, replies: map[topology.NodeID]probeReply{}}
 }
 
 // isRecovering reports whether the disk is known to be old or empty and has not caught up.
@@ -92,7 +92,7 @@ func (r *replica) admitMessage(from topology.NodeID, message *raftpb.Message) bo
 	if !c.isConfirmed {
 		return false
 	}
-	switch message.Type { //nolint:exhaustive // Other types are local to a replica.
+	switch message.Type {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgSnap:
 		return true
 	case raftpb.MsgHeartbeat:

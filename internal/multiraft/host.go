@@ -47,7 +47,7 @@ type Options struct {
 // Host runs the replicas of one node. It is safe for concurrent use.
 type Host struct {
 	options  Options
-	ctx      context.Context //nolint:containedctx // Ends the host's goroutines.
+	ctx      context.Context // Ends the host's goroutines.
 	cancel   context.CancelFunc
 	workers  workerSet
 	failOnce sync.Once

@@ -168,8 +168,6 @@ func (s *storedReplica) reconcile(applied EntryID) error {
 	if s.hardState.Term < applied.Term {
 		s.hardState = raftpb.HardState{Term: applied.Term}
 	}
-	// A crash can keep a commit index and lose later records of the entries that it
-	// covers, so recordAppend never holds a commit index beyond its own entry.
 	s.hardState.Commit = max(applied.Index, min(s.hardState.Commit, log.getLastIndex()))
 	return nil
 }

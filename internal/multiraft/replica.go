@@ -37,7 +37,7 @@ type replica struct {
 	logger  *slog.Logger
 	node    *raft.RawNode
 	applier *applier
-	ctx     context.Context //nolint:containedctx // Ends the replica's goroutines.
+	ctx     context.Context // Ends the replica's goroutines.
 	cancel  context.CancelFunc
 
 	hardState raftpb.HardState
@@ -284,6 +284,7 @@ func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
 	r.log.discardFrom(entries[0].Index)
 	for index := range entries {
 		entry := &entries[index]
+		// A crash can keep this record and lose the next, so it covers no later entry.
 		r.hardState.Commit = min(commitIndex, entry.Index)
 		r.log.appendEntry(newLogEntry(entry, r.loop.records.writeEntry(r, entry)))
 	}
@@ -348,7 +349,7 @@ func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChange,
 
 func (r *replica) send(message *raftpb.Message) {
 	to := topology.NodeID(message.To)
-	switch message.Type { //nolint:exhaustive // Other types are sent unchanged.
+	switch message.Type {
 	case raftpb.MsgApp:
 		if r.leader == nil || !r.routeAppend(to, message) {
 			return

@@ -36,7 +36,7 @@ func (e *exportRegistry) add(session *exportSession) uint64 {
 	if e.sessions == nil {
 		e.sessions = map[uint64]*exportSession{}
 	}
-	id := rand.Uint64() //nolint:gosec // Only has to differ across restarts.
+	id := rand.Uint64()
 	session.lastUsed = time.Now()
 	e.sessions[id] = session
 	return id

@@ -22,10 +22,11 @@ type Options struct {
 	// SkipFinalState accepts keys that have no final read on both clusters.
 	SkipFinalState bool
 	// MaxReplyDelay, if positive, bounds the time from a server's last lease
-	// check to the client's receipt of the reply. It holds only where no process
-	// pauses, and lets the checker reject a late acknowledgement of a write that
-	// began before the failover.
+	// check to the client's receipt of the reply, outside Pauses. It lets the checker
+	// reject a late acknowledgement of a write that began before the failover.
 	MaxReplyDelay time.Duration
+	// Pauses lists the periods in which a node's process was stopped.
+	Pauses []Pause
 	// AbandonedEpochs lists undrained epochs whose cluster was destroyed. Their
 	// acknowledged writes may be lost.
 	AbandonedEpochs []object.Epoch

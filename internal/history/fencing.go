@@ -3,10 +3,21 @@ package history
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// Pause is a period in which a node did not run, on the history's clock.
+type Pause struct {
+	Node       topology.NodeID
+	Start, End time.Duration
+}
+
+func (o *Operation) overlapsPause(pause Pause) bool {
+	return pause.Node == topology.NewNodeID(o.Cluster, int(o.Node)) && o.Start <= pause.End && pause.Start <= o.End
+}
 
 // getClaimedEpoch returns the epoch whose lease the reply claims, or zero.
 func getClaimedEpoch(operation *Operation) object.Epoch {
@@ -47,7 +58,7 @@ func checkFencing(history *History, options Options, report *Report) {
 		case fence == nil:
 		case operation.Start > fence.End:
 			report.addViolation(RuleFencing, operation.Key, "%v began after %v", operation, fence)
-		case options.MaxReplyDelay > 0 && operation.End > fence.End+options.MaxReplyDelay:
+		case options.MaxReplyDelay > 0 && operation.End > fence.End+options.MaxReplyDelay && !slices.ContainsFunc(options.Pauses, operation.overlapsPause):
 			report.addViolation(RuleFencing, operation.Key, "%v ended over %v after %v", operation, options.MaxReplyDelay, fence)
 		}
 	}

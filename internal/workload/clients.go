@@ -28,6 +28,9 @@ var defaultKinds = []history.Kind{
 	history.Get, history.Get, history.Get, history.Get, history.Get, history.Get, history.Head, history.GetTags, history.GetACL,
 }
 
+// DrawKind returns a random one of every kind, weighted so that most keys exist.
+func DrawKind(random *rand.Rand) history.Kind { return defaultKinds[random.IntN(len(defaultKinds))] }
+
 // RunClients runs closed-loop clients on a few shared keys until ctx ends, for
 // fault tests. Each client follows the cluster that last acknowledged its write,
 // but sends a third of its reads and a tenth of its writes to the other one.

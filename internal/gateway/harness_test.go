@@ -1,0 +1,249 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/transport/transporttest"
+)
+
+const (
+	testShardCount = 6
+	testBucketName = "photos"
+)
+
+var gatewayNode = topology.NewNodeID(topology.ClusterA, 3)
+
+// harness runs a Gateway against real shards on three nodes per cluster, with a
+// scripted control client and no replication.
+type harness struct {
+	*Gateway
+	t          *testing.T
+	ctx        context.Context //nolint:containedctx // It is the test's.
+	network    *transporttest.Network
+	control    *scriptedControl
+	bucket     Bucket
+	isDiskFull atomic.Bool
+}
+
+func runHarness(t *testing.T, test func(*harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		configuration := &control.Configuration{
+			Epoch: 1, CatalogRevision: 1, ShardCount: testShardCount,
+			Clusters: map[topology.Site]*control.Cluster{},
+			Buckets:  map[string]*control.Bucket{testBucketName: {ID: 1, Name: testBucketName}},
+		}
+		var nodes []topology.NodeID
+		for _, site := range topology.Clusters {
+			cluster := new(control.Cluster)
+			for index := range testShardCount {
+				cluster.Placement = append(cluster.Placement, []topology.NodeID{
+					topology.NewNodeID(site, index%3), topology.NewNodeID(site, (index+1)%3), topology.NewNodeID(site, (index+2)%3),
+				})
+			}
+			configuration.Clusters[site], nodes = cluster, append(nodes, cluster.Placement[0]...)
+		}
+		h := &harness{t: t, ctx: t.Context(), network: transporttest.NewNetwork(t, append(nodes, gatewayNode)...)}
+		h.control = &scriptedControl{latest: configuration, known: configuration}
+		for _, node := range nodes {
+			h.startNode(node, configuration.Clusters[node.GetSite()].Placement)
+		}
+		router := shardrpc.NewRouter(h.network.StartTransport(gatewayNode), h.control.GetConfiguration)
+		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, Router: router, Now: time.Now})
+		h.bucket = requireValue(h.ResolveBucket(h.ctx, testBucketName))
+		time.Sleep(5 * time.Second) // For the elections.
+		test(h)
+		time.Sleep(time.Second) // For abandoned chunk reads.
+		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 ||
+			!h.admission.smallBudget.TryAcquire(smallBufferBudget) || !h.admission.largeBudget.TryAcquire(largeBufferBudget) || h.control.heldCount.Load() != 0 {
+			t.Errorf("the test leaked memory, one of %d requests or one of %d leases", pendingCount, h.control.heldCount.Load())
+		}
+	})
+}
+
+func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID) {
+	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
+	endpoint := requireValue(transport.New(h.network.NewOptions(node)))
+	log := requireValue(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
+	store := requireValue(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	host := requireValue(multiraft.Open(multiraft.Options{
+		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
+		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
+	}))
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, IsDiskFull: h.isDiskFull.Load})
+	var assignments []multiraft.Assignment
+	for id, replicas := range placement {
+		assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(id), Replicas: replicas, InitialReplicas: replicas})
+	}
+	host.SetGroups(assignments)
+	host.ConfirmMarks(nil)
+	h.requireError(endpoint.Listen(node.String()), nil)
+	h.t.Cleanup(func() {
+		_ = endpoint.Close()
+		host.Close()
+		server.Close()
+		_, _ = store.Close(), log.Close()
+	})
+}
+
+// scriptedControl is a control client whose state a test sets.
+type scriptedControl struct {
+	mutex         sync.Mutex
+	latest, known *control.Configuration // In the control group and on the node.
+	afterMark     func()                 // Runs within BeginBucketDeletion.
+
+	isFenced       atomic.Bool
+	expiresInWrite atomic.Bool // The lease ends between AcquireWrite and ConfirmWrite.
+	heldCount      atomic.Int32
+}
+
+// update changes the control group's configuration. The node sees it after Refresh.
+func (c *scriptedControl) update(change func(*control.Configuration)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.latest = new(*c.latest)
+	change(c.latest)
+}
+
+func (c *scriptedControl) setBucket(bucket *control.Bucket) {
+	c.update(func(next *control.Configuration) {
+		next.Buckets = map[string]*control.Bucket{}
+		if next.CatalogRevision++; bucket != nil {
+			next.Buckets[bucket.Name], bucket.DeletionRevision = bucket, next.CatalogRevision
+		}
+	})
+}
+
+func (c *scriptedControl) GetConfiguration() *control.Configuration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.known
+}
+
+func (c *scriptedControl) Refresh(context.Context) (*control.Configuration, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.known = c.latest
+	return c.known, nil
+}
+
+func (c *scriptedControl) AcquireWrite(context.Context) (object.Epoch, error) {
+	if c.isFenced.Load() {
+		return 0, control.ErrNotPrimary
+	}
+	c.heldCount.Add(1)
+	return c.GetConfiguration().Epoch, nil
+}
+
+func (c *scriptedControl) ConfirmWrite(context.Context, object.Epoch) error {
+	if c.expiresInWrite.Load() {
+		return control.ErrOutcomeUnknown
+	}
+	return nil
+}
+
+func (c *scriptedControl) ReleaseWrite() { c.heldCount.Add(-1) }
+
+func (c *scriptedControl) BeginRead(context.Context) (control.RoleStatus, error) {
+	return control.RoleStatus{Cluster: c.GetConfiguration().GetPrimary()}, nil
+}
+
+func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control.Bucket) (*control.Bucket, error) {
+	marked := &control.Bucket{ID: bucket.ID, Name: bucket.Name, Deleting: true}
+	if c.setBucket(marked); c.afterMark != nil {
+		c.afterMark()
+	}
+	return marked, nil
+}
+
+func (c *scriptedControl) FinishBucketDeletion(context.Context, *control.Bucket) error {
+	c.setBucket(nil)
+	return nil
+}
+
+func (c *scriptedControl) AbortBucketDeletion(_ context.Context, marked *control.Bucket) error {
+	c.setBucket(&control.Bucket{ID: marked.ID, Name: marked.Name})
+	return nil
+}
+
+// testBody is a BodyReader whose Finish runs a hook.
+type testBody struct {
+	io.Reader
+	data     []byte
+	onFinish func() error
+}
+
+func (b *testBody) Finish() (digests Digests, err error) {
+	if b.onFinish != nil {
+		err = b.onFinish()
+	}
+	return Digests{MD5: md5.Sum(b.data)}, err
+}
+
+func newBody(data []byte, onFinish func() error) Body {
+	return Body{Size: int64(len(data)), Reader: &testBody{Reader: bytes.NewReader(data), data: data, onFinish: onFinish}}
+}
+
+func makeData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	return data
+}
+
+func (h *harness) putData(name string, data []byte, condition Condition) (WriteResult, error) {
+	return h.PutObject(h.ctx, h.bucket, name, newBody(data, nil), Metadata{}, condition)
+}
+
+func (h *harness) requireRange(name string, data []byte, offset, length int) {
+	h.t.Helper()
+	reader := requireValue(requireValue(h.GetObject(h.ctx, h.bucket, name)).OpenRange(h.ctx, int64(offset), int64(length)))
+	defer reader.Close()
+	var actual bytes.Buffer
+	requireValue(io.CopyN(&actual, reader, int64(length/3))) // Covers both Read and WriteTo.
+	requireValue(io.Copy(&actual, reader))
+	if !bytes.Equal(actual.Bytes(), data[offset:offset+length]) {
+		h.t.Fatalf("%d bytes at offset %d of %q differ from those stored; got %d bytes", length, offset, name, actual.Len())
+	}
+}
+
+func (h *harness) requireAbsent(name string) {
+	h.t.Helper()
+	h.requireError(getError(h.HeadObject(h.ctx, h.bucket, name)), ErrNoSuchKey)
+}
+
+func (h *harness) requireError(actual, expected error) {
+	h.t.Helper()
+	if !errors.Is(actual, expected) {
+		h.t.Fatalf("error is %v, expected %v", actual, expected)
+	}
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestBodiesAndRangesRoundTrip(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		for _, size := range []int{0, 1, minBufferSize + 1, object.ChunkSize, object.ChunkSize + 1, 8*object.ChunkSize + 5} {
+			for _, declaredSize := range []int64{int64(size), UnknownSize} {
+				name, data := fmt.Sprint(size, "/", declaredSize), makeData(size)
+				body := newBody(data, nil)
+				body.Size = declaredSize
+				requireValue(h.PutObject(h.ctx, h.bucket, name, body, Metadata{}, Condition{}))
+				h.requireRange(name, data, 0, size)
+				h.requireRange(name, data, size/3, size/2)
+				h.requireRange(name, data, size-min(size, 1), min(size, 1))
+			}
+		}
+	})
+}
+
+func TestFailedBodyStoresNothing(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		errDigest := errors.New("bad digest")
+		for _, size := range []int{10, 2*object.ChunkSize + 10} {
+			body := newBody(makeData(size), func() error { return errDigest })
+			h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})), errDigest)
+			body = newBody(makeData(size), nil)
+			body.Size++
+			h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})), ErrIncompleteBody)
+		}
+		h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", Body{Size: MaxBodySize + 1}, Metadata{}, Condition{})), ErrBodyTooLarge)
+		h.requireAbsent("key")
+	})
+}
+
+func TestConditionIsEvaluatedAtCommit(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.requireError(getError(h.putData("key", nil, Condition{IfMatch: "*"})), ErrNoSuchKey)
+		var first WriteResult
+		racing := newBody([]byte("second"), func() (err error) {
+			first, err = h.putData("key", []byte("first"), Condition{IfAbsent: true})
+			return err
+		})
+		h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", racing, Metadata{}, Condition{IfAbsent: true})), ErrPreconditionFailed)
+
+		observed := requireValue(h.HeadObject(h.ctx, h.bucket, "key"))
+		edit := Edit{Registers: object.ACLRegister}
+		requireValue(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed}))
+		h.requireError(getError(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed})), ErrRecordChanged)
+
+		results := h.DeleteObjects(h.ctx, h.bucket, []Deletion{{"key", Condition{IfMatch: "other"}}, {"absent", Condition{}}})
+		h.requireError(results[0].Err, ErrPreconditionFailed)
+		h.requireError(results[1].Err, nil)
+		requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{IfMatch: first.ETag}))
+		h.requireAbsent("key")
+	})
+}
+
+func TestLeaseIsCheckedBeforeAndAfterWrite(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.control.isFenced.Store(true)
+		h.requireError(getError(h.putData("key", nil, Condition{})), ErrNotPrimary)
+		h.requireError(getError(h.putData("key", makeData(2*object.ChunkSize), Condition{})), ErrNotPrimary)
+		h.requireAbsent("key")
+
+		h.control.isFenced.Store(false)
+		h.control.expiresInWrite.Store(true)
+		h.requireError(getError(h.EditObject(h.ctx, h.bucket, "key", Edit{Registers: object.TagsRegister}, Condition{})), ErrNotPrimary)
+		h.requireError(getError(h.putData("key", nil, Condition{})), ErrOutcomeUnknown)
+		h.requireError(getError(h.putData("key", nil, Condition{IfAbsent: true})), ErrNotPrimary)
+	})
+}
+
+func TestWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		previous := requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+		leader := h.router.GetLeader(h.findAddress(topology.ClusterA, h.bucket.makeKey("key")))
+		h.network.Cut(leader, gatewayNode)
+		time.AfterFunc(200*time.Millisecond, func() { // The write has committed, and its leader disappears.
+			h.network.Partition([]topology.NodeID{leader}, h.control.GetConfiguration().GetReplicas(topology.ClusterA, 0))
+		})
+		result := requireValue(h.putData("key", nil, Condition{IfAbsent: true}))
+		if result.Version.Sequence != previous.Version.Sequence+1 || h.GetStatistics().Retries == 0 {
+			t.Fatalf("write has version %v after %v with %+v, expected the next version and a retry", result.Version, previous.Version, h.GetStatistics())
+		}
+	})
+}
+
+func TestBodyIsRestagedAfterChangeOfPrimary(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		data := makeData(2*object.ChunkSize + 1)
+		body := newBody(data, func() error {
+			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
+			return getError(h.control.Refresh(h.ctx))
+		})
+		if result := requireValue(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})); result.Version.Epoch != 2 {
+			t.Fatalf("write has version %v, expected epoch 2", result.Version)
+		}
+		h.requireRange("key", data, 0, len(data))
+	})
+}
+
+func TestFullDiskRefusesOnlyUploads(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		data := makeData(2 * object.ChunkSize)
+		requireValue(h.putData("key", data, Condition{}))
+		h.isDiskFull.Store(true)
+		h.requireError(getError(h.putData("key", data[:1], Condition{})), ErrDiskFull)
+		h.requireError(getError(h.putData("key", data, Condition{})), ErrDiskFull)
+		h.requireRange("key", data, 0, len(data))
+		requireValue(h.EditObject(h.ctx, h.bucket, "key", Edit{Registers: object.ACLRegister}, Condition{}))
+		requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+	})
+}
+
+func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const excess = 5
+		data, errStalled := makeData(object.ChunkSize), errors.New("client stalled")
+		var uploads sync.WaitGroup
+		var refusalCount atomic.Int32
+		for range largeBufferBudget/object.ChunkSize + excess {
+			uploads.Go(func() {
+				body := newBody(data, func() error {
+					time.Sleep(2 * memoryTimeout)
+					return errStalled
+				})
+				if errors.Is(getError(h.PutObject(h.ctx, h.bucket, "large", body, Metadata{}, Condition{})), ErrOverloaded) {
+					refusalCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(memoryTimeout / 2)
+		requireValue(h.putData("small", data[:100], Condition{}))
+		if uploads.Wait(); refusalCount.Load() != excess {
+			t.Fatalf("%d uploads were refused, expected %d", refusalCount.Load(), excess)
+		}
+	})
+}

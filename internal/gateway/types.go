@@ -78,7 +78,7 @@ type WriteResult struct {
 	// ErrNoSuchKey or ErrPreconditionFailed.
 	Lease      Lease
 	Version    object.Version
-	ETag       string          // Without quotation marks; set by PutObject and CompleteUpload.
+	ETag       string          // Without quotation marks; set if the write replaced the headers.
 	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
 	ModifiedAt int64           // Unix milliseconds; set if the write replaced the headers.
 }

@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 
 	// Measurement and testing.
+	root.AddCommand(newChaosCommand())
 
 	return root
 }

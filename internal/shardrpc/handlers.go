@@ -27,7 +27,7 @@ func handlePropose(request Request) {
 
 // handleProposeUpload is handlePropose for the commands that a full disk refuses.
 func (s *Server) handleProposeUpload(request Request) {
-	if s.isDiskFull() {
+	if s.isDiskFull() || request.Group.GetStatus().IsDiskFull {
 		request.ReplyError(ErrDiskFull)
 		return
 	}

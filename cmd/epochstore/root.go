@@ -23,8 +23,10 @@ func newRootCommand() *cobra.Command {
 	}
 
 	// Evaluation and development.
+	root.AddCommand(newDevCommand())
 
 	// Deployment.
+	root.AddCommand(newInitCommand(), newServerCommand(), newWitnessCommand())
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand())
@@ -57,5 +59,15 @@ func addConfigFlag(command *cobra.Command) (loadConfig func() (*config.File, err
 			return config.Load(environmentPath)
 		}
 		return nil, errors.New("no configuration file: pass --config or set EPOCHSTORE_CONFIG")
+	}
+}
+
+// newGroupCommand returns a command that only has subcommands. Unlike cobra's default, it fails on an unknown one.
+func newGroupCommand(name, description string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: description,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 }

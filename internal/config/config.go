@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -17,12 +18,13 @@ const FormatVersion = 1
 // File is the content of epochstore.toml. Every node and every operator uses the same file.
 // Relative paths are relative to the directory of the file.
 type File struct {
-	FormatVersion        int    `toml:"format_version"`
-	DeploymentID         string `toml:"deployment_id" comment:"Stamped on every data directory. Never change it."`
-	ShardCount           int    `toml:"shard_count" comment:"Fixed at the first start."`
-	DataDirectory        string `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
-	CertificateDirectory string `toml:"certificate_directory"`
-	AutomaticFailover    bool   `toml:"automatic_failover"`
+	FormatVersion        int       `toml:"format_version"`
+	DeploymentID         string    `toml:"deployment_id" comment:"Stamped on every data directory. Never change it."`
+	CreatedAt            time.Time `toml:"created_at"`
+	ShardCount           int       `toml:"shard_count" comment:"Fixed at the first start."`
+	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
+	CertificateDirectory string    `toml:"certificate_directory"`
+	AutomaticFailover    bool      `toml:"automatic_failover"`
 
 	Root    Credentials `toml:"root" comment:"The first S3 user. Read at the first start only."`
 	S3      S3          `toml:"s3"`

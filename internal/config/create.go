@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -48,6 +49,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.Path = path
 	file.FormatVersion = FormatVersion
 	file.DeploymentID = strings.ToLower(rand.Text())
+	file.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	file.ShardCount = cmp.Or(options.ShardCount, chooseShardCount(options.Nodes))
 	file.DataDirectory = cmp.Or(options.DataDirectory, file.DataDirectory)
 	file.Root = Credentials{AccessKey: rand.Text()[:20], SecretKey: (rand.Text() + rand.Text())[:40]}

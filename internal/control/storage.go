@@ -3,10 +3,11 @@ package control
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/atomicfile"
 )
 
 const configurationFileName = "configuration.json"
@@ -14,15 +15,11 @@ const configurationFileName = "configuration.json"
 // loadConfiguration returns the Configuration stored in directory, or nil if there is none.
 func loadConfiguration(fileSystem vfs.FS, directory string) (*Configuration, error) {
 	path := fileSystem.PathJoin(directory, configurationFileName)
-	file, err := fileSystem.Open(path)
+	encoded, err := atomicfile.Read(fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, err
-	}
-	encoded, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	configuration, err := ParseConfiguration(encoded)
@@ -35,21 +32,5 @@ func loadConfiguration(fileSystem vfs.FS, directory string) (*Configuration, err
 // storeConfiguration replaces the stored Configuration atomically and durably.
 // directory must exist.
 func storeConfiguration(fileSystem vfs.FS, directory string, encoded []byte) error {
-	path := fileSystem.PathJoin(directory, configurationFileName)
-	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encoded)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(path+".new", path); err != nil {
-		return err
-	}
-	parent, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return atomicfile.Write(fileSystem, fileSystem.PathJoin(directory, configurationFileName), encoded)
 }

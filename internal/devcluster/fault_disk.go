@@ -46,7 +46,7 @@ func replaceDirectory(destination, source string) error {
 func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
 	c.KillNode(id)
 	var paths []string
-	root := filepath.Join(c.GetConfig().GetDataDirectory(id), "log")
+	root := filepath.Join(c.GetConfig().GetDataDirectory(id), "replicas", "log")
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/rawsocket"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 )
@@ -16,7 +17,7 @@ const pollInterval = 20 * time.Millisecond
 
 // Network opens the peer connections of one node. Each end of a connection between two sites applies
 // the faults to the bytes that it writes. A dialing node sends its site as the first byte, so that the
-// accepting end knows which link it writes to. Connections inside a site are not wrapped.
+// accepting end knows which link it writes to. Connections inside a site have no faults.
 type Network struct {
 	Table *Table
 	Site  topology.Site
@@ -44,6 +45,7 @@ func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error)
 }
 
 func (n Network) wrapSocket(socket net.Conn, remoteSite topology.Site) net.Conn {
+	socket = rawsocket.Wrap(socket)
 	if remoteSite == n.Site {
 		return socket
 	}

@@ -15,6 +15,9 @@ const (
 	// a fresh configuration, for up to maxCommitAttempts*commitRetryDelay.
 	maxCommitAttempts = 40
 	commitRetryDelay  = 25 * time.Millisecond
+
+	// The latency of a larger write reflects its size more than the load.
+	maxObservedBodySize = 64 << 10
 )
 
 // Causes of a failed attempt that commit handles. None had an effect.
@@ -101,8 +104,12 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 
 	sequencer := &g.sequencers[address.Shard]
 	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
+	sentAt := time.Now()
 	reply, err := g.router.Write(ctx, address, write, inline)
 	sequencer.endRequest(write.Request)
+	if g.observeWriteLatency != nil && len(inline) <= maxObservedBodySize {
+		g.observeWriteLatency(time.Since(sentAt))
+	}
 	if err != nil {
 		return WriteResult{}, convertError(err)
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	Control Control
 	Router  *shardrpc.Router
 	Now     func() time.Time // The wall clock, for Last-Modified.
+	// ObserveWriteLatency, if not nil, receives the shard round trip of each small write.
+	ObserveWriteLatency func(time.Duration)
 }
 
 // Statistics holds the counters of a Gateway.
@@ -55,6 +57,7 @@ type Gateway struct {
 	sequencers []sequencer // By shard.
 	admission  *admission
 
+	observeWriteLatency func(time.Duration)
 	unknownOutcomeCount atomic.Uint64
 }
 
@@ -66,6 +69,8 @@ func New(options Options) *Gateway {
 		now:        options.Now,
 		shardCount: options.Control.GetConfiguration().ShardCount,
 		admission:  newAdmission(),
+
+		observeWriteLatency: options.ObserveWriteLatency,
 	}
 	g.sequencers = make([]sequencer, g.shardCount)
 	session := shard.RequestID{Node: options.Node, Session: rand.Uint64()}

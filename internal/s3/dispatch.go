@@ -141,6 +141,9 @@ func (r *request) finishResponse(err error) {
 		r.http.SetConnectionClose()
 		getConnection(r.http).hasUnreadBody.Store(true)
 	}
+	if r.server.isShuttingDown.Load() {
+		r.http.SetConnectionClose()
+	}
 	r.addCORSHeaders()
 	r.addCommonHeaders()
 	if !strings.HasPrefix(r.Path, healthPathPrefix) {
@@ -160,7 +163,7 @@ func (r *request) answerHealthCheck(check string) error {
 	switch {
 	case check != "live" && check != "primary":
 		return s3error.New(s3error.NoSuchKey, "The health checks are %slive and %[1]sprimary.", healthPathPrefix)
-	case check == "primary" && !r.server.control.IsPrimary():
+	case check == "primary" && (r.server.isShuttingDown.Load() || !r.server.control.IsPrimary()):
 		return control.ErrNotPrimary
 	}
 	r.http.SuccessString("text/plain", check+"\n")

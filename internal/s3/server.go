@@ -69,10 +69,11 @@ type Server struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	connections   connectionSet
-	requests      sync.Pool // Of *request.
-	lastRequestID atomic.Uint64
-	counters      map[*operation]*operationCounters
+	isShuttingDown atomic.Bool
+	connections    connectionSet
+	requests       sync.Pool // Of *request.
+	lastRequestID  atomic.Uint64
+	counters       map[*operation]*operationCounters
 }
 
 // NewServer returns a Server that is ready for Serve.
@@ -123,6 +124,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	return s.http.Serve(listener)
 }
+
+// AnnounceShutdown fails the primary health check and closes each connection
+// after its next response, so that clients move away before Shutdown.
+func (s *Server) AnnounceShutdown() { s.isShuttingDown.Store(true) }
 
 // Shutdown stops accepting connections and waits for the requests in progress.
 // When ctx ends, it aborts those that remain and returns the error of ctx.

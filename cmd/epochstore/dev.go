@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/faultinject"
+	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// devStartTimeout bounds the wait for a development cluster to accept writes.
+const devStartTimeout = 5 * time.Minute
+
+func newDevCommand() *cobra.Command {
+	command := newGroupCommand("dev", "Run both clusters and the witness on this machine, and inject faults")
+	directory := command.PersistentFlags().String("dir", "", "`directory` of the configuration, data and logs (required)")
+	command.PersistentPreRunE = func(current *cobra.Command, _ []string) error {
+		if *directory == "" && !current.HasSubCommands() {
+			return errors.New("--dir is required")
+		}
+		return nil
+	}
+	command.AddCommand(newDevUpCommand(directory), newDevDownCommand(directory), newDevEnvCommand(directory),
+		newDevFaultCommand(directory), newDevNodeCommand(directory))
+	return command
+}
+
+func newDevUpCommand(directory *string) *cobra.Command {
+	var options devcluster.Options
+	var isDetached bool
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start a cluster, or restart the one in --dir",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Directory = *directory
+			if command.Flags().Changed("nodes") && options.NodeCount == 0 {
+				return errors.New("--nodes is 0, expected at least " + strconv.Itoa(config.MinFailureDomains))
+			}
+			if isDetached {
+				return runDetachedCluster(command, options.Directory)
+			}
+			return runCluster(command, options)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("nodes per cluster (default %d)", devcluster.DefaultNodeCount))
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard count (default: twice --nodes)")
+	flags.IntVar(&options.BasePort, "base-port", 0, "`port` of the single endpoint; the nodes use the next 6 x nodes + 9 (default: free ports)")
+	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over HTTPS")
+	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "disable automatic failover")
+	flags.BoolVar(&isDetached, "detach", false, "return when the cluster accepts writes, and leave it running")
+	return command
+}
+
+func runCluster(command *cobra.Command, options devcluster.Options) error {
+	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
+	defer cancel()
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	printDevHints(command, options.Directory)
+	command.Println("Press Ctrl-C to stop it.")
+	return errors.Join(cluster.ServeFaults(command.Context()), cluster.Stop())
+}
+
+func runDetachedCluster(command *cobra.Command, directory string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	supervisor := exec.Command(executable, append(os.Args[1:], "--detach=false")...)
+	if err := devcluster.StartSupervisor(command.Context(), directory, supervisor); err != nil {
+		return err
+	}
+	printDevHints(command, directory)
+	command.Printf("Stop it with:\n  epochstore dev down --dir %s\n", quoteForShell(directory))
+	return nil
+}
+
+func printDevHints(command *cobra.Command, directory string) {
+	command.Printf("The cluster accepts writes. Configure S3 clients and operator commands with:\n"+
+		"  eval \"$(epochstore dev env --dir %s)\"\n", quoteForShell(directory))
+}
+
+func newDevDownCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "down",
+		Short: "Stop every process of the cluster and keep its data",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return devcluster.StopSupervisor(command.Context(), *directory)
+		},
+	}
+}
+
+func newDevEnvCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "env",
+		Short: "Print shell exports for S3 clients and operator commands",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			environment, err := devcluster.LoadEnvironment(*directory)
+			for _, entry := range environment {
+				name, value, _ := strings.Cut(entry, "=")
+				fmt.Fprintf(command.OutOrStdout(), "export %s=%s\n", name, quoteForShell(value))
+			}
+			return err
+		},
+	}
+}
+
+// quoteForShell returns text as one word of a POSIX shell.
+func quoteForShell(text string) string {
+	const safeCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-+.,:/"
+	if text != "" && strings.Trim(text, safeCharacters) == "" {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+func newDevFaultCommand(directory *string) *cobra.Command {
+	command := newGroupCommand("fault", "Inject a fault. SITE is a, b or witness, and INDEX starts at 0")
+	for _, fault := range devcluster.ListFaultCommands() {
+		subcommand := &cobra.Command{
+			Use:   strings.Join(append([]string{fault.Name}, fault.Parameters...), " "),
+			Short: fault.Description,
+			Args:  cobra.ExactArgs(len(fault.Parameters)),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				return devcluster.SendFault(command.Context(), *directory, append([]string{fault.Name}, arguments...))
+			},
+		}
+		// A negative offset is an argument, not a flag.
+		subcommand.Flags().SetInterspersed(fault.Name != "set-clock-offset")
+		command.AddCommand(subcommand)
+	}
+	return command
+}
+
+// newDevNodeCommand returns the command that the supervisor runs for each node. Only here does a
+// node get a network and a clock that obey the fault table.
+func newDevNodeCommand(directory *string) *cobra.Command {
+	return &cobra.Command{
+		Use:    "node NAME",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := topology.ParseNodeID(arguments[0])
+			if err != nil {
+				return err
+			}
+			file, faults, err := devcluster.OpenNode(*directory)
+			if err != nil {
+				return err
+			}
+			go func() {
+				// The supervisor holds the other end of standard input.
+				_, _ = io.Copy(io.Discard, os.Stdin)
+				os.Exit(1)
+			}()
+			network := faultinject.Network{Table: faults, Site: id.GetSite()}
+			return runNode(command.Context(), node.Options{
+				Config:     file,
+				ID:         id,
+				ListenPeer: network.Listen,
+				DialPeer:   network.Dial,
+				Now:        func() time.Time { return faults.GetTime(id.GetSite()) },
+			})
+		},
+	}
+}

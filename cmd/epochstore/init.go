@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/config"
+)
+
+func newInitCommand() *cobra.Command {
+	var options config.CreateOptions
+	var hostsPath string
+	command := &cobra.Command{
+		Use:   "init --hosts FILE --dir DIRECTORY",
+		Short: "Generate the configuration, credentials and certificates of a deployment",
+		Long: `Generate the configuration, credentials and certificates of a deployment.
+
+Each line of the host list is SITE HOST[:PORT] [FAILURE_DOMAIN], where SITE is a, b or witness.
+A node serves S3 on PORT (default 9000), its peers on PORT+1 and the console on PORT+2.
+Each cluster needs three failure domains; by default each host is its own.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if hostsPath == "" || options.Directory == "" {
+				return errors.New("--hosts and --dir are required")
+			}
+			if options.Nodes, err = config.LoadHosts(hostsPath); err != nil {
+				return err
+			}
+			file, err := config.Create(options)
+			if err != nil {
+				return err
+			}
+			for _, node := range file.Nodes {
+				fmt.Fprintf(command.OutOrStdout(), "%-9s %s in %s\n", node.Name, node.PeerAddress, node.FailureDomain)
+			}
+			command.Printf("Wrote %s and %s.\nCopy the file, ca.crt, and NAME.crt and NAME.key to each node.\n",
+				file.Path, file.GetCertificateDirectory())
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&hostsPath, "hosts", "", "host list `file`")
+	flags.StringVar(&options.Directory, "dir", "", "output `directory`")
+	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default: twice the nodes of a cluster)")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "data `directory` on the nodes (default /var/lib/epochstore)")
+	flags.StringVar(&options.Region, "region", "", "S3 region (default us-east-1)")
+	flags.StringVar(&options.Domain, "domain", "", "DNS name of the S3 endpoint, for virtual-host addressing and HTTPS")
+	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over HTTPS, with a certificate from the deployment's authority")
+	return command
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// shutdownTimeout bounds the wait for requests in progress after SIGTERM.
+const shutdownTimeout = 30 * time.Second
+
+func newServerCommand() *cobra.Command {
+	return newProcessCommand("server", "Run a node of cluster a or b", "", topology.Clusters[:]...)
+}
+
+func newWitnessCommand() *cobra.Command {
+	return newProcessCommand("witness", "Run the witness, which votes on epochs and stores no objects", "witness0", topology.Witness)
+}
+
+// newProcessCommand returns a command that runs the node named by --node, which must be at one of sites.
+func newProcessCommand(name, description, defaultNode string, sites ...topology.Site) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: description, Args: cobra.NoArgs}
+	loadConfig := addConfigFlag(command)
+	nodeName := command.Flags().String("node", defaultNode, "`name` of this node in the configuration")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		id, err := topology.ParseNodeID(*nodeName)
+		if err != nil {
+			return fmt.Errorf("--node: %w", err)
+		}
+		if !slices.Contains(sites, id.GetSite()) {
+			return fmt.Errorf("--node is %s, but the %s command runs only nodes at the sites %v", id, name, sites)
+		}
+		file, err := loadConfig()
+		if err != nil {
+			return err
+		}
+		return runNode(command.Context(), node.Options{Config: file, ID: id})
+	}
+	return command
+}
+
+// runNode runs a node until ctx ends, and then shuts it down gracefully. A fatal error ends the process.
+func runNode(ctx context.Context, options node.Options) error {
+	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
+	options.OnFatal = func(err error) {
+		options.Logger.Error("fatal error", "error", err)
+		os.Exit(1)
+	}
+	running, err := node.Start(options)
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	return running.Shutdown(ctx)
+}

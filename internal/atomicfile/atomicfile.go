@@ -1,0 +1,42 @@
+// Package atomicfile reads and replaces small files so that a power loss leaves the old or the new content.
+package atomicfile
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of the file that an interrupted Write may leave.
+const TemporarySuffix = ".new"
+
+// Read returns the content of the file at path.
+func Read(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+// Write replaces the file at path durably. Its directory must exist.
+func Write(fileSystem vfs.FS, path string, content []byte) error {
+	file, err := fileSystem.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+TemporarySuffix, path); err != nil {
+		return err
+	}
+	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/atomicfile"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// diskFormatVersion covers the layout of the data directory and the encoding of its rows.
+const diskFormatVersion = 1
+
+// The entries of a data directory, besides the last known control configuration.
+const (
+	lockFile     = "LOCK"
+	identityFile = "identity.json"
+	// replicaDirectory holds the log and the rows, which are valid only together.
+	replicaDirectory = "replicas"
+	logDirectory     = replicaDirectory + "/log"
+	rowDirectory     = replicaDirectory + "/rows"
+)
+
+// identity is stamped on a data directory at its first use.
+type identity struct {
+	FormatVersion int             `json:"format_version"`
+	DeploymentID  string          `json:"deployment_id"`
+	Node          topology.NodeID `json:"node"`
+	ShardCount    int             `json:"shard_count"`
+}
+
+// openDataDirectory locks directory, and checks that it belongs to expected or stamps it if it is empty.
+func openDataDirectory(fileSystem vfs.FS, directory string, expected identity) (lock io.Closer, err error) {
+	if err := segmentlog.CreateDirectory(fileSystem, directory); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	if lock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockFile)); err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", directory, err)
+	}
+	if err := checkIdentity(fileSystem, directory, expected); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", directory, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// quarantineReplicas renames the replicas of directory, so that the node restarts with an empty disk
+// and copies its shards from its peers. It returns the new path.
+func quarantineReplicas(fileSystem vfs.FS, directory string, owner identity) (path string, err error) {
+	lock, err := openDataDirectory(fileSystem, directory, owner)
+	if err != nil {
+		return "", err
+	}
+	path = fileSystem.PathJoin(directory, "corrupt-"+strings.ToLower(rand.Text()[:8]))
+	if err := fileSystem.Rename(fileSystem.PathJoin(directory, replicaDirectory), path); err != nil {
+		return "", errors.Join(err, lock.Close())
+	}
+	return path, lock.Close()
+}
+
+func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error {
+	encoded, err := atomicfile.Read(fileSystem, fileSystem.PathJoin(directory, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return stampIdentity(fileSystem, directory, expected)
+	}
+	if err != nil {
+		return err
+	}
+	var stored identity
+	err = json.Unmarshal(encoded, &stored)
+	switch {
+	case err != nil:
+		return fmt.Errorf("parse %s: %w", identityFile, err)
+	case stored.FormatVersion != expected.FormatVersion:
+		return fmt.Errorf("its format version is %d, but this build reads only version %d", stored.FormatVersion, expected.FormatVersion)
+	case stored.DeploymentID != expected.DeploymentID:
+		return fmt.Errorf("it belongs to deployment %s, but deployment_id is %s", stored.DeploymentID, expected.DeploymentID)
+	case stored.Node != expected.Node:
+		return fmt.Errorf("it belongs to node %s, not %s", stored.Node, expected.Node)
+	case stored.ShardCount != expected.ShardCount:
+		return fmt.Errorf("it has %d shards, but shard_count is %d", stored.ShardCount, expected.ShardCount)
+	}
+	return nil
+}
+
+func stampIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name != lockFile && name != identityFile+atomicfile.TemporarySuffix && name != "lost+found" {
+			return fmt.Errorf("it holds %s but no %s, so its owner is unknown", name, identityFile)
+		}
+	}
+	encoded, err := json.Marshal(stamp)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(fileSystem, fileSystem.PathJoin(directory, identityFile), encoded)
+}

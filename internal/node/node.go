@@ -1,0 +1,273 @@
+// Package node wires the packages of one process: a member of a cluster, or the witness.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/coordinator"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/replication"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/s3"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// Node is a running process of a deployment.
+type Node struct {
+	options   Options
+	self      config.Node
+	directory string
+
+	log       *segmentlog.Log
+	store     *rowstore.Store
+	transport *transport.Transport
+	control   *control.Client
+	host      *multiraft.Host
+
+	// These are nil on the witness. The Raft loop reads replication, and starts before it is set.
+	replication atomic.Pointer[replication.Service]
+	gateway     *gateway.Gateway
+	s3          *s3.Server
+
+	closers   []func() error // In the order of opening.
+	closeOnce sync.Once
+}
+
+// Start opens the node's data directory, replays its log and starts to serve. It does not wait for peers.
+// A node whose log is corrupt keeps the damaged files under another name and starts empty.
+func Start(options Options) (*Node, error) {
+	self, err := options.Config.FindNode(options.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	n, err := startComponents(options, self)
+	if !errors.Is(err, segmentlog.ErrCorrupt) {
+		return n, err
+	}
+	path, renameErr := quarantineReplicas(options.FS, options.Config.GetDataDirectory(options.ID), options.getIdentity())
+	if renameErr != nil {
+		return nil, errors.Join(err, renameErr)
+	}
+	options.Logger.Error("the log is corrupt; recovering from peers", "error", err, "moved_to", path)
+	return startComponents(options, self)
+}
+
+func startComponents(options Options, self config.Node) (*Node, error) {
+	n := &Node{options: options, self: self, directory: options.Config.GetDataDirectory(options.ID)}
+	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3}
+	if options.ID.GetSite() == topology.Witness {
+		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers}
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	options.Logger.Info("node started", "peer_address", self.PeerAddress, "s3_address", self.S3Address)
+	return n, nil
+}
+
+func (n *Node) openStorage() error {
+	options := n.options
+	lock, err := openDataDirectory(options.FS, n.directory, options.getIdentity())
+	if err != nil {
+		return err
+	}
+	n.closeLater(lock.Close)
+
+	n.log, err = segmentlog.Open(segmentlog.Options{
+		FS:          options.FS,
+		Directory:   options.FS.PathJoin(n.directory, logDirectory),
+		OnFatal:     options.OnFatal,
+		SegmentSize: options.SegmentSize,
+	})
+	if err != nil {
+		return err
+	}
+	n.closeLater(n.log.Close)
+
+	n.store, err = rowstore.Open(rowstore.Options{
+		FS:          options.FS,
+		Directory:   options.FS.PathJoin(n.directory, rowDirectory),
+		Log:         n.log,
+		Logger:      options.Logger,
+		OnFatal:     options.OnFatal,
+		MemoryBytes: options.MemoryBytes,
+	})
+	if err != nil {
+		return err
+	}
+	n.closeLater(n.store.Close)
+	return nil
+}
+
+// openRaftHost loads the last known configuration and reopens the replicas on the disk.
+func (n *Node) openRaftHost() error {
+	options := n.options
+	initial, err := newInitialConfiguration(options.Config)
+	if err != nil {
+		return fmt.Errorf("%s: %w", options.Config.Path, err)
+	}
+	n.transport, err = transport.New(transport.Options{
+		Self:   options.ID,
+		TLS:    options.TLS,
+		Listen: options.ListenPeer,
+		Dial:   options.DialPeer,
+		Logger: options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.closeLater(n.transport.Close)
+
+	n.control, err = control.OpenClient(control.ClientOptions{
+		Transport: n.transport,
+		FS:        options.FS,
+		Directory: n.directory,
+		Initial:   initial,
+		Now:       options.Now,
+		Logger:    options.Logger,
+		OnFatal:   options.OnFatal,
+	})
+	if err != nil {
+		return err
+	}
+
+	n.host, err = multiraft.Open(multiraft.Options{
+		Node:               options.ID,
+		Log:                n.log,
+		Store:              n.store,
+		Transport:          n.transport,
+		NewStateMachine:    n.newStateMachine,
+		OnLeadershipChange: n.handleLeadershipChange,
+		OnFatal:            options.OnFatal,
+		Logger:             options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.stopLater(n.host.Close)
+	return nil
+}
+
+func newInitialConfiguration(file *config.File) (*control.Configuration, error) {
+	return control.NewInitialConfiguration(control.InitialOptions{
+		Nodes:                    file.GetInitialNodes(),
+		ShardCount:               file.ShardCount,
+		RootKey:                  control.AccessKey{ID: file.Root.AccessKey, Secret: control.Secret(file.Root.SecretKey)},
+		CreatedAt:                file.CreatedAt,
+		DisableAutomaticFailover: !file.AutomaticFailover,
+	})
+}
+
+func (n *Node) newStateMachine(id multiraft.GroupID) multiraft.StateMachine {
+	if id.IsControl() {
+		return n.control.NewStateMachine()
+	}
+	return shard.New(n.options.ID.GetSite())
+}
+
+func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
+	if service := n.replication.Load(); service != nil {
+		service.NotifyLeadershipChange()
+	}
+}
+
+// startDataPath starts the services that store and replicate objects.
+func (n *Node) startDataPath() error {
+	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, IsDiskFull: n.log.IsFull})
+	n.stopLater(server.Close)
+
+	service := replication.Start(replication.Options{
+		Transport:        n.transport,
+		Router:           router,
+		Server:           server,
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		IsDiskFull:       n.log.IsFull,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
+	})
+	n.replication.Store(service)
+	n.stopLater(service.Close)
+
+	n.gateway = gateway.New(gateway.Options{
+		Node:                n.options.ID,
+		Control:             n.control,
+		Router:              router,
+		Now:                 n.options.Now,
+		ObserveWriteLatency: service.ObserveWriteLatency,
+	})
+	return nil
+}
+
+// joinPeers registers the last handlers, starts to renew the lease and accepts peer connections.
+func (n *Node) joinPeers() error {
+	adminOptions := admin.ServerOptions{
+		Transport:  n.transport,
+		Host:       n.host,
+		Control:    n.control,
+		IsDiskFull: n.log.IsFull,
+		Now:        n.options.Now,
+	}
+	if service := n.replication.Load(); service != nil {
+		adminOptions.Repair = service.Repair
+	}
+	admin.NewServer(adminOptions)
+	n.stopLater(coordinator.Start(coordinator.Options{Node: n.options.ID, Client: n.control, Host: n.host, Logger: n.options.Logger}).Close)
+	return n.transport.Listen(n.self.PeerAddress)
+}
+
+func (n *Node) serveS3() error {
+	file := n.options.Config
+	serverTLS, err := file.LoadS3TLS()
+	if err != nil {
+		return err
+	}
+	listener, err := n.options.ListenClient(n.self.S3Address)
+	if err != nil {
+		return fmt.Errorf("s3_address of node %s: %w", n.options.ID, err)
+	}
+	options := s3.Options{
+		Gateway:   n.gateway,
+		Control:   n.control,
+		Node:      n.options.ID,
+		Region:    file.S3.Region,
+		TLSConfig: serverTLS,
+		Now:       n.options.Now,
+		Logger:    n.options.Logger,
+	}
+	if file.S3.Domain != "" {
+		options.Domains = []string{file.S3.Domain}
+	}
+	n.s3 = s3.NewServer(options)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := n.s3.Serve(listener); err != nil {
+			n.options.OnFatal(fmt.Errorf("serve S3 on %s: %w", n.self.S3Address, err))
+		}
+	})
+	n.stopLater(func() {
+		expired, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = n.s3.Shutdown(expired) // Reports only that it aborted requests.
+		serving.Wait()
+	})
+	return nil
+}

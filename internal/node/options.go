@@ -1,0 +1,55 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+)
+
+// Options configures a Node. Config, ID and OnFatal are required. The other fields default to the
+// operating system's disk, network and clock.
+type Options struct {
+	Config *config.File
+	ID     topology.NodeID
+	// OnFatal is called when the node can no longer give right answers, as after a failed fsync.
+	// It must stop the node.
+	OnFatal func(error)
+	Logger  *slog.Logger
+
+	FS           vfs.FS
+	TLS          *tls.Config // Defaults to the node's files in certificate_directory.
+	ListenPeer   transport.ListenFunc
+	DialPeer     transport.DialFunc
+	ListenClient transport.ListenFunc // For the S3 and admin addresses.
+	Now          func() time.Time     // The wall clock.
+
+	// SegmentSize and MemoryBytes override the defaults of segmentlog.Options and rowstore.Options.
+	SegmentSize int
+	MemoryBytes int
+}
+
+func (o *Options) getIdentity() identity {
+	return identity{diskFormatVersion, o.Config.DeploymentID, o.ID, o.Config.ShardCount}
+}
+
+func (o *Options) applyDefaults() (err error) {
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	if o.ListenClient == nil {
+		o.ListenClient = transport.ListenTCP
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.TLS == nil {
+		o.TLS, err = o.Config.LoadTLS(o.ID.String())
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// loadBalancerDelay is the time between failing the health check and closing idle connections. It
+// lets a load balancer stop sending requests, which closing would cut off with an unknown outcome.
+const loadBalancerDelay = time.Second
+
+// Shutdown fails the health check, finishes the requests in progress and closes the node.
+// When ctx ends, it aborts the remaining requests.
+func (n *Node) Shutdown(ctx context.Context) error {
+	n.options.Logger.Info("node shutting down")
+	if n.s3 != nil {
+		n.s3.AnnounceShutdown()
+		select {
+		case <-ctx.Done():
+		case <-time.After(loadBalancerDelay):
+		}
+		if err := n.s3.Shutdown(ctx); err != nil {
+			n.options.Logger.Warn("requests in progress were aborted", "error", err)
+		}
+	}
+	return n.Close()
+}
+
+// Close stops the node at once and waits for its goroutines. Later calls do nothing.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		for _, closeComponent := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeComponent())
+		}
+	})
+	return err
+}
+
+// closeLater makes Close call closeComponent before it closes the components that were opened earlier.
+func (n *Node) closeLater(closeComponent func() error) { n.closers = append(n.closers, closeComponent) }
+
+// stopLater is closeLater for a function that cannot fail.
+func (n *Node) stopLater(stopComponent func()) {
+	n.closeLater(func() error {
+		stopComponent()
+		return nil
+	})
+}

@@ -125,5 +125,5 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 		return WriteResult{}, ErrNotPrimary
 	}
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
-	return WriteResult{Lease: lease, Version: reply.Version}, convertStatus(reply.Status)
+	return WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag}, convertStatus(reply.Status)
 }

@@ -6,6 +6,11 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+// Size limits for msgp deserialization
+const (
+	zf88ce922limitArrays = 65536
+)
+
 // MarshalMsg implements msgp.Marshaler
 func (z *ACL) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -66,6 +71,10 @@ func (z *ACL) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Grants")
+		return
+	}
+	if zb0004 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Grants) >= int(zb0004) {
@@ -178,11 +187,27 @@ func (z *Checksum) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Composite")
 		return
 	}
-	z.Digest, bts, err = msgp.ReadBytesBytes(bts, z.Digest)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Digest == nil || uint32(cap(z.Digest)) < zb0002 {
+		z.Digest = make([]byte, zb0002)
+	} else {
+		z.Digest = z.Digest[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Digest, bts[:zb0002])
+	bts = bts[zb0002:]
 	o = bts
 	return
 }
@@ -299,30 +324,50 @@ func (z *Content) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checksum", "Composite")
 		return
 	}
-	z.Checksum.Digest, bts, err = msgp.ReadBytesBytes(bts, z.Checksum.Digest)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Checksum", "Digest")
 		return
 	}
+	if zb0005 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Checksum.Digest == nil || uint32(cap(z.Checksum.Digest)) < zb0005 {
+		z.Checksum.Digest = make([]byte, zb0005)
+	} else {
+		z.Checksum.Digest = z.Checksum.Digest[:zb0005]
+	}
+	if uint32(len(bts)) < zb0005 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Checksum.Digest, bts[:zb0005])
+	bts = bts[zb0005:]
 	{
-		var zb0005 string
-		zb0005, bts, err = msgp.ReadStringBytes(bts)
+		var zb0006 string
+		zb0006, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Owner")
 			return
 		}
-		z.Owner = UserID(zb0005)
+		z.Owner = UserID(zb0006)
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Parts")
 		return
 	}
-	if cap(z.Parts) >= int(zb0006) {
-		z.Parts = (z.Parts)[:zb0006]
+	if zb0007 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Parts) >= int(zb0007) {
+		z.Parts = (z.Parts)[:zb0007]
 	} else {
-		z.Parts = make([]Part, zb0006)
+		z.Parts = make([]Part, zb0007)
 	}
 	for za0002 := range z.Parts {
 		bts, err = z.Parts[za0002].UnmarshalMsg(bts)
@@ -516,6 +561,10 @@ func (z *Headers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Values")
 		return
 	}
+	if zb0004 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Values) >= int(zb0004) {
 		z.Values = (z.Values)[:zb0004]
 	} else {
@@ -683,11 +732,27 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Number")
 		return
 	}
-	z.Checksum, bts, err = msgp.ReadBytesBytes(bts, z.Checksum)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Checksum")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.Checksum == nil || uint32(cap(z.Checksum)) < zb0002 {
+		z.Checksum = make([]byte, zb0002)
+	} else {
+		z.Checksum = z.Checksum[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.Checksum, bts[:zb0002])
+	bts = bts[zb0002:]
 	o = bts
 	return
 }
@@ -883,6 +948,10 @@ func (z *Tags) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Values")
+		return
+	}
+	if zb0004 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Values) >= int(zb0004) {

@@ -11,6 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//msgp:limit arrays:65536
 //msgp:tuple Version
 
 // Epoch numbers a period in which one cluster accepts writes. Cluster a owns

@@ -8,6 +8,11 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+// Size limits for msgp deserialization
+const (
+	zf88ce922limitArrays = 1048576
+)
+
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -172,6 +177,10 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Deferred")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Deferred) >= int(zb0002) {
@@ -584,6 +593,10 @@ func (z *DropBlobs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Blobs")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Blobs) >= int(zb0002) {
 		z.Blobs = (z.Blobs)[:zb0002]
 	} else {
@@ -802,6 +815,10 @@ func (z *MarkForCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entries")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Entries) >= int(zb0002) {
 		z.Entries = (z.Entries)[:zb0002]
 	} else {
@@ -895,6 +912,10 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Offers")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Offers) >= int(zb0003) {
@@ -1175,6 +1196,10 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Entries")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Entries) >= int(zb0002) {
@@ -1549,6 +1574,10 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Accounts")
 		return
 	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Accounts) >= int(zb0003) {
 		z.Accounts = (z.Accounts)[:zb0003]
 	} else {
@@ -1696,6 +1725,10 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Accounts")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Accounts) >= int(zb0002) {
 		z.Accounts = (z.Accounts)[:zb0002]
 	} else {
@@ -1712,6 +1745,10 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SupersededKeys")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.SupersededKeys) >= int(zb0003) {
@@ -2111,14 +2148,15 @@ func (z *Write) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	o = msgp.AppendString(o, z.ETag)
 	return
 }
 
@@ -2130,8 +2168,8 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	{
@@ -2148,13 +2186,18 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
+	z.ETag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ETag")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Version.Msgsize()
+	s = 1 + msgp.Uint8Size + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.ETag)
 	return
 }
 
@@ -2344,6 +2387,10 @@ func (z *session) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Results")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Results) >= int(zb0002) {
 		z.Results = (z.Results)[:zb0002]
 	} else {
@@ -2403,6 +2450,10 @@ func (z *sessionList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sessions")
 		return
 	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
 	if cap(z.Sessions) >= int(zb0002) {
 		z.Sessions = (z.Sessions)[:zb0002]
 	} else {
@@ -2434,14 +2485,15 @@ func (z *sessionResult) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Sequence)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Result.Status))
 	o, err = z.Result.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Result", "Version")
 		return
 	}
+	o = msgp.AppendString(o, z.Result.ETag)
 	return
 }
 
@@ -2468,8 +2520,8 @@ func (z *sessionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Result")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	{
@@ -2486,13 +2538,18 @@ func (z *sessionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Result", "Version")
 		return
 	}
+	z.Result.ETag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Result", "ETag")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sessionResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint8Size + z.Result.Version.Msgsize()
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint8Size + z.Result.Version.Msgsize() + msgp.StringPrefixSize + len(z.Result.ETag)
 	return
 }
 
@@ -2629,6 +2686,10 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Accounts")
+		return
+	}
+	if zb0004 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
 		return
 	}
 	if cap(z.Accounts) >= int(zb0004) {

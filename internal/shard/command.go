@@ -15,7 +15,8 @@ import (
 //msgp:replace object.Registers with:uint8
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.UserID with:string
-//msgp:ignore commandKind
+//msgp:limit arrays:1048576
+//msgp:ignore commandKind regex:^test
 //msgp:tuple Write RequestID Condition WriteResult StageChunk FenceBucket AdvanceEpoch
 
 // Command is one entry of a shard's log. Its encoding is a kind byte, the
@@ -187,6 +188,7 @@ const (
 type WriteResult struct {
 	Status  WriteStatus
 	Version object.Version // Of an applied put, delete or edit.
+	ETag    string         // Of the object whose headers an edit replaced.
 }
 
 // StageChunk stores the bytes that follow the command as one chunk of a blob.

@@ -15,16 +15,15 @@ func (w *Write) apply(tx *transaction) (any, error) {
 	if result, found := session.findResult(w.Request.Sequence); found {
 		return result, nil
 	}
-	status, err := w.execute(tx)
-	result := WriteResult{Status: status}
-	if status == StatusApplied && w.Operation <= OperationEdit {
-		result.Version = tx.state.Version
-	}
+	var result WriteResult
+	result.Status, err = w.execute(tx, &result)
 	session.addResult(w.Request.Sequence, result)
 	return result, err
 }
 
-func (w *Write) execute(tx *transaction) (WriteStatus, error) {
+// execute runs a request for the first time. It sets the other fields of result
+// only if the status is StatusApplied.
+func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	if w.Epoch < tx.state.Version.Epoch {
 		return StatusEpochSealed, nil
 	}
@@ -34,7 +33,7 @@ func (w *Write) execute(tx *transaction) (WriteStatus, error) {
 	}
 	switch w.Operation {
 	case OperationPut, OperationDelete, OperationEdit:
-		return w.changeRecord(tx)
+		return w.changeRecord(tx, result)
 	case OperationCreateUpload:
 		tx.createUpload(w)
 		return StatusApplied, nil
@@ -48,7 +47,7 @@ func (w *Write) execute(tx *transaction) (WriteStatus, error) {
 
 // changeRecord issues the next version to a put, delete or edit. A write is a
 // merge with a record whose written registers carry that version.
-func (w *Write) changeRecord(tx *transaction) (WriteStatus, error) {
+func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	row, err := loadRecord(tx.batch, w.Key)
 	if err != nil {
 		return 0, err
@@ -65,6 +64,9 @@ func (w *Write) changeRecord(tx *transaction) (WriteStatus, error) {
 	switch w.Operation { //nolint:exhaustive // A delete needs only the tombstone.
 	case OperationEdit:
 		change, registers = *w.Record, w.Registers&^object.ContentRegister
+		if registers.Has(object.HeadersRegister) {
+			result.ETag = row.Record.Content.GetETag()
+		}
 	case OperationPut:
 		change = *w.Record
 		var status WriteStatus
@@ -74,6 +76,7 @@ func (w *Write) changeRecord(tx *transaction) (WriteStatus, error) {
 	}
 
 	tx.state.Version.Sequence++
+	result.Version = tx.state.Version
 	change.SetVersions(object.AllRegisters, object.Version{})
 	change.SetVersions(registers, tx.state.Version)
 	if err := tx.markDirty(row, &change, w.Time); err != nil {

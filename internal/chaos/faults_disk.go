@@ -41,10 +41,7 @@ func (i *injection) corruptDisk() {
 
 // damageDisk applies damage, which leaves the node stopped, to one node or to the witness.
 func (i *injection) damageDisk(damage func(topology.NodeID) error) {
-	node := i.drawNode()
-	if i.random.IntN(6) == 0 {
-		node = i.listMembers(topology.Witness)[0]
-	}
+	node := i.drawNodeOrWitness()
 	if i.recordError(i.waitUntilReplicated(i.ctx)); i.err != nil {
 		return
 	}

@@ -47,6 +47,13 @@ func (i *injection) shuffleNodes(site topology.Site) []topology.NodeID {
 
 func (i *injection) drawNode() topology.NodeID { return i.shuffleNodes(i.drawCluster())[0] }
 
+func (i *injection) drawNodeOrWitness() topology.NodeID {
+	if i.random.IntN(6) == 0 {
+		return i.listMembers(topology.Witness)[0]
+	}
+	return i.drawNode()
+}
+
 // kill first reports any crash, which the node's next start would hide.
 func (i *injection) kill(nodes ...topology.NodeID) {
 	i.recordError(i.cluster.FindCrashes())

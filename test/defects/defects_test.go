@@ -1,0 +1,110 @@
+//go:build long
+
+// Package defects_test shows that the fault tests can fail. It plants one defect
+// at a time with a build overlay, so the product holds no switch for them.
+package defects_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/chaos"
+)
+
+const (
+	repositoryRoot = "../.."
+	// maxSeedCount bounds the chaos runs in which a defect must be caught.
+	maxSeedCount = 3
+)
+
+// patch replaces the only occurrence of original in the file at path.
+type patch struct {
+	path, original, replacement string
+}
+
+func TestChaosCatchesDefects(t *testing.T) {
+	for name, test := range map[string]struct {
+		patch
+		faults []string
+	}{
+		"no lease check before the acknowledgement": {patch{
+			"internal/gateway/commit.go",
+			"err := g.control.ConfirmWrite(ctx, epoch);",
+			"err := error(nil);",
+		}, []string{"late-commit"}},
+		"no tombstone for an unknown key": {patch{
+			"internal/shard/write.go",
+			"tx.state.Version.Sequence++\n",
+			"tx.state.Version.Sequence++\nif w.Operation == OperationDelete && !row.exists { return StatusApplied, nil }\n",
+		}, []string{"failback"}},
+		"wall-clock ordering": {patch{
+			"internal/shard/merge.go",
+			"local := row.Record\n",
+			`local := row.Record
+			if local.IsVisible() && offer.Record.IsVisible() && local.Headers.ModifiedAt > offer.Record.Headers.ModifiedAt {
+				return Verdict{Outcome: Outcome(object.AllRegisters)}, row, local, nil
+			}
+			`,
+		}, []string{"failback", "jump-clock"}},
+		"unconditional dirty clear": {patch{
+			"internal/shard/dirty.go",
+			"row.DirtyPosition < tx.state.Claimed",
+			"row.DirtyPosition < tx.state.Dirty.Head",
+		}, []string{"slow-link"}},
+		"early tombstone collection": {patch{
+			"internal/replication/collection.go",
+			"object.MinVersion(shipped, w.peerShipped)",
+			"object.MaxVersion(shipped, w.peerShipped)",
+		}, []string{"failback"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			binary := filepath.Join(t.TempDir(), "epochstore")
+			if output, err := test.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
+				t.Fatalf("build with the defect: %v\n%s", err, output)
+			}
+			for seed := uint64(1); seed <= maxSeedCount; seed++ {
+				options := chaos.Options{Seed: seed, Directory: t.TempDir(), Binary: binary, Duration: chaos.DefaultDuration, NodeCount: 3, Faults: test.faults}
+				result, err := chaos.Run(t.Context(), options)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if report := result.Report; report.ViolationCount > 0 {
+					t.Logf("seed %d has %d violations, such as: %v", seed, report.ViolationCount, report.Violations[0])
+					return
+				}
+			}
+			t.Fatalf("%d runs found no violation", maxSeedCount)
+		})
+	}
+}
+
+// runGo runs a subcommand of the go tool on the patched sources.
+func (p patch) runGo(t *testing.T, subcommand string, arguments ...string) ([]byte, error) {
+	t.Helper()
+	source, err := os.ReadFile(filepath.Join(repositoryRoot, p.path))
+	if count := strings.Count(string(source), p.original); count != 1 {
+		t.Fatalf("%s has %d occurrences of %q, expected 1 (read error: %v)", p.path, count, p.original, err)
+	}
+	patched := writeFile(t, strings.Replace(string(source), p.original, p.replacement, 1))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{p.path: patched}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(t.Context(), "go", append([]string{subcommand, "-overlay", writeFile(t, string(overlay))}, arguments...)...)
+	command.Dir = repositoryRoot
+	return command.CombinedOutput()
+}
+
+func writeFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

@@ -18,9 +18,11 @@ import (
 const (
 	bucketName = "chaos"
 	// clientTimeout outlasts every pause, so that a late reply is recorded.
-	clientTimeout        = 20 * time.Second
-	clientsPerCluster    = 15
-	meanClientDelay      = 12 * time.Millisecond
+	clientTimeout     = 20 * time.Second
+	clientsPerCluster = 15
+	meanClientDelay   = 8 * time.Millisecond
+	// meanStandbyDelay keeps the CPU for the primary, where requests do more.
+	meanStandbyDelay     = 50 * time.Millisecond
 	finalReadConcurrency = 16
 
 	// Hot keys make operations race. The other keys come into use one by one,
@@ -95,23 +97,29 @@ func getBodySize(write history.Value) int {
 func (l *load) run(ctx context.Context) {
 	var clients sync.WaitGroup
 	seeds := rand.New(rand.NewPCG(l.seed, 1))
-	startClient := func(sendRequest func(*rand.Rand)) {
+	startClient := func(sendRequest func(*rand.Rand) (isPrimary bool)) {
 		random := rand.New(rand.NewPCG(seeds.Uint64(), 0))
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				sendRequest(random)
-				time.Sleep(time.Duration(random.Int64N(2 * int64(meanClientDelay))))
+				delay := meanStandbyDelay
+				if sendRequest(random) {
+					delay = meanClientDelay
+				}
+				time.Sleep(time.Duration(random.Int64N(2 * int64(delay))))
 			}
 		})
 	}
 	for _, site := range topology.Clusters {
 		for node := range clientsPerCluster {
-			startClient(func(random *rand.Rand) {
-				l.driver.Execute(workload.Request{Kind: workload.DrawKind(random), Key: l.drawKey(random), Cluster: site, Node: node})
+			startClient(func(random *rand.Rand) bool {
+				return l.driver.Execute(workload.Request{Kind: workload.DrawKind(random), Key: l.drawKey(random), Cluster: site, Node: node}).IsPrimary
 			})
 		}
 		for _, client := range l.clients[site] {
-			startClient(func(random *rand.Rand) { l.conditional.updateKey(client, random) })
+			startClient(func(random *rand.Rand) bool {
+				l.conditional.updateKey(client, random)
+				return false
+			})
 		}
 	}
 	clients.Wait()

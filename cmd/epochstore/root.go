@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	}
 
 	// Evaluation and development.
-	root.AddCommand(newDevCommand())
+	root.AddCommand(newDemoCommand(), newDevCommand())
 
 	// Deployment.
 	root.AddCommand(newInitCommand(), newServerCommand(), newWitnessCommand())
@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 
 	// Measurement and testing.
-	root.AddCommand(newChaosCommand())
+	root.AddCommand(newBenchCommand(), newChaosCommand())
 
 	return root
 }

@@ -56,7 +56,8 @@ func ListFaultCommands() []FaultCommand {
 	}
 }
 
-func (c *Cluster) applyFault(ctx context.Context, words []string) error {
+// ApplyFault applies the fault that words name, with its arguments.
+func (c *Cluster) ApplyFault(ctx context.Context, words []string) error {
 	commands := ListFaultCommands()
 	index := slices.IndexFunc(commands, func(command FaultCommand) bool {
 		return len(words) == 1+len(command.Parameters) && words[0] == command.Name

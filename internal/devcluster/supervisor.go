@@ -67,7 +67,7 @@ func (c *Cluster) newFaultHandler(token string) http.HandlerFunc {
 		var words []string
 		err := json.NewDecoder(request.Body).Decode(&words)
 		if err == nil {
-			err = c.applyFault(request.Context(), words)
+			err = c.ApplyFault(request.Context(), words)
 		}
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)

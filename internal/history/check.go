@@ -92,8 +92,8 @@ type keyChecker struct {
 
 	key      uint32
 	answered []*Operation // In order of Start.
-	// unversioned holds the writes that may have committed with a version that their reply did not name.
-	unversioned []*Operation
+	// unknown holds the writes that may or may not have committed.
+	unknown     []*Operation
 	refused     []*Operation
 	commits     []commit // In version order.
 	deletes     []*commit
@@ -101,7 +101,7 @@ type keyChecker struct {
 }
 
 func (c *keyChecker) checkKey(key uint32, recorded view, indexes []uint32) {
-	c.key, c.answered, c.unversioned, c.refused = key, c.answered[:0], c.unversioned[:0], c.refused[:0]
+	c.key, c.answered, c.unknown, c.refused = key, c.answered[:0], c.unknown[:0], c.refused[:0]
 	for _, index := range indexes {
 		c.classifyOperation(recorded.getOperation(int(index)))
 	}
@@ -131,16 +131,14 @@ func (c *keyChecker) classifyOperation(operation *Operation) {
 	switch {
 	case operation.Outcome.IsAnswer() && !c.isAbandoned(operation):
 		c.answered = append(c.answered, operation)
-		if operation.Kind == BatchDelete {
-			c.unversioned = append(c.unversioned, operation)
-		} else if isWrite && operation.Outcome == NotFound {
+		if isWrite && operation.Outcome == NotFound {
 			c.refused = append(c.refused, operation)
 		}
 	case !isWrite:
 	case operation.Outcome == Refused || operation.Outcome == NotFound:
 		c.refused = append(c.refused, operation)
 	default:
-		c.unversioned = append(c.unversioned, operation)
+		c.unknown = append(c.unknown, operation)
 	}
 }
 
@@ -150,7 +148,7 @@ func isWellFormed(operation *Operation) bool {
 		return false
 	case operation.Outcome == NotFound:
 		return !operation.Kind.IsUpload() && !operation.Kind.IsDelete()
-	case operation.Outcome != Succeeded || operation.Kind == BatchDelete:
+	case operation.Outcome != Succeeded:
 		return true
 	case operation.Kind.IsWrite():
 		return operation.GetLatestVersion() != 0

@@ -80,7 +80,7 @@ func TestCheckScriptedHistories(t *testing.T) {
 		tags1, acl1      = makeWrite(PutTags, 3, 1, 8), makeWrite(PutACL, 1, 1, 9)
 		newPut, newTags  = makeWrite(Put, 4, 2, 1), makeWrite(PutTags, 5, 2, 2)
 		newDelete        = makeWrite(Delete, 0, 2, 3)
-		batchDelete      = withOutcome(Succeeded, makeWrite(BatchDelete, 0, 1, 0))
+		batchDelete      = makeWrite(BatchDelete, 0, 1, 2)
 		corruptRead      = makeRead(clusterA, put1)
 		otherKeyPut      = newPut
 		misattributedPut = newPut

@@ -33,7 +33,7 @@ func compareCommitVersion(c commit, version Version) int { return cmp.Compare(c.
 func (c *keyChecker) collectCommits() {
 	c.commits = c.commits[:0]
 	for _, write := range c.answered {
-		if write.IsAcknowledgedWrite() && write.Kind != BatchDelete {
+		if write.IsAcknowledgedWrite() {
 			registers := write.Kind.GetWrittenRegisters()
 			c.commits = append(c.commits, commit{
 				version: write.GetLatestVersion(), registers: registers, known: registers, values: write.Values, operation: write,
@@ -122,11 +122,11 @@ func (c *commit) canBe(write *Operation) bool {
 // outcome, by augmenting paths. A commit without one is a refused write that took
 // effect, a write that took effect twice, or data that nobody wrote.
 func (c *keyChecker) matchRevealedCommits() {
-	assigned := make([]*commit, len(c.unversioned))
-	visited := make([]bool, len(c.unversioned))
+	assigned := make([]*commit, len(c.unknown))
+	visited := make([]bool, len(c.unknown))
 	var assign func(*commit) bool
 	assign = func(revealed *commit) bool {
-		for index, write := range c.unversioned {
+		for index, write := range c.unknown {
 			if !visited[index] && revealed.canBe(write) {
 				visited[index] = true
 				if assigned[index] == nil || assign(assigned[index]) {
@@ -150,10 +150,8 @@ func (c *keyChecker) matchRevealedCommits() {
 	}
 }
 
-// hasUnversionedDelete reports whether a delete without a known version that began before deadline can have a version above floor.
-func (c *keyChecker) hasUnversionedDelete(floor Version, deadline time.Duration) bool {
-	return slices.ContainsFunc(c.unversioned, func(write *Operation) bool {
-		// A switchover forwards requests, so a write with no reply may commit in either cluster.
-		return write.Kind.IsDelete() && write.Start <= deadline && (write.Outcome == Unknown || write.Epoch >= floor.GetEpoch())
-	})
+// hasUnknownDelete reports whether a delete of unknown outcome began by deadline.
+// It can have any later version: a switchover forwards requests to the other cluster.
+func (c *keyChecker) hasUnknownDelete(deadline time.Duration) bool {
+	return slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsDelete() && write.Start <= deadline })
 }

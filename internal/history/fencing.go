@@ -22,9 +22,9 @@ func (o *Operation) overlapsPause(pause Pause) bool {
 // getClaimedEpoch returns the epoch whose lease the reply claims, or zero.
 func getClaimedEpoch(operation *Operation) object.Epoch {
 	switch {
-	case operation.IsAcknowledgedWrite() && operation.Kind != BatchDelete:
+	case operation.IsAcknowledgedWrite():
 		return operation.GetLatestVersion().GetEpoch()
-	case operation.IsAcknowledgedWrite(), operation.Outcome.IsAnswer() && operation.IsPrimary:
+	case operation.Outcome.IsAnswer() && operation.IsPrimary:
 		return operation.Epoch
 	}
 	return 0

@@ -10,13 +10,13 @@ import (
 // replayCommits is the oracle: one store that executes the commits in version
 // order. It returns the versions that the store ends with, and whether it holds a body.
 func (c *keyChecker) replayCommits() (versions Versions, isPresent bool) {
-	hasUnversionedUpload := slices.ContainsFunc(c.unversioned, func(write *Operation) bool { return write.Kind.IsUpload() })
+	hasUnknownUpload := slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsUpload() })
 	for index := range c.commits {
 		current := &c.commits[index]
 		switch {
 		case current.registers.Has(1 << ContentIndex):
 			isPresent = !current.isDelete()
-		case !isPresent && !hasUnversionedUpload && versions[ContentIndex].GetEpoch() == current.version.GetEpoch():
+		case !isPresent && !hasUnknownUpload && versions[ContentIndex].GetEpoch() == current.version.GetEpoch():
 			// After a delete in an older epoch, the editing cluster may not have known of it.
 			c.addViolation(RuleLinearizability, "%v edited the object deleted at %v", current.operation, versions[ContentIndex])
 		}
@@ -37,7 +37,7 @@ func (c *keyChecker) checkFinalState() {
 		finalReads[read.Cluster] = read
 		switch {
 		case read.Outcome == NotFound:
-			if isPresent && !c.hasUnversionedDelete(expected[ContentIndex], math.MaxInt64) {
+			if isPresent && !c.hasUnknownDelete(math.MaxInt64) {
 				c.addViolation(RuleFinalState, "%v: expected versions %v", read, expected)
 			}
 		case !isPresent:
@@ -48,7 +48,7 @@ func (c *keyChecker) checkFinalState() {
 	}
 	readA, readB := finalReads[topology.ClusterA], finalReads[topology.ClusterB]
 	if readA == nil || readB == nil {
-		if !c.options.SkipFinalState && len(c.commits)+len(c.unversioned)+len(c.refused) > 0 {
+		if !c.options.SkipFinalState && len(c.commits)+len(c.unknown)+len(c.refused) > 0 {
 			c.addViolation(RuleFinalState, "the key has no final read on both clusters")
 		}
 		return

@@ -77,7 +77,7 @@ func (c *keyChecker) checkLinearizability() {
 	for _, epoch := range slices.Sorted(maps.Keys(epochs)) {
 		operations := epochs[epoch]
 		lastReturn := slices.MaxFunc(operations, func(x, y porcupine.Operation) int { return cmp.Compare(x.Return, y.Return) }).Return
-		for _, write := range c.unversioned {
+		for _, write := range c.unknown {
 			if write.Outcome == Unknown && int64(write.Start) <= lastReturn {
 				operations = append(operations, porcupine.Operation{Input: write, Call: int64(write.Start), Return: math.MaxInt64})
 			}

@@ -23,7 +23,7 @@ const (
 	MultipartPut
 	Copy // From another key.
 	Delete
-	BatchDelete // DeleteObjects, whose reply carries no version.
+	BatchDelete // DeleteObjects.
 	PutTags
 	DeleteTags
 	PutACL

@@ -62,11 +62,6 @@ func (c *keyChecker) checkRealTimeOrder() {
 		switch {
 		case operation.Outcome == NotFound:
 			proved = c.checkAbsence(operation, &bound)
-		case operation.Kind == BatchDelete:
-			proved = newFloor(Versions{ContentIndex: bound.versions[ContentIndex]}, operation, false)
-			if bound.isPresent {
-				proved.versions[ContentIndex]++
-			}
 		case operation.Kind.IsWrite():
 			c.checkWriteOrder(operation, &bound)
 			proved = newFloor(operation.Versions, operation, operation.Kind.IsUpload())
@@ -117,7 +112,7 @@ func (c *keyChecker) checkAbsence(operation *Operation, bound *floor) floor {
 	if !bound.isPresent {
 		return floor{}
 	}
-	if c.hasUnversionedDelete(content, operation.End) {
+	if c.hasUnknownDelete(operation.End) {
 		return newFloor(Versions{ContentIndex: content + 1}, operation, false)
 	}
 	position, _ := slices.BinarySearchFunc(c.deletes, content, func(deletion *commit, version Version) int {

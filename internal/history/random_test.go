@@ -80,8 +80,6 @@ func (s *modelStore) executeWrite() {
 		if fate == 2 {
 			write = withOutcome(Unknown, write)
 			write.End = write.Start // The client gave up before the write committed.
-		} else if write.Kind == BatchDelete {
-			write.Versions = Versions{}
 		}
 	}
 	s.history.Append(write)

@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/rawsocket"
 )
 
 // ErrNotSent marks a failure that certainly had no effect on the server.
@@ -59,7 +61,8 @@ func New(endpoint string, options Options) (*Client, error) {
 	}
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return rawsocket.Wrap(conn), err
 		}
 	}
 	client := &Client{host: parsed.Host, address: parsed.Host, useTLS: parsed.Scheme == "https", options: options}

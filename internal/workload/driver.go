@@ -34,7 +34,7 @@ type Driver struct {
 	options   Options
 	history   *history.History
 	clients   map[topology.Site][]*s3client.Client
-	bodies    *bodyPattern
+	bodies    *BodyPattern
 	lastWrite atomic.Uint32
 	exchanges sync.Pool
 }
@@ -58,7 +58,7 @@ func NewDriver(options Options) (*Driver, error) {
 	if options.GetBodySize == nil {
 		options.GetBodySize = func(history.Value) int { return 1 << 10 }
 	}
-	driver := &Driver{options: options, history: history.New(), clients: map[topology.Site][]*s3client.Client{}, bodies: newBodyPattern()}
+	driver := &Driver{options: options, history: history.New(), clients: map[topology.Site][]*s3client.Client{}, bodies: NewBodyPattern()}
 	driver.exchanges.New = func() any { return &exchange{driver: driver} }
 	for _, cluster := range topology.Clusters {
 		if len(options.Endpoints[cluster]) == 0 {

@@ -26,7 +26,9 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 		operation.Epoch = object.Epoch(epoch)
 	}
 	switch {
-	case operation.Outcome != history.Succeeded, operation.Kind == history.BatchDelete:
+	case operation.Outcome != history.Succeeded:
+	case operation.Kind == history.BatchDelete:
+		operation.SetWriteVersion(parseVersion(string(e.response.FindElement("EpochstoreVersion"))))
 	case operation.Kind.IsWrite():
 		operation.SetWriteVersion(parseVersion(string(header.Peek("X-Epochstore-Version"))))
 	default:

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/bench"
+	"github.com/epochstore/epochstore/internal/config"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bench", Short: "Measure failback, steady load or any S3 endpoint"}
+	command.AddCommand(newBenchFailbackCommand(), newBenchSteadyCommand(), newBenchS3Command(), newBenchGeneratorCommand())
+	return command
+}
+
+// addLoadFlags adds the flags that change load, whose fields are their defaults.
+func addLoadFlags(command *cobra.Command, load *bench.Load) {
+	flags := command.Flags()
+	flags.IntVar(&load.WriteRate, "rate", load.WriteRate, "foreground writes per second; one read comes with every three")
+	flags.IntVar(&load.HotKeyCount, "hot-keys", load.HotKeyCount, "size of the preloaded hot set")
+	flags.IntVar(&load.BodySize, "body-size", load.BodySize, "size of each body in `bytes`")
+	flags.BoolVar(&load.HasRealSizes, "real-sizes", false, "draw body sizes with a mean of 150 KB: log-normal photos and some videos")
+	flags.IntVar(&load.Concurrency, "concurrency", bench.ScaleByCores(2048), "clients per generator while preloading, building a backlog and checking")
+	flags.Uint64Var(&load.Seed, "seed", 1, "seed of the traffic")
+	command.MarkFlagsMutuallyExclusive("body-size", "real-sizes")
+}
+
+// benchResult is the result of a benchmark that checks its history.
+type benchResult interface {
+	Format() string
+	GetError() error
+}
+
+// setBenchRunner adds the flags that select a deployment, and makes command run benchmark on it and print the result.
+func setBenchRunner(command *cobra.Command, benchmark func(*bench.Deployment) (benchResult, error)) {
+	var local bench.LocalOptions
+	flags := command.Flags()
+	asJSON := flags.Bool("json", false, "print JSON")
+	flags.StringVar(&local.Cluster.Directory, "dir", "", "`directory` on the disk to test, for the temporary deployment (default $TMPDIR)")
+	flags.IntVar(&local.Cluster.NodeCount, "nodes", bench.GetDefaultNodeCount(), "nodes per cluster")
+	flags.IntVar(&local.Cluster.ShardCount, "shards", 0, "shard count (default follows --nodes)")
+	flags.DurationVar(&local.LinkRoundTrip, "link-delay", 0, "round-trip time between the clusters")
+	linkRate := flags.String("link-rate", "0", "cap of each direction between the clusters in `bytes` per second, such as 100MB")
+	// EPOCHSTORE_CONFIG is ignored: a benchmark must not disrupt a deployment that the operator has not named.
+	configPath := flags.String("config", "", "configuration `file` of a running test deployment to use in place of a temporary one")
+	faultCommand := flags.String("fault-command", "", "with --config: shell `command` that applies a fault of \"dev fault\", whose words are appended (default: ask)")
+	generators := flags.StringSlice("generators", nil, "with --config: `host:port` of each \"bench generator\" (default: generate the load here)")
+	for _, name := range []string{"dir", "nodes", "shards", "link-delay", "link-rate"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		runAndPrint := func(deployment *bench.Deployment) error {
+			result, err := benchmark(deployment)
+			if err != nil {
+				return err
+			}
+			return errors.Join(printReport(command.OutOrStdout(), result, *asJSON, benchResult.Format), result.GetError())
+		}
+		if *configPath != "" {
+			return runOnDeployment(command, *configPath, *faultCommand, *generators, runAndPrint)
+		}
+		if *faultCommand != "" || len(*generators) > 0 {
+			return errors.New("--fault-command and --generators need --config")
+		}
+		if local.LinkBytesPerSecond, err = parseByteCount("--link-rate", *linkRate); err != nil {
+			return err
+		}
+		return bench.RunLocally(command.Context(), local, runAndPrint)
+	}
+}
+
+func runOnDeployment(command *cobra.Command, configPath, faultCommand string, generators []string, benchmark func(*bench.Deployment) error) error {
+	file, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	applyFault := bench.NewPromptedFaults(command.InOrStdin(), command.ErrOrStderr())
+	if faultCommand != "" {
+		applyFault = bench.NewCommandFaults(faultCommand, command.ErrOrStderr())
+	}
+	deployment, err := bench.OpenDeployment(file, applyFault, generators)
+	if err != nil {
+		return err
+	}
+	return errors.Join(benchmark(deployment), deployment.Close())
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochstore/epochstore/internal/bench"
+)
+
+// backlogChangesPerHotKey sets the default size of the hot set.
+const backlogChangesPerHotKey = 4
+
+func newBenchFailbackCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "failback",
+		Short: "Time the drain of a failed primary's backlog under load, and check every key",
+		Long: `Preload, cut the link, build a backlog through S3, kill the primary, fail over,
+start the foreground load, measure a baseline, restart the old primary, time its
+drain, and check every key on both clusters.
+
+The defaults are 2 x 20 nodes, 4,000,000 changes and 30,000 writes a second on 32
+cores, scaled down on a smaller machine. The exit status is 1 if the checker finds
+a violation; a missed latency gate is only reported.`,
+	}
+	options := bench.FailbackOptions{Load: bench.Load{WriteRate: bench.ScaleByCores(30_000), BodySize: 1 << 10}}
+	addLoadFlags(command, &options.Load)
+	flags := command.Flags()
+	flags.Lookup("hot-keys").Usage += " (default a quarter of --backlog)"
+	flags.IntVar(&options.BacklogChangeCount, "backlog", bench.ScaleByCores(4_000_000), "changes in the backlog")
+	flags.IntVar(&options.ColdKeyCount, "metadata-backlog", 0, "additional deletes and ACL changes of distinct objects, queued behind --backlog")
+	flags.DurationVar(&options.BaselineDuration, "baseline", 5*time.Second, "duration of the latency baseline")
+	setBenchRunner(command, func(deployment *bench.Deployment) (benchResult, error) {
+		if !flags.Changed("hot-keys") {
+			options.HotKeyCount = max(bench.MinHotKeyCount, options.BacklogChangeCount/backlogChangesPerHotKey)
+		}
+		return bench.RunFailback(command.Context(), deployment, options, command.ErrOrStderr())
+	})
+	return command
+}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/latency"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -24,13 +25,18 @@ const (
 	Switchover        Event = "switchover"
 	Failover          Event = "failover"           // Kills the primary and runs the command.
 	AutomaticFailover Event = "automatic-failover" // Kills the primary and does nothing else.
+	// ExternalFaults does nothing: the load follows the primary through whatever the operator does meanwhile.
+	ExternalFaults Event = "external"
 )
 
 // Events lists the events other than NoEvent.
-var Events = []Event{KillNode, PauseNode, Switchover, Failover, AutomaticFailover}
+var Events = []Event{KillNode, PauseNode, Switchover, Failover, AutomaticFailover, ExternalFaults}
 
 // victimIndex is the node of the primary that KillNode and PauseNode hit.
 const victimIndex = 1
+
+// eventLeadTime is how long before an event its measurement begins, to include the requests in flight.
+const eventLeadTime = time.Second
 
 // SteadyOptions configures RunSteady.
 type SteadyOptions struct {
@@ -114,6 +120,8 @@ func (s *steady) runLoad(ctx context.Context) (err error) {
 	s.eventAt = time.Now()
 	s.endedAt = s.eventAt
 	if options.Event != NoEvent {
+		sleep(ctx, eventLeadTime)
+		s.eventAt = time.Now()
 		if err := s.applyEvent(ctx); err != nil {
 			return err
 		}
@@ -161,10 +169,10 @@ func (s *steady) collectFigures(ctx context.Context) (err error) {
 	if result.Timeline, err = s.measureTimeline(ctx, s.eventAt, s.endedAt); err != nil || result.Options.Event == NoEvent {
 		return err
 	}
-	// The requests in flight at the event belong to this measurement too.
-	eventStart := s.eventAt.Add(-time.Second)
+	eventStart := s.eventAt.Add(-eventLeadTime)
 	measurements, err := s.measureWindows(ctx, eventStart, s.endedAt.Sub(eventStart), 1)
 	result.AfterEvent = measurements[0].summarize(s.endedAt.Sub(eventStart), s.monitor.countBusyCores(eventStart, s.endedAt))
+	result.AfterEvent.ReplicationLag = latency.Summary{} // Undefined while the roles change.
 	if at, found := measurements[0].FirstWriteTimes[s.monitor.findSample(start).epoch+1]; found {
 		result.WritableSeconds = s.foregroundStartedAt.Add(at).Sub(s.eventAt).Seconds()
 	}
@@ -182,7 +190,7 @@ func (s *steady) evaluateGates(ctx context.Context) (err error) {
 	longestWait := max(result.AfterEvent.Writes.Max, result.AfterEvent.Reads.Max)
 	writableSeconds := cmp.Or(result.WritableSeconds, math.MaxInt32)
 	switch result.Options.Event {
-	case NoEvent:
+	case NoEvent, ExternalFaults:
 	case KillNode, PauseNode:
 		result.addGate("failed requests to other nodes", float64(result.AfterEvent.FailedCount), 0)
 		result.addGate("longest request (ms)", longestWait, 2000)

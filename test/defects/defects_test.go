@@ -38,8 +38,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"late-commit"}},
 		"no tombstone for an unknown key": {patch{
 			"internal/shard/write.go",
-			"tx.state.Version.Sequence++\n",
-			"tx.state.Version.Sequence++\nif w.Operation == OperationDelete && !row.exists { return StatusApplied, nil }\n",
+			"result.Version = tx.state.Version\n",
+			"result.Version = tx.state.Version\nif w.Operation == OperationDelete && !row.exists { return StatusApplied, nil }\n",
 		}, []string{"failback"}},
 		"wall-clock ordering": {patch{
 			"internal/shard/merge.go",

@@ -16,12 +16,15 @@ const (
 	// maxPendingRequests is a node's peak rate during an election, with slack.
 	maxPendingRequests = 4096
 
-	// Bodies up to maxSmallBuffer have a budget of their own, so that a few
-	// hundred slow transfers of large bodies cannot starve them.
-	minBufferSize     = 4 << 10
-	maxSmallBuffer    = 64 << 10
-	smallBufferBudget = 32 << 20
-	largeBufferBudget = 128 << 20
+	minBufferSize = 4 << 10
+	maxSmallBody  = 64 << 10
+
+	// Each use of memory has its own budget, so that slow clients of one kind
+	// cannot starve those of another.
+	smallUploadBudget = 32 << 20
+	largeUploadBudget = 128 << 20 // One buffer for each upload.
+	downloadBudget    = 128 << 20 // One chunk or inline body for each download.
+	pipelineBudget    = 64 << 20  // Further chunks, which only make a transfer faster.
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
@@ -31,16 +34,19 @@ const (
 type admission struct {
 	pendingCount atomic.Int64
 	refusalCount atomic.Uint64
-	smallBudget  *semaphore.Weighted
-	largeBudget  *semaphore.Weighted
-	pools        []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
+
+	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
+
+	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
 }
 
 func newAdmission() *admission {
 	return &admission{
-		smallBudget: semaphore.NewWeighted(smallBufferBudget),
-		largeBudget: semaphore.NewWeighted(largeBufferBudget),
-		pools:       make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
+		smallUploads: semaphore.NewWeighted(smallUploadBudget),
+		largeUploads: semaphore.NewWeighted(largeUploadBudget),
+		downloads:    semaphore.NewWeighted(downloadBudget),
+		pipelines:    semaphore.NewWeighted(pipelineBudget),
+		pools:        make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
 	}
 }
 
@@ -48,75 +54,70 @@ func newAdmission() *admission {
 func (a *admission) beginRequest() error {
 	if a.pendingCount.Add(1) > maxPendingRequests {
 		a.pendingCount.Add(-1)
-		a.refusalCount.Add(1)
-		return ErrOverloaded
+		return a.refuseRequest()
 	}
 	return nil
 }
 
 func (a *admission) endRequest() { a.pendingCount.Add(-1) }
 
-// findSizeClass returns the smallest i for which minBufferSize<<i holds size bytes.
-func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBufferSize) }
-
-func (a *admission) getBudget(size int) *semaphore.Weighted {
-	if size <= maxSmallBuffer {
-		return a.smallBudget
-	}
-	return a.largeBudget
+func (a *admission) refuseRequest() error {
+	a.refusalCount.Add(1)
+	return ErrOverloaded
 }
 
-// reserveMemory takes size bytes from the budget, waiting up to memoryTimeout.
-func (a *admission) reserveMemory(ctx context.Context, size int) error {
-	if a.tryReserveMemory(size) {
+// reserveMemory takes size bytes from budget, waiting up to memoryTimeout.
+func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64) error {
+	if budget.TryAcquire(size) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 	defer cancel()
-	if a.getBudget(size).Acquire(ctx, int64(size)) != nil {
-		a.refusalCount.Add(1)
-		return ErrOverloaded
+	if budget.Acquire(ctx, size) != nil {
+		return a.refuseRequest()
 	}
 	return nil
 }
 
-// tryReserveMemory is reserveMemory without waiting. It fails while another
-// request waits, so a transfer that reads ahead yields to a new one.
-func (a *admission) tryReserveMemory(size int) bool { return a.getBudget(size).TryAcquire(int64(size)) }
-
-func (a *admission) releaseMemory(size int) { a.getBudget(size).Release(int64(size)) }
-
-// buffer holds a body or a chunk.
+// buffer holds an uploaded body or chunk.
 type buffer struct {
-	data []byte
+	data   []byte
+	budget *semaphore.Weighted // That data is charged to.
 }
 
-// allocateBuffer returns a buffer of at least size bytes, at most object.ChunkSize.
+// findSizeClass returns the smallest i for which minBufferSize<<i holds size bytes.
+func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBufferSize) }
+
+// allocateBuffer returns an upload's first buffer, for size bytes up to object.ChunkSize.
 func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, error) {
-	class := findSizeClass(size)
-	if err := a.reserveMemory(ctx, minBufferSize<<class); err != nil {
+	class, budget := findSizeClass(size), a.smallUploads
+	if size > maxSmallBody {
+		budget = a.largeUploads
+	}
+	if err := a.reserveMemory(ctx, budget, minBufferSize<<class); err != nil {
 		return nil, err
 	}
-	return a.getPooledBuffer(class), nil
+	return a.getPooledBuffer(class, budget), nil
 }
 
-// tryAllocateChunk returns a buffer of object.ChunkSize bytes, or nil if the budget is spent.
+// tryAllocateChunk returns a further buffer of object.ChunkSize bytes, or nil if the budget is spent.
 func (a *admission) tryAllocateChunk() *buffer {
-	if !a.tryReserveMemory(object.ChunkSize) {
+	if !a.pipelines.TryAcquire(object.ChunkSize) {
 		return nil
 	}
-	return a.getPooledBuffer(findSizeClass(object.ChunkSize))
+	return a.getPooledBuffer(findSizeClass(object.ChunkSize), a.pipelines)
 }
 
-func (a *admission) getPooledBuffer(class int) *buffer {
-	if pooled, found := a.pools[class].Get().(*buffer); found {
-		return pooled
+func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
+	pooled, found := a.pools[class].Get().(*buffer)
+	if !found {
+		pooled = &buffer{data: make([]byte, minBufferSize<<class)}
 	}
-	return &buffer{data: make([]byte, minBufferSize<<class)}
+	pooled.budget = budget
+	return pooled
 }
 
 func (a *admission) freeBuffer(freed *buffer) {
-	size := len(freed.data)
-	a.pools[findSizeClass(size)].Put(freed)
-	a.releaseMemory(size)
+	freed.budget.Release(int64(len(freed.data)))
+	a.pools[findSizeClass(len(freed.data))].Put(freed)
 }

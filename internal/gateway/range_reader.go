@@ -22,10 +22,10 @@ type rangeReader struct {
 	offset    int64         // Of that byte in parts[0].
 	remaining int64         // Bytes not yet requested.
 
-	fetches       []chan fetchedChunk // In flight, in order.
-	reservedCount int                 // Chunks reserved in the budget.
-	unread        []byte
-	err           error
+	fetches    []chan fetchedChunk // In flight, in order.
+	extraCount int                 // Chunks reserved in the pipeline budget.
+	unread     []byte
+	err        error
 }
 
 type fetchedChunk struct {
@@ -36,10 +36,10 @@ type fetchedChunk struct {
 // openRangeReader waits for the first chunk, so that the likeliest failures are
 // known before the caller commits to a response.
 func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
-	if err := g.admission.reserveMemory(ctx, object.ChunkSize); err != nil {
+	if err := g.admission.reserveMemory(ctx, g.admission.downloads, object.ChunkSize); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, reservedCount: 1}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fill(); err != nil {
 		_ = r.Close()
@@ -74,10 +74,11 @@ func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
 
 // Close implements io.Closer.
 func (r *rangeReader) Close() error {
-	r.cancel()
-	r.fetches, r.unread, r.err = nil, nil, io.ErrClosedPipe
-	for ; r.reservedCount > 0; r.reservedCount-- {
-		r.gateway.admission.releaseMemory(object.ChunkSize)
+	if r.cancel != nil {
+		r.cancel()
+		r.gateway.admission.downloads.Release(object.ChunkSize)
+		r.gateway.admission.pipelines.Release(int64(r.extraCount) * object.ChunkSize)
+		*r = rangeReader{err: io.ErrClosedPipe}
 	}
 	return nil
 }
@@ -87,18 +88,12 @@ func (r *rangeReader) fill() error {
 	if len(r.unread) > 0 || r.err != nil {
 		return r.err
 	}
-	// The consumed chunk's reservation is returned first, so a waiting request can take it.
-	admission := r.gateway.admission
-	if r.reservedCount > max(len(r.fetches), 1) {
-		admission.releaseMemory(object.ChunkSize)
-		r.reservedCount--
-	}
 	for r.remaining > 0 && len(r.fetches) < maxChunksInFlight {
-		if len(r.fetches) == r.reservedCount {
-			if !admission.tryReserveMemory(object.ChunkSize) {
+		if len(r.fetches) > r.extraCount {
+			if !r.gateway.admission.pipelines.TryAcquire(object.ChunkSize) {
 				break
 			}
-			r.reservedCount++
+			r.extraCount++
 		}
 		r.startFetch()
 	}
@@ -123,8 +118,8 @@ func (r *rangeReader) startFetch() {
 
 	result := make(chan fetchedChunk, 1)
 	r.fetches = append(r.fetches, result)
-	go func() {
-		switch chunk, err := r.gateway.readChunk(r.ctx, r.address, request); {
+	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
+		switch chunk, err := g.readChunk(ctx, address, request); {
 		case err != nil:
 			result <- fetchedChunk{err: err}
 		case int64(len(chunk)) != size:
@@ -132,5 +127,5 @@ func (r *rangeReader) startFetch() {
 		default:
 			result <- fetchedChunk{data: chunk[start : start+length]}
 		}
-	}()
+	}(r.ctx, r.gateway, r.address)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -20,8 +22,11 @@ type Object struct {
 	inline  []byte
 }
 
-// GetInlineBody returns the whole body if Record.Content.IsInline.
-func (o *Object) GetInlineBody() []byte { return o.inline }
+// GetSmallBody returns the whole body if it is small enough to be held outside
+// the memory budget. Any other body is read with OpenRange.
+func (o *Object) GetSmallBody() (body []byte, isSmall bool) {
+	return o.inline, o.Record.Content.IsInline() && len(o.inline) <= maxSmallBody
+}
 
 // OpenRange returns a reader of length bytes from offset, which must lie
 // within the body. It reads ahead, and the caller must close it.
@@ -33,9 +38,28 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 	case length == 0:
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	case content.IsInline():
-		return io.NopCloser(bytes.NewReader(o.inline[offset : offset+length])), nil
+		// The body is in memory already, so waiting for the budget would bound nothing.
+		budget := o.gateway.admission.downloads
+		if !budget.TryAcquire(content.Size) {
+			return nil, o.gateway.admission.refuseRequest()
+		}
+		return &inlineReader{Reader: bytes.NewReader(o.inline[offset : offset+length]), budget: budget, size: content.Size}, nil
 	}
 	return o.gateway.openRangeReader(ctx, o.address, content.Parts, offset, length)
+}
+
+// inlineReader charges an inline body to a budget until it is closed.
+type inlineReader struct {
+	*bytes.Reader
+	budget *semaphore.Weighted
+	size   int64
+}
+
+// Close implements io.Closer.
+func (r *inlineReader) Close() error {
+	r.budget.Release(r.size)
+	r.size = 0
+	return nil
 }
 
 // HeadObject returns the record of a visible object, or ErrNoSuchKey.

@@ -104,10 +104,10 @@ func retryWhileOverloaded(ctx context.Context, transferChunk func() error) error
 // restageBlob copies a staged blob to the other cluster, which became the
 // primary during the upload.
 func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedBody) error {
-	if err := g.admission.reserveMemory(ctx, maxChunksInFlight*object.ChunkSize); err != nil {
+	if err := g.admission.reserveMemory(ctx, g.admission.largeUploads, maxChunksInFlight*object.ChunkSize); err != nil {
 		return err
 	}
-	defer g.admission.releaseMemory(maxChunksInFlight * object.ChunkSize)
+	defer g.admission.largeUploads.Release(maxChunksInFlight * object.ChunkSize)
 	from, to := g.findAddress(body.stagedIn, key), g.findAddress(body.stagedIn.GetPeer(), key)
 	transfers, ctx := errgroup.WithContext(ctx)
 	transfers.SetLimit(maxChunksInFlight)

@@ -130,7 +130,7 @@ func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 		data, errStalled := makeData(object.ChunkSize), errors.New("client stalled")
 		var uploads sync.WaitGroup
 		var refusalCount atomic.Int32
-		for range largeBufferBudget/object.ChunkSize + excess {
+		for range largeUploadBudget/object.ChunkSize + excess {
 			uploads.Go(func() {
 				body := newBody(data, func() error {
 					time.Sleep(2 * memoryTimeout)

@@ -27,12 +27,12 @@ func getObject(r *request) error {
 		return err
 	}
 	selected, err := r.selectContent(&stored.Record)
-	switch {
+	switch body, isSmall := stored.GetSmallBody(); {
 	case err != nil:
 		return err
 	case !selected.isModified || selected.length == 0:
-	case stored.Record.Content.IsInline():
-		r.http.Response.SetBodyRaw(stored.GetInlineBody()[selected.offset:][:selected.length])
+	case isSmall:
+		r.http.Response.SetBodyRaw(body[selected.offset:][:selected.length])
 	default:
 		reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
 		if err != nil {

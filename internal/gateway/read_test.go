@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"io"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+func TestStalledDownloadsAreBoundedAndStarveNoUpload(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		data := makeData(3 * object.ChunkSize)
+		requireValue(h.putData("chunked", data, Condition{}))
+		requireValue(h.putData("inline", data[:object.ChunkSize], Condition{}))
+		open := func(name string) (io.ReadCloser, error) {
+			stored := requireValue(h.GetObject(h.ctx, h.bucket, name))
+			return stored.OpenRange(h.ctx, 0, stored.Record.Content.Size)
+		}
+		var readers []io.ReadCloser
+		for range downloadBudget / object.ChunkSize / 2 {
+			readers = append(readers, requireValue(open("chunked")), requireValue(open("inline")))
+		}
+		h.requireError(getError(open("chunked")), ErrOverloaded)
+		h.requireError(getError(open("inline")), ErrOverloaded)
+
+		requireValue(h.putData("new", data, Condition{}))
+		h.requireError(readers[0].Close(), nil)
+		h.requireRange("new", data, 0, len(data))
+		for _, reader := range readers {
+			h.requireError(reader.Close(), nil)
+		}
+	})
+}

@@ -11,9 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// rateWindow is the period over which rates are averaged.
-const rateWindow = 3 * time.Second
-
 // accounts holds the sums of a cluster's shard accounts, by epoch.
 type accounts map[object.Epoch]shard.Account
 
@@ -42,35 +39,17 @@ type rateSample struct {
 	accounts accounts
 }
 
-// rateEstimator remembers the recent samples of each cluster.
-type rateEstimator struct {
-	samples map[topology.Site][]rateSample
-}
-
-// addSample returns the newest earlier sample that is at least rateWindow old,
-// or else the oldest one, which may be sample itself.
-func (r *rateEstimator) addSample(cluster topology.Site, sample rateSample) rateSample {
-	if r.samples == nil {
-		r.samples = map[topology.Site][]rateSample{}
-	}
-	samples := append(r.samples[cluster], sample)
-	for len(samples) > 1 && sample.takenAt.Sub(samples[1].takenAt) >= rateWindow {
-		samples = samples[1:]
-	}
-	r.samples[cluster] = samples
-	return samples[0]
-}
-
 // fillBacklog sets the backlog fields of status, which stay unknown unless every shard has reported.
-func fillBacklog(status *ClusterStatus, taken *snapshot, cluster topology.Site, rates *rateEstimator) {
+func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Site) {
 	status.BacklogByEpoch = []EpochBacklog{}
 	if len(status.UnknownShards) > 0 {
-		delete(rates.samples, cluster)
 		return
 	}
+	taken := recent[len(recent)-1]
 	shards := taken.shards[cluster]
+	oldestComplete := recent[slices.IndexFunc(recent, func(s *snapshot) bool { return len(s.shards[cluster]) == len(shards) })]
+	earlier := rateSample{takenAt: oldestComplete.takenAt, accounts: sumAccounts(oldestComplete.shards[cluster])}
 	current := rateSample{takenAt: taken.takenAt, accounts: sumAccounts(shards)}
-	earlier := rates.addSample(cluster, current)
 
 	shipped := object.Epoch(math.MaxUint32).GetEndVersion()
 	age, ageByEpoch := 0.0, map[object.Epoch]float64{}

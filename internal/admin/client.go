@@ -35,7 +35,8 @@ type Client struct {
 	nodes      []topology.Node
 	deployment *deployment // The newest that any node has reported.
 	latest     *snapshot
-	rates      rateEstimator
+	// recent holds the snapshots of GetStatus from which rates are derived, oldest first.
+	recent []*snapshot
 }
 
 // Dial returns a client that authenticates with the operator certificate of
@@ -83,7 +84,7 @@ type answer struct {
 }
 
 type shardState struct {
-	shardReport
+	ShardReport
 	leader topology.NodeID
 }
 
@@ -181,7 +182,7 @@ func newSnapshot(current *deployment, answers map[topology.NodeID]answer) *snaps
 				status.Shipped, status.IsCopying = object.Version{}, true
 			}
 			// If the leadership moved during the round, either report is current enough.
-			s.shards[cluster][report.ID] = shardState{shardReport: report, leader: node.ID}
+			s.shards[cluster][report.ID] = shardState{ShardReport: report, leader: node.ID}
 		}
 	}
 	return s

@@ -94,11 +94,13 @@ type nodeReport struct {
 	Deployment *deployment `json:",omitempty"`
 	Role       control.Role
 	Usage      NodeUsage
+	Traffic    trafficCounters
 	// Shards lists the shards whose leadership a quorum confirmed during the request.
-	Shards []shardReport
+	Shards []ShardReport
 }
 
-type shardReport struct {
+// ShardReport is the state of a shard at its leader.
+type ShardReport struct {
 	ID                topology.ShardID
 	Status            shard.Status
 	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
@@ -28,7 +29,9 @@ type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
 	Control   Control
-	// Repair ships the record of key to the other cluster. It is nil on a witness.
+	// GetS3Statistics and Repair are nil on a witness.
+	GetS3Statistics func() s3.Statistics
+	// Repair ships the record of key to the other cluster.
 	Repair     func(ctx context.Context, id topology.ShardID, key object.Key) error
 	IsDiskFull func() bool
 	Now        func() time.Time
@@ -116,21 +119,14 @@ func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledSha
 }
 
 func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request reportRequest) (*nodeReport, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportConfirmationTimeout)
-	defer cancel()
-	report := &nodeReport{Usage: s.getUsage()}
-	for _, led := range confirmLeadership(ctx, s.options.Host.ListGroups()...) {
-		status, err := led.GetStatus()
-		if err != nil {
-			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
-		}
-		entry := shardReport{ID: led.id, Status: status}
-		if status.OldestChange.Time != 0 {
-			entry.BacklogAgeSeconds = max(0, s.options.Now().Sub(time.UnixMilli(status.OldestChange.Time)).Seconds())
-		}
-		report.Shards = append(report.Shards, entry)
+	shards, err := s.ListLedShards(ctx)
+	if err != nil {
+		return nil, err
 	}
-	report.Role = s.options.Control.GetRole().Role
+	report := &nodeReport{Role: s.options.Control.GetRole().Role, Usage: s.GetUsage(), Shards: shards}
+	if s.options.GetS3Statistics != nil {
+		report.Traffic = sumOperations(s.options.GetS3Statistics().Operations)
+	}
 	configuration := s.options.Control.GetConfiguration()
 	if request.KnownRevision == nil || getRevision(configuration).isAfter(*request.KnownRevision) {
 		report.Deployment = describeDeployment(configuration)
@@ -138,7 +134,27 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 	return report, nil
 }
 
-func (s *Server) getUsage() NodeUsage {
+// ListLedShards reports the shards for which a quorum confirms this node's leadership.
+func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportConfirmationTimeout)
+	defer cancel()
+	var reports []ShardReport
+	for _, led := range confirmLeadership(ctx, s.options.Host.ListGroups()...) {
+		status, err := led.GetStatus()
+		if err != nil {
+			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
+		}
+		report := ShardReport{ID: led.id, Status: status}
+		if status.OldestChange.Time != 0 {
+			report.BacklogAgeSeconds = max(0, s.options.Now().Sub(time.UnixMilli(status.OldestChange.Time)).Seconds())
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// GetUsage describes this node's replicas and resources.
+func (s *Server) GetUsage() NodeUsage {
 	usage := NodeUsage{IsDiskFull: s.options.IsDiskFull()}
 	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
 	for _, group := range s.options.Host.ListGroups() {

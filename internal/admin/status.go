@@ -3,10 +3,18 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Rates are averaged over rateWindow, or over the time since the previous
+// GetStatus if that is longer but within maxRateWindow.
+const (
+	rateWindow    = 2 * time.Second
+	maxRateWindow = time.Minute
 )
 
 // Status describes a deployment. A nil pointer, null in JSON, is an unknown value.
@@ -37,6 +45,9 @@ type ClusterStatus struct {
 	// DegradedShards counts the shards with a replica on an unreachable node.
 	DegradedShards int  `json:"degraded_shards"`
 	Rebuilding     bool `json:"rebuilding"`
+
+	// Traffic needs an earlier GetStatus on the same Client.
+	Traffic *Traffic `json:"traffic"`
 
 	Backlog
 	// BacklogByEpoch has an entry for each epoch with unshipped changes. Epoch 0
@@ -98,7 +109,11 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return buildStatus(taken, &c.rates), nil
+	c.recent = append(c.recent, taken)
+	for len(c.recent) > 1 && (time.Since(c.recent[1].takenAt) >= rateWindow || taken.takenAt.Sub(c.recent[0].takenAt) > maxRateWindow) {
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
+	return buildStatus(c.recent), nil
 }
 
 // IsSettled reports whether every earlier epoch is drained and both backlogs are known to be empty.
@@ -111,7 +126,9 @@ func (s *Status) IsSettled() bool {
 	return len(s.UndrainedEpochs) == 0
 }
 
-func buildStatus(taken *snapshot, rates *rateEstimator) *Status {
+// buildStatus describes the last of the recent snapshots.
+func buildStatus(recent []*snapshot) *Status {
+	taken := recent[len(recent)-1]
 	current := taken.deployment
 	epochs := control.Configuration{Epochs: current.Epochs}
 	status := &Status{
@@ -129,7 +146,8 @@ func buildStatus(taken *snapshot, rates *rateEstimator) *Status {
 	}
 	for _, cluster := range topology.Clusters {
 		status.Clusters[cluster] = buildClusterStatus(taken, cluster)
-		fillBacklog(status.Clusters[cluster], taken, cluster, rates)
+		fillBacklog(status.Clusters[cluster], recent, cluster)
+		status.Clusters[cluster].Traffic = measureTraffic(recent[0], taken, cluster)
 	}
 	return status
 }

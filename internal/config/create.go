@@ -94,7 +94,7 @@ func (f *File) createCertificates() error {
 	}
 	err = errors.Join(authority.Save(directory), authority.SaveIdentity(directory, pki.Operator))
 	for _, node := range f.Nodes {
-		err = errors.Join(err, authority.SaveIdentity(directory, node.Name.String()))
+		err = errors.Join(err, authority.SaveIdentity(directory, node.Name.String(), node.getAdminHost()))
 	}
 	if f.S3.CertificateFile != "" {
 		err = errors.Join(err, authority.SaveServer(directory, s3Identity, f.listS3Hosts()))
@@ -129,7 +129,7 @@ func (f *File) AddNode(node Node) error {
 	if err != nil {
 		return fmt.Errorf("certificate_directory: %w", err)
 	}
-	if err := authority.SaveIdentity(f.GetCertificateDirectory(), node.Name.String()); err != nil {
+	if err := authority.SaveIdentity(f.GetCertificateDirectory(), node.Name.String(), node.getAdminHost()); err != nil {
 		return err
 	}
 	if err := updated.Save(); err != nil {
@@ -137,4 +137,10 @@ func (f *File) AddNode(node Node) error {
 	}
 	f.Nodes = updated.Nodes
 	return nil
+}
+
+// getAdminHost returns the host of admin_address, which Validate has checked.
+func (n Node) getAdminHost() string {
+	host, _, _ := net.SplitHostPort(n.AdminAddress)
+	return host
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/coordinator"
@@ -69,9 +68,9 @@ func Start(options Options) (*Node, error) {
 
 func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, directory: options.Config.GetDataDirectory(options.ID)}
-	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3}
+	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers}
+		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -217,19 +216,8 @@ func (n *Node) startDataPath() error {
 	return nil
 }
 
-// joinPeers registers the last handlers, starts to renew the lease and accepts peer connections.
+// joinPeers starts to renew the lease and accepts peer connections.
 func (n *Node) joinPeers() error {
-	adminOptions := admin.ServerOptions{
-		Transport:  n.transport,
-		Host:       n.host,
-		Control:    n.control,
-		IsDiskFull: n.log.IsFull,
-		Now:        n.options.Now,
-	}
-	if service := n.replication.Load(); service != nil {
-		adminOptions.Repair = service.Repair
-	}
-	admin.NewServer(adminOptions)
 	n.stopLater(coordinator.Start(coordinator.Options{Node: n.options.ID, Client: n.control, Host: n.host, Logger: n.options.Logger}).Close)
 	return n.transport.Listen(n.self.PeerAddress)
 }

@@ -1,7 +1,7 @@
 // Package pki issues and loads the certificates of a deployment.
 //
-// An identity is a node name or Operator. Its certificate carries it as the common name and as the
-// only DNS name, so a client verifies a node by setting ServerName to the node's name.
+// An identity is a node name or Operator. Its certificate carries it as the common name and as a
+// DNS name, so a client verifies a node by setting ServerName to the node's name.
 package pki
 
 import (
@@ -63,13 +63,15 @@ func newMutualTLS(certificate tls.Certificate, roots *x509.CertPool) *tls.Config
 	}
 }
 
-func (a *Authority) issueIdentity(identity string) (tls.Certificate, error) {
-	return createCertificate(&x509.Certificate{
+func (a *Authority) issueIdentity(identity string, hosts ...string) (tls.Certificate, error) {
+	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity},
 		DNSNames:    []string{identity},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, &a.certificate)
+	}
+	addHosts(template, hosts)
+	return createCertificate(template, &a.certificate)
 }
 
 // issueServer issues an HTTPS certificate, which cannot authenticate a client.
@@ -79,6 +81,11 @@ func (a *Authority) issueServer(name string, hosts []string) (tls.Certificate, e
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
+	addHosts(template, hosts)
+	return createCertificate(template, &a.certificate)
+}
+
+func addHosts(template *x509.Certificate, hosts []string) {
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -86,7 +93,6 @@ func (a *Authority) issueServer(name string, hosts []string) (tls.Certificate, e
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return createCertificate(template, &a.certificate)
 }
 
 // createCertificate generates a key and signs template with issuer, or with that key if issuer is nil.

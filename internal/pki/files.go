@@ -29,8 +29,9 @@ func (a *Authority) Save(directory string) error {
 }
 
 // SaveIdentity issues a mutual TLS certificate for identity and writes it to directory.
-func (a *Authority) SaveIdentity(directory, identity string) error {
-	certificate, err := a.issueIdentity(identity)
+// The certificate also serves HTTPS on hosts.
+func (a *Authority) SaveIdentity(directory, identity string, hosts ...string) error {
+	certificate, err := a.issueIdentity(identity, hosts...)
 	if err != nil {
 		return err
 	}

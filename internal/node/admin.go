@@ -1,0 +1,41 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/admin/console"
+	"github.com/epochstore/epochstore/internal/admin/metrics"
+)
+
+// serveAdmin answers the operator's commands, and serves the console and the metrics on admin_address.
+func (n *Node) serveAdmin() error {
+	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, IsDiskFull: n.log.IsFull, Now: n.options.Now}
+	if n.s3 != nil {
+		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics
+	}
+	server := admin.NewServer(options)
+
+	listener, err := n.options.ListenClient(n.self.AdminAddress)
+	if err != nil {
+		return fmt.Errorf("admin_address of node %s: %w", n.options.ID, err)
+	}
+	n.closeLater(console.Start(listener, console.Options{
+		Password:    n.options.Config.Console.Password,
+		GetStatus:   admin.NewClient(n.transport, n.control.GetConfiguration().Nodes).GetStatus,
+		Certificate: n.options.TLS.Certificates[0],
+		Logger:      n.options.Logger,
+		Metrics: metrics.NewHandler(metrics.Sources{
+			Admin:       server,
+			Control:     n.control,
+			Host:        n.host,
+			Log:         n.log,
+			Store:       n.store,
+			Transport:   n.transport,
+			Gateway:     n.gateway,
+			Replication: n.replication.Load(),
+			S3:          n.s3,
+		}),
+	}).Close)
+	return nil
+}

@@ -3,6 +3,7 @@ package s3
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -61,11 +62,13 @@ func (s *Server) handleExpectation(http *fasthttp.RequestCtx) int {
 func (s *Server) handleParseError(http *fasthttp.RequestCtx, cause error) {
 	r := s.acquireRequest(http)
 	defer s.releaseRequest(r)
-	err := s3error.New(s3error.InvalidRequest, "The request is not valid HTTP/1.1, or it ends early.")
+	err := s3error.New(s3error.InvalidRequest, "The request is not valid HTTP/1.1.")
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
 		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "The request line and headers exceed %d bytes.", maxHeaderSize)
 	} else if errors.Is(cause, os.ErrDeadlineExceeded) {
 		err = newTimeoutError(s.options.ClientTimeout)
+	} else if errors.Is(cause, io.ErrUnexpectedEOF) {
+		err = s3error.New(s3error.IncompleteBody, "The body ends early.")
 	}
 	getConnection(http).hasUnreadBody.Store(err.Code != s3error.RequestTimeout)
 	r.sendError(err)

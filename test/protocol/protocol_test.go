@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/testcluster"
+)
+
+// TestProtocol runs the checks that inject no fault. They share one deployment,
+// and each has its own bucket.
+func TestProtocol(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
+	for _, check := range []struct {
+		name string
+		run  func(client)
+	}{
+		{"Sizes", checkSizes},
+		{"StoredHeaders", checkStoredHeaders},
+		{"ConditionalReads", checkConditionalReads},
+		{"ConditionalWrites", checkConditionalWrites},
+		{"Copy", checkCopy},
+		{"SelfCopy", checkSelfCopy},
+		{"Tagging", checkTagging},
+		{"DeleteObjects", checkDeleteObjects},
+		{"UnusualKeys", checkUnusualKeys},
+		{"Listing", checkListing},
+		{"Multipart", checkMultipart},
+		{"MultipartChecksums", checkMultipartChecksums},
+		{"Checksums", checkChecksums},
+		{"BadBodies", checkBadBodies},
+		{"Limits", checkLimits},
+		{"ExpectContinue", checkExpectContinue},
+		{"PresignedURLs", checkPresignedURLs},
+		{"FormUploads", checkFormUploads},
+		{"CORS", checkCORS},
+		{"VirtualHost", checkVirtualHost},
+		{"Buckets", checkBuckets},
+		{"DeleteBucketRace", checkDeleteBucketRace},
+		{"Permissions", checkPermissions},
+		{"Grants", checkGrants},
+		{"KeyRotation", checkKeyRotation},
+	} {
+		t.Run(check.name, func(t *testing.T) { check.run(newClient(t, cluster)) })
+	}
+}

@@ -76,7 +76,7 @@ func (c *Cluster) createDeployment() (listener net.Listener, err error) {
 		return nil, fmt.Errorf("the node count is %d, expected %d to %d", nodeCount, config.MinFailureDomains, maxNodeCount)
 	}
 	if c.options.BasePort == 0 {
-		listener, err = reserveFreePorts(nodeCount)
+		listener, err = ReserveFreePorts(nodeCount)
 	} else {
 		listener, err = reservePorts(c.options.BasePort, nodeCount)
 	}

@@ -3,11 +3,11 @@ package devcluster
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 
+	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -42,23 +42,22 @@ func replaceDirectory(destination, source string) error {
 	return os.CopyFS(destination, os.DirFS(source))
 }
 
+// GetSegmentDirectory returns the directory of the log of node id.
+func (c *Cluster) GetSegmentDirectory(id topology.NodeID) string {
+	return filepath.Join(c.GetConfig().GetDataDirectory(id), node.LogDirectory)
+}
+
 // CorruptDisk inverts one byte, chosen by seed, in the log of node id.
 func (c *Cluster) CorruptDisk(id topology.NodeID, seed uint64) error {
 	c.KillNode(id)
-	var paths []string
-	root := filepath.Join(c.GetConfig().GetDataDirectory(id), "replicas", "log")
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return err
-	})
+	entries, err := os.ReadDir(c.GetSegmentDirectory(id))
 	if err != nil {
 		return err
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
-	for _, index := range random.Perm(len(paths)) {
-		if isCorrupted, err := corruptFile(paths[index], random); isCorrupted || err != nil {
+	for _, index := range random.Perm(len(entries)) {
+		path := filepath.Join(c.GetSegmentDirectory(id), entries[index].Name())
+		if isCorrupted, err := corruptFile(path, random); isCorrupted || err != nil {
 			return err
 		}
 	}

@@ -65,7 +65,9 @@ func checkPortIsFree(port int) error {
 	return listener.Close()
 }
 
-func reserveFreePorts(nodeCount int) (listener net.Listener, err error) {
+// ReserveFreePorts finds a free block of ports for nodeCount nodes per cluster. The returned listener
+// holds the first port, and reserves the block while it is open.
+func ReserveFreePorts(nodeCount int) (listener net.Listener, err error) {
 	for _, block := range rand.Perm(freeBlockCount) {
 		if listener, err = reservePorts(firstFreePort+block*portBlockSize, nodeCount); err == nil {
 			return listener, nil

@@ -25,8 +25,9 @@ const (
 	identityFile = "identity.json"
 	// replicaDirectory holds the log and the rows, which are valid only together.
 	replicaDirectory = "replicas"
-	logDirectory     = replicaDirectory + "/log"
-	rowDirectory     = replicaDirectory + "/rows"
+	// LogDirectory holds the segments of the log.
+	LogDirectory = replicaDirectory + "/log"
+	rowDirectory = replicaDirectory + "/rows"
 )
 
 // identity is stamped on a data directory at its first use.

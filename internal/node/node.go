@@ -91,7 +91,7 @@ func (n *Node) openStorage() error {
 
 	n.log, err = segmentlog.Open(segmentlog.Options{
 		FS:          options.FS,
-		Directory:   options.FS.PathJoin(n.directory, logDirectory),
+		Directory:   options.FS.PathJoin(n.directory, LogDirectory),
 		OnFatal:     options.OnFatal,
 		SegmentSize: options.SegmentSize,
 	})

@@ -3,6 +3,7 @@ package testcluster
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -19,6 +20,13 @@ type Status struct {
 		BacklogObjects *int `json:"backlog_objects"` // Nil if unknown.
 	} `json:"clusters"`
 	UndrainedEpochs []object.Epoch `json:"undrained_epochs"`
+	Nodes           []NodeStatus   `json:"nodes"`
+}
+
+// NodeStatus is an element of Status.Nodes.
+type NodeStatus struct {
+	IsReachable        bool `json:"is_reachable"`
+	RecoveringReplicas int  `json:"recovering_replicas"`
 }
 
 // GetBacklog returns the number of objects that cluster has yet to ship, or -1 if it is unknown.
@@ -72,6 +80,16 @@ func (c *Cluster) WaitUntilDrained() {
 		status := c.GetStatus()
 		return status.GetBacklog(topology.ClusterA) == 0 && status.GetBacklog(topology.ClusterB) == 0 &&
 			len(status.UndrainedEpochs) == 0
+	})
+}
+
+// WaitUntilHealthy returns when every member is reachable and none of its replicas is recovering.
+func (c *Cluster) WaitUntilHealthy() {
+	c.t.Helper()
+	c.WaitUntil("every node is healthy", func() bool {
+		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node NodeStatus) bool {
+			return !node.IsReachable || node.RecoveringReplicas > 0
+		})
 	})
 }
 

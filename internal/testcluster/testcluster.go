@@ -4,10 +4,7 @@ package testcluster
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
-	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"strings"
@@ -15,11 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-
 	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -123,41 +116,4 @@ func (c *Cluster) RunCommand(arguments ...string) string {
 		c.t.Fatal(err)
 	}
 	return output
-}
-
-// NewTransport returns an HTTP transport that trusts the cluster's certificate authority.
-func (c *Cluster) NewTransport() *http.Transport {
-	c.t.Helper()
-	roots, err := pki.LoadRoots(c.GetConfig().GetCertificateDirectory())
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	transport := &http.Transport{
-		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
-		MaxIdleConnsPerHost: 64,
-		DisableCompression:  true,
-	}
-	c.t.Cleanup(transport.CloseIdleConnections)
-	return transport
-}
-
-// NewClient returns an S3 client of the root user for endpoint. It does not retry.
-func (c *Cluster) NewClient(endpoint string) *minio.Client {
-	c.t.Helper()
-	address, err := url.Parse(endpoint)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	file := c.GetConfig()
-	client, err := minio.New(address.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(file.Root.AccessKey, file.Root.SecretKey, ""),
-		Secure:     address.Scheme == "https",
-		Region:     file.S3.Region,
-		Transport:  c.NewTransport(),
-		MaxRetries: 1,
-	})
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	return client
 }

@@ -118,10 +118,7 @@ func TestStandbyOutageDoesNotBlockPrimary(t *testing.T) {
 			writtenKeys[operation.Key] = true
 		}
 	}
-	f.WaitUntil("the backlog of a is known", func() bool { return f.GetStatus().GetBacklog(clusterA) >= 0 })
-	if backlog := f.GetStatus().GetBacklog(clusterA); backlog != len(writtenKeys) {
-		t.Errorf("the backlog of a is %d, expected one entry for each of %d written keys", backlog, len(writtenKeys))
-	}
+	f.requireBacklog(clusterA, len(writtenKeys))
 	f.BootCluster(clusterB)
 	f.CheckHistory(traffic.driver)
 }

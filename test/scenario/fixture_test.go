@@ -42,8 +42,13 @@ type fixture struct {
 // startFixture starts a deployment that fails over only on command, so that a test sets the order of events.
 func startFixture(t *testing.T) *fixture {
 	t.Helper()
+	return startFixtureWithOptions(t, devcluster.Options{ManualFailover: true})
+}
+
+func startFixtureWithOptions(t *testing.T, options devcluster.Options) *fixture {
+	t.Helper()
 	t.Parallel()
-	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
+	cluster := testcluster.Start(t, options)
 	f := &fixture{Cluster: cluster, t: t, clients: map[topology.Site]*minio.Client{}, transport: cluster.NewTransport()}
 	for _, site := range topology.Clusters {
 		f.clients[site] = cluster.NewClient(cluster.GetEndpoints(site)[0])
@@ -160,6 +165,20 @@ func (f *fixture) requireConvergence(expected map[string]objectState) {
 		}
 	}
 	f.RunCommand("verify")
+}
+
+// requireBacklog checks the backlog of site after unshipped changes to objectCount objects. An object
+// has a second entry if it changes while an offer of it is outstanding.
+func (f *fixture) requireBacklog(site topology.Site, objectCount int) {
+	f.t.Helper()
+	var backlog int
+	f.WaitUntil("the backlog is known", func() bool {
+		backlog = f.GetStatus().GetBacklog(site)
+		return backlog >= 0
+	})
+	if backlog < objectCount || backlog > 2*objectCount {
+		f.t.Fatalf("the backlog of %s is %d, expected one or two entries for each of %d objects", site, backlog, objectCount)
+	}
 }
 
 // requireRefusal checks that site refuses an upload with status 503.

@@ -65,9 +65,7 @@ func TestRacesResolveInVersionOrder(t *testing.T) {
 		for _, race := range races {
 			f.applyChanges(clusterA, race.key, race.unshipped...)
 		}
-		if backlog := f.GetStatus().GetBacklog(clusterA); backlog != len(races) {
-			t.Fatalf("the backlog of a is %d, expected %d", backlog, len(races))
-		}
+		f.requireBacklog(clusterA, len(races))
 		f.StopCluster(clusterA)
 		f.FailOver(clusterB)
 

@@ -1,7 +1,11 @@
 package scenario
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -10,18 +14,6 @@ import (
 )
 
 // These tests cover replication defects that other object stores have had.
-
-// restartNodes gracefully restarts the nodes at sites, one at a time.
-func (f *fixture) restartNodes(sites ...topology.Site) {
-	f.t.Helper()
-	for _, id := range f.ListNodes(sites...) {
-		f.RequireNoError(f.TerminateNode(f.NewContext(), id))
-		f.RequireNoError(f.StartNode(id))
-		if id.GetSite() != topology.Witness {
-			f.RequireNoError(f.WaitUntilLive(f.NewContext(), id.GetSite()))
-		}
-	}
-}
 
 func TestPendingDeletesResumeAfterRollingRestarts(t *testing.T) {
 	f := startFixture(t)
@@ -41,6 +33,72 @@ func TestPendingDeletesResumeAfterRollingRestarts(t *testing.T) {
 		t.Fatalf("the standby has %+v before the link heals, expected the object", state)
 	}
 	f.HealLink()
+	f.requireConvergence(expected)
+}
+
+func TestRepeatedChangesCoalesceInBacklog(t *testing.T) {
+	f := startFixture(t)
+	f.CutLink()
+	for index := range 100 {
+		f.applyChanges(clusterA, "hot", uploadObject(fmt.Sprint(index)), setTag(fmt.Sprint(index)))
+	}
+	f.requireBacklog(clusterA, 1)
+	f.HealLink()
+	f.requireConvergence(map[string]objectState{"hot": {body: "99", tag: "99"}})
+}
+
+// replaceOnDisk overwrites the start of text with replacement in the log of node id.
+func (f *fixture) replaceOnDisk(id topology.NodeID, text, replacement string) {
+	f.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(f.GetSegmentDirectory(id), "*"))
+	f.RequireNoError(err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		f.RequireNoError(err)
+		if offset := bytes.Index(content, []byte(text)); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			f.RequireNoError(err)
+			_, err = file.WriteAt([]byte(replacement), int64(offset))
+			f.RequireNoError(errors.Join(err, file.Close()))
+			return
+		}
+	}
+	f.t.Fatalf("the log of node %s does not contain %q", id, text)
+}
+
+func TestUnshippableObjectStallsNoOther(t *testing.T) {
+	const intact, corrupt = "the intact marker", "a corrupt marker!"
+	f := startFixture(t)
+	f.CutLink()
+	damaged := objectState{body: intact + strings.Repeat("d", videoSize)}
+	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
+	// The videos follow it in the backlog, and evict it from the nodes' caches.
+	expected := map[string]objectState{}
+	f.uploadVideos(clusterA, expected)
+	for index := range 30 {
+		key := fmt.Sprint("photo", index)
+		f.applyChanges(clusterA, key, uploadObject(key))
+		expected[key] = objectState{body: key}
+	}
+	for _, id := range f.ListNodes(clusterA) {
+		f.replaceOnDisk(id, intact, corrupt)
+	}
+
+	f.HealLink()
+	f.WaitUntil("only one object is unshipped", func() bool { return f.GetStatus().GetBacklog(clusterA) == 1 })
+	for key, expectedState := range expected {
+		if f.readState(clusterB, key) != expectedState {
+			t.Errorf("key %q has not reached b", key)
+		}
+	}
+	if state := f.readState(clusterB, "damaged"); state != (objectState{}) {
+		t.Errorf("b has the object whose every replica is corrupt: %+.40v", state)
+	}
+
+	for _, id := range f.ListNodes(clusterA) {
+		f.replaceOnDisk(id, corrupt, intact)
+	}
+	expected["damaged"] = damaged
 	f.requireConvergence(expected)
 }
 

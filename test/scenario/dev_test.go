@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/testcluster"
+)
+
+// shell runs command lines as a user types them, with $D set to a directory whose name needs quoting.
+type shell struct {
+	t         *testing.T
+	directory string
+}
+
+func newShell(t *testing.T) shell {
+	t.Parallel()
+	return shell{t, filepath.Join(t.TempDir(), "user's cluster")}
+}
+
+func (s shell) newCommand(line string) *exec.Cmd {
+	command := exec.Command("sh", "-ec", line)
+	command.Env = append(os.Environ(), "D="+s.directory,
+		"PATH="+filepath.Dir(testcluster.GetBinary(s.t))+string(os.PathListSeparator)+os.Getenv("PATH"))
+	return command
+}
+
+func (s shell) runLine(line string) string {
+	s.t.Helper()
+	output, err := s.newCommand(line).CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("%s: %v\n%s", line, err, output)
+	}
+	return string(output)
+}
+
+func (s shell) requireFailure(line, expected string) {
+	s.t.Helper()
+	if output, err := s.newCommand(line).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		s.t.Errorf("%s: error %v, output %q; expected a failure with %q", line, err, output, expected)
+	}
+}
+
+// startLine starts line, which must exec its command, and waits for an output line that contains marker.
+func (s shell) startLine(line, marker string) *exec.Cmd {
+	s.t.Helper()
+	command := s.newCommand(line)
+	pipe, err := command.StderrPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	var output strings.Builder
+	for scanner := bufio.NewScanner(pipe); scanner.Scan(); output.WriteString(scanner.Text() + "\n") {
+		if strings.Contains(scanner.Text(), marker) {
+			go func() { _, _ = io.Copy(io.Discard, pipe) }()
+			return command
+		}
+	}
+	s.t.Fatalf("%s ended without printing %q:\n%s", line, marker, &output)
+	return nil
+}
+
+// stopClusterAtExit runs dev down when the test ends, even if the test process is killed.
+func (s shell) stopClusterAtExit() {
+	command := s.newCommand(`read -r _ || epochstore dev down --dir "$D"`)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	pipe, err := command.StdinPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(func() {
+		if err := errors.Join(pipe.Close(), command.Wait()); err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+// countProcesses returns the number of processes whose arguments name the directory.
+func (s shell) countProcesses() int {
+	return strings.Count(s.runLine("ps -A -ww -o args="), s.directory)
+}
+
+func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
+	s := newShell(t)
+	s.requireFailure(`epochstore dev up --dir "$D" --nodes 2 --detach`, "node count is 2")
+	s.stopClusterAtExit()
+	s.runLine(`epochstore dev up --dir "$D" --nodes 3 --https --manual-failover --detach`)
+	if count := s.countProcesses(); count != 8 {
+		t.Errorf("%d processes run, expected 6 nodes, the witness and the supervisor", count)
+	}
+	s.requireFailure(`epochstore dev up --dir "$D" --detach`, "already running")
+	s.requireFailure(`epochstore dev fault --dir "$D" kill-node a 3`, "expected 0 to 2")
+	s.requireFailure(`epochstore dev fault --dir "$D" stop-cluster c`, `site "c"`)
+	s.requireFailure(`epochstore dev fault --dir "$D" no-such-fault`, "unknown command")
+
+	const loadEnvironment = `eval "$(epochstore dev env --dir "$D")"; `
+	file, err := config.Load(s.runLine(loadEnvironment + `printf %s "$EPOCHSTORE_CONFIG"`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := testcluster.NewClient(t, file, s.runLine(loadEnvironment+`printf %s "$AWS_ENDPOINT_URL"`))
+	if err := client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	uploadEmptyObject := func(key string) {
+		if _, err := client.PutObject(t.Context(), bucket, key, strings.NewReader(""), 0, minio.PutObjectOptions{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	uploadEmptyObject("on a")
+	s.runLine(loadEnvironment + `epochstore dev fault --dir "$D" isolate-cluster a
+		epochstore dev fault --dir "$D" set-clock-offset b -600
+		epochstore failover --to b`)
+	uploadEmptyObject("on b")
+	s.runLine(`epochstore dev fault --dir "$D" pause-node a 1; epochstore dev down --dir "$D"`)
+	if count := s.countProcesses(); count != 0 {
+		t.Errorf("%d processes remain after dev down", count)
+	}
+	s.requireFailure(`epochstore dev fault --dir "$D" cut-link`, "not running")
+	s.requireFailure(`epochstore dev up --dir "$D" --nodes 4`, "other settings")
+
+	s.runLine(`epochstore dev up --dir "$D" --detach`)
+	stored, err := client.StatObject(t.Context(), bucket, "on b", minio.StatObjectOptions{})
+	if err != nil || time.Since(stored.LastModified) < 600*time.Second {
+		t.Errorf("after a restart, the object has Last-Modified %v and error %v; expected the clock of b", stored.LastModified, err)
+	}
+}
+
+func TestNoProcessOutlivesSupervisor(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			s := newShell(t)
+			supervisor := s.startLine(`exec epochstore dev up --dir "$D" --nodes 3`, "Ctrl-C")
+			s.runLine(`epochstore dev fault --dir "$D" pause-node b 0`)
+			if err := supervisor.Process.Signal(signal); err != nil {
+				t.Fatal(err)
+			}
+			if err := supervisor.Wait(); err != nil && signal == syscall.SIGINT {
+				t.Errorf("dev up after SIGINT: %v", err)
+			}
+			for deadline := time.Now().Add(testcluster.Timeout); s.countProcesses() > 0; time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("%d processes remain", s.countProcesses())
+				}
+			}
+		})
+	}
+}

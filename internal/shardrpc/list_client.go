@@ -74,9 +74,9 @@ func mergePages(replies []*listReply) (entries []ListEntry, hasMore bool) {
 // collectPages returns replies that together cover every shard of cluster.
 func (r *Router) collectPages(ctx context.Context, cluster topology.Site, query ListQuery, limitsToShare bool) ([]*listReply, error) {
 	routes := r.routes[cluster]
-	pending := make([]*route, len(routes))
+	pending := make([]*route, 0, len(routes))
 	for index := range routes {
-		pending[index] = &routes[index]
+		pending = append(pending, &routes[index])
 	}
 	var replies []*listReply
 	deadline := getDeadline(ctx)

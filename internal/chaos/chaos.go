@@ -32,6 +32,10 @@ const (
 	maxReplyDelay = time.Second
 )
 
+// segmentSizes has the default, and sizes at which a short run also checkpoints,
+// truncates its logs, sends snapshots and compacts.
+var segmentSizes = [...]int{0, 64 << 10, 256 << 10, 1 << 20}
+
 // Options configures Run.
 type Options struct {
 	Seed uint64
@@ -49,7 +53,7 @@ type Result struct {
 	NodeCount int            `json:"nodes_per_cluster"`
 	Faults    []string       `json:"faults"`
 	Report    history.Report `json:"report"`
-	// Failure describes a crash or a deployment that did not recover.
+	// Failure describes a crash, a deployment that did not recover, or a failed final comparison.
 	Failure string `json:"failure,omitempty"`
 }
 
@@ -77,6 +81,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		Directory:      filepath.Join(options.Directory, "cluster"),
 		NodeCount:      result.NodeCount,
 		Binary:         options.Binary,
+		SegmentSize:    segmentSizes[random.IntN(len(segmentSizes))],
 		ManualFailover: random.IntN(3) == 0,
 	})
 	if err != nil {
@@ -133,6 +138,9 @@ func checkConvergence(ctx context.Context, target *deployment, clients *load) er
 		return fmt.Errorf("read the final state: %w", err)
 	}
 	if err := clients.checkListings(ctx); err != nil {
+		return err
+	}
+	if err := clients.checkRacedBuckets(ctx); err != nil {
 		return err
 	}
 	return target.runCommand(ctx, "verify")

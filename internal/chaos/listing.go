@@ -26,10 +26,8 @@ func (l *load) checkListings(ctx context.Context) error {
 		}
 		slices.Sort(expected)
 		var listed []string
-		attemptCount := 0
-		err := retryUntilSuccess(ctx, func() (err error) {
-			attemptCount++
-			listed, err = listKeys(l.clients[site][attemptCount%len(l.clients[site])], prefix)
+		err := l.retryOnEveryNode(ctx, site, func(client *s3client.Client) (err error) {
+			listed, err = listKeys(client, prefix)
 			return err
 		})
 		if err != nil {

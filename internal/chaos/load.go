@@ -38,10 +38,11 @@ const (
 // whatever its role, so a stalled node holds up only its own clients and a
 // fenced one is probed all the time.
 type load struct {
-	seed        uint64
-	driver      *workload.Driver
-	clients     map[topology.Site][]*s3client.Client
-	conditional *conditionalLoad
+	seed         uint64
+	driver       *workload.Driver
+	clients      map[topology.Site][]*s3client.Client
+	conditional  *conditionalLoad
+	racedBuckets []string // Those that acknowledged an upload; owned by raceBucketDeletions.
 }
 
 func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
@@ -122,6 +123,7 @@ func (l *load) run(ctx context.Context) {
 			})
 		}
 	}
+	l.raceBucketDeletions(ctx, seeds)
 	clients.Wait()
 }
 
@@ -149,4 +151,16 @@ func (l *load) writeThroughEveryNode(nodes []topology.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// retryOnEveryNode tries the nodes of site in turn until attempt succeeds. Some may have been replaced.
+func (l *load) retryOnEveryNode(ctx context.Context, site topology.Site, attempt func(*s3client.Client) error) error {
+	return retryUntilSuccess(ctx, func() (err error) {
+		for _, client := range l.clients[site] {
+			if err = attempt(client); err == nil {
+				break
+			}
+		}
+		return err
+	})
 }

@@ -30,6 +30,7 @@ type CreateOptions struct {
 	Directory     string // Receives the file and the certificates.
 	Nodes         []Node
 	ShardCount    int // The default follows the node count of the larger cluster.
+	SegmentSize   int
 	DataDirectory string
 	Region        string
 	Domain        string
@@ -51,6 +52,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.DeploymentID = strings.ToLower(rand.Text())
 	file.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	file.ShardCount = cmp.Or(options.ShardCount, chooseShardCount(options.Nodes))
+	file.SegmentSize = options.SegmentSize
 	file.DataDirectory = cmp.Or(options.DataDirectory, file.DataDirectory)
 	file.Root = Credentials{AccessKey: rand.Text()[:20], SecretKey: (rand.Text() + rand.Text())[:40]}
 	file.Console.Password = rand.Text()

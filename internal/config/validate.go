@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	minSegmentSize = 64 << 10
+	maxSegmentSize = 1 << 30
 	// MinFailureDomains is the number of failure domains that a cluster needs for three replicas.
 	MinFailureDomains = 3
 
@@ -26,6 +28,8 @@ func (f *File) Validate() error {
 		return errors.New("deployment_id is missing")
 	case f.ShardCount < 1 || f.ShardCount > maxShardCount:
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, maxShardCount)
+	case f.SegmentSize != 0 && (f.SegmentSize < minSegmentSize || f.SegmentSize > maxSegmentSize):
+		return fmt.Errorf("segment_size is %d, expected %d to %d", f.SegmentSize, minSegmentSize, maxSegmentSize)
 	case f.DataDirectory == "":
 		return errors.New("data_directory is empty")
 	case f.Root.AccessKey == "":

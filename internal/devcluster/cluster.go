@@ -34,6 +34,8 @@ type Options struct {
 	ShardCount int  // The default follows NodeCount.
 	BasePort   int  // The port of the single endpoint; nodes use the next ones. Zero selects free ports.
 	HTTPS      bool // Serve S3 over HTTPS. GetAuthorityPath names the certificate to trust.
+	// SegmentSize sets segment_size. A small one makes checkpoints and compaction frequent.
+	SegmentSize int
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
 	// Binary is the epochstore executable that the nodes run. The default is the current executable.

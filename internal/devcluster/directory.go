@@ -101,6 +101,7 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 		Directory:      c.options.Directory,
 		Nodes:          append(nodes, c.describeNode(topology.NewNodeID(topology.Witness, 0))),
 		ShardCount:     c.options.ShardCount,
+		SegmentSize:    c.options.SegmentSize,
 		DataDirectory:  dataDirectory,
 		Domain:         "localhost",
 		HTTPS:          c.options.HTTPS,

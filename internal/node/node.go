@@ -148,6 +148,7 @@ func (n *Node) openRaftHost() error {
 	}
 
 	n.host, err = multiraft.Open(multiraft.Options{
+		CheckpointBytes:    segmentsPerCheckpoint * options.SegmentSize,
 		Node:               options.ID,
 		Log:                n.log,
 		Store:              n.store,

@@ -13,6 +13,9 @@ import (
 	"github.com/epochstore/epochstore/internal/transport"
 )
 
+// segmentsPerCheckpoint equals the ratio of the defaults of multiraft and segmentlog.
+const segmentsPerCheckpoint = 2
+
 // Options configures a Node. Config, ID and OnFatal are required. The other fields default to the
 // operating system's disk, network and clock.
 type Options struct {
@@ -41,6 +44,7 @@ func (o *Options) getIdentity() identity {
 
 func (o *Options) applyDefaults() (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP

@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/segmentlog"
+)
+
+func encodeItems(items []frameItem) []byte {
+	var writer partWriter
+	for _, item := range items {
+		switch item.kind {
+		case itemMessage:
+			writer.writeMessage(item.group, &item.message)
+		case itemProbe:
+			writer.writeProbe(item.group, item.probe)
+		case itemProbeReply:
+			writer.writeProbeReply(item.group, item.reply)
+		}
+	}
+	return bytes.Join(writer.finish(), nil)
+}
+
+func decodeItems(frame []byte) ([]frameItem, error) {
+	var items []frameItem
+	input := decoder{remaining: frame}
+	for len(input.remaining) > 0 {
+		var item frameItem
+		input.readFrameItem(&item)
+		items = append(items, item)
+	}
+	return items, input.err
+}
+
+var sampleItems = []frameItem{
+	{group: 7, kind: itemMessage, message: raftpb.Message{
+		Type: raftpb.MsgApp, Term: 9, LogTerm: 8, Index: 300, Commit: 299, Reject: true, RejectHint: 5, Context: []byte("context"),
+		Entries: []raftpb.Entry{{Term: 8, Index: 301}, {Term: 9, Index: 302, Type: raftpb.EntryConfChange, Data: []byte("data")}},
+	}},
+	{group: ControlGroup, kind: itemProbe, probe: probe{nonce: 1 << 63, last: EntryID{2, 3}}},
+	{kind: itemProbeReply, reply: probeReply{nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, voters: threeNodes, isConfirmed: true}},
+}
+
+func TestFrameRoundTrip(t *testing.T) {
+	decoded, err := decodeItems(encodeItems(sampleItems))
+	if err != nil || !reflect.DeepEqual(decoded, sampleItems) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, sampleItems)
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(encodeItems(sampleItems))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		items, err := decodeItems(frame)
+		if err != nil {
+			return
+		}
+		if decoded, err := decodeItems(encodeItems(items)); err != nil || !reflect.DeepEqual(decoded, items) {
+			t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, items)
+		}
+	})
+}
+
+// FuzzRecords checks that no two records make the replay panic or leave a commit index outside the log.
+func FuzzRecords(f *testing.F) {
+	f.Add(recordAppend, []byte{0, 2, 1, 1, 2, 2, 0, 1, 'x'}, recordState, []byte{0, 2, 1, 2, 0, 0, 0, 1, 1})
+	f.Fuzz(func(t *testing.T, firstKind uint8, first []byte, secondKind uint8, second []byte) {
+		replicas := map[GroupID]*storedReplica{}
+		if replayRecord(replicas, firstKind, segmentlog.Location{Length: uint32(len(first))}, first) != nil ||
+			replayRecord(replicas, secondKind, segmentlog.Location{Length: uint32(len(second))}, second) != nil {
+			return
+		}
+		for _, stored := range replicas {
+			if stored.reconcile(initialEntry) == nil && stored.hardState.Commit > stored.log.getLastIndex() {
+				t.Fatalf("commit index %d exceeds last index %d", stored.hardState.Commit, stored.log.getLastIndex())
+			}
+		}
+	})
+}

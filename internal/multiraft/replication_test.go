@@ -1,0 +1,174 @@
+package multiraft
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestConcurrentProposalsShareEntries(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.SetDelay(node0, node1, time.Millisecond)
+		c.SetDelay(node0, node2, time.Millisecond)
+		var outcomes []<-chan error
+		for range 200 {
+			outcomes = append(outcomes, c.proposeAsync(c.getGroup(node0), 100))
+		}
+		for _, outcome := range outcomes {
+			c.check(<-outcome)
+		}
+		if count := c.getHost(node0).GetStatistics().ProposedEntries; count > 2 {
+			t.Errorf("200 proposals made %d entries, expected at most 2", count)
+		}
+		c.check(c.read(c.getGroup(node0)))
+		c.verify(threeNodes...)
+	})
+}
+
+func TestFollowerRefusesRequests(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		follower := c.getGroup(node1)
+		for _, err := range []error{<-c.proposeAsync(follower, 100), c.read(follower)} {
+			if !errors.Is(err, ErrNotLeader) {
+				t.Errorf("got %v, expected ErrNotLeader", err)
+			}
+		}
+	})
+}
+
+func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		for _, count := range []int{1, 100, 10} {
+			c.write(count)
+			c.crash(threeNodes...)
+			c.start(threeNodes...)
+			c.verify(threeNodes...)
+		}
+	})
+}
+
+func TestIsolatedLeaderCompletesNoRequest(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(5)
+		c.isolate(node0)
+		outcome := c.proposeAsync(c.getGroup(node0), 100)
+		if err := c.read(c.getGroup(node0)); !errors.Is(err, ErrNotLeader) {
+			t.Errorf("read: got %v, expected ErrNotLeader", err)
+		}
+		if err := <-outcome; !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("proposal: got %v, expected ErrOutcomeUnknown", err)
+		}
+		c.write(5)
+		c.Heal()
+		c.waitForLeader(node0)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestLaggingFollowerCatchesUpFromTheLog(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node2)
+		c.write(100)
+		time.Sleep(time.Second)
+		c.start(node2)
+		c.verify(threeNodes...)
+		if statistics := c.getHost(node0).GetStatistics(); statistics.BackfilledBytes < 100<<10 || statistics.SnapshotsExported > 0 {
+			t.Errorf("leader has %+v, expected 100 KiB backfilled and no snapshot", statistics)
+		}
+	})
+}
+
+func TestFollowerBehindTheRetainedLogInstallsSnapshot(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node2)
+		c.write(100)
+		time.Sleep(10 * time.Minute) // Longer than retainedCheckpoints.
+		c.start(node2)
+		c.verify(threeNodes...)
+		if count := c.getHost(node2).GetStatistics().SnapshotsInstalled; count != 1 {
+			t.Errorf("installed %d snapshots, expected 1", count)
+		}
+		c.crash(node2)
+		c.start(node2)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestStalledApplyRefusesProposalsWithoutElection(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(1)
+		leader := c.getGroup(node0)
+		term := leader.GetStatus().Term
+		c.nodes[node0].isApplyStalled.Store(true)
+		var outcomes []<-chan error
+		for range maxOutstandingProposals {
+			outcomes = append(outcomes, c.proposeAsync(leader, 8))
+		}
+		if err := <-c.proposeAsync(leader, 8); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("got %v, expected ErrOverloaded", err)
+		}
+		time.Sleep(3 * time.Second)
+		c.nodes[node0].isApplyStalled.Store(false)
+		for _, outcome := range outcomes {
+			c.check(<-outcome)
+		}
+		c.write(1)
+		if status := leader.GetStatus(); !status.IsLeader || status.Term != term {
+			t.Errorf("status is %+v, expected to lead term %d", status, term)
+		}
+	})
+}
+
+func TestMembershipConvergesOnAssignment(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(200)
+		c.crash(node2)
+		c.start(node3, node4)
+		for _, desired := range [][]topology.NodeID{{node0, node1, node3}, {node4, node1, node3}} {
+			c.assign(desired...)
+			c.waitUntil("the voters are the desired ones", func() bool {
+				status := c.getGroup(desired[0]).GetStatus()
+				return status.IsLeader && slices.Equal(status.Voters, slices.Sorted(slices.Values(desired))) && len(status.Learners) == 0
+			})
+			c.verify(desired...)
+		}
+
+		c.getHost(node0).SetGroups(nil)
+		if tables := c.getHost(node0).options.Store.ListTables(); len(tables) > 0 || c.getGroup(node0) != nil {
+			t.Errorf("the destroyed replica left tables %v or its group", tables)
+		}
+		c.crash(node0)
+		c.start(node0)
+		c.assign(node0, node1, node3)
+		c.waitForLeader(node0)
+		c.verify(node0, node1, node3)
+	})
+}
+
+func TestDamagedBodyIsRepairedFromAnotherReplica(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(200)
+		c.verify(threeNodes...)
+		row, _, err := c.getGroup(node1).table.Get(getItemKey(0))
+		c.check(err)
+		c.crash(node1)
+		disk := c.nodes[node1].disk
+		names, err := disk.List("log")
+		c.check(err)
+		slices.Sort(names)
+		file, err := disk.OpenReadWrite(disk.PathJoin("log", names[row.Body.Location.Segment-1]), "")
+		c.check(err)
+		_, err = file.WriteAt([]byte("damage"), int64(row.Body.Location.Offset))
+		c.check(errors.Join(err, file.Close()))
+		c.start(node1)
+		c.verify(threeNodes...)
+		if count := c.getHost(node1).options.Store.GetStatistics().RepairedBodyCount; count != 1 {
+			t.Errorf("repaired %d bodies, expected 1", count)
+		}
+	})
+}

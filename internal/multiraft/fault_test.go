@@ -82,9 +82,8 @@ func runClient(ctx context.Context, c *testCluster, id topology.NodeID) {
 	for ctx.Err() == nil {
 		if group := c.getGroup(id); group != nil {
 			first, second := c.proposeAsync(group, 500), c.proposeAsync(group, 50)
-			_ = c.read(group) // read reports a wrong answer itself, and a refusal is correct.
-			<-first
-			<-second
+			// Any error is a correct answer here; read and verify check the effects.
+			_, _, _ = c.read(group), <-first, <-second
 		}
 		time.Sleep(20 * time.Millisecond)
 	}

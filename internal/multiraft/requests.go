@@ -46,7 +46,7 @@ func (r *replica) submitRequests() {
 	batches := r.leader.readBatches
 	if reads := r.group.takeReads(!isControl && len(batches) > 0 && batches[len(batches)-1].index == 0); reads != nil {
 		r.leader.readSequence++
-		r.leader.readBatches = append(batches, readBatch{sequence: r.leader.readSequence, reads: reads})
+		r.leader.readBatches = append(r.leader.readBatches, readBatch{sequence: r.leader.readSequence, reads: reads})
 		r.node.ReadIndex(appendUvarints(nil, r.leader.term, r.leader.readSequence))
 		r.group.host.counters.readIndexes.Add(1)
 	}

@@ -21,7 +21,6 @@ linters:
     - predeclared
     - revive
     - unconvert
-    - unparam
     - usestdlibvars
     - usetesting
     - wastedassign

@@ -150,6 +150,8 @@ func TestLoadHostsAcceptsCommonSpellings(t *testing.T) {
 	for name, variant := range map[string]string{
 		"BOM and CRLF": "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"),
 		"commas":       strings.ReplaceAll(text, "  ", ","),
+		"CR":           strings.ReplaceAll(text, "\n", "\r"),
+		"spreadsheet":  strings.NewReplacer("  ", ";", "rack1", `"rack1"`).Replace(text),
 		"upper case":   strings.ToUpper(text),
 		"port":         strings.ReplaceAll(text, ".com", ".com:9000"),
 	} {

@@ -16,7 +16,10 @@ import (
 // DefaultPort is the S3 port of a host that names none.
 const DefaultPort = 9000
 
-var hostNamePattern = regexp.MustCompile(`^\w([\w.-]*[\w.])?$`)
+var (
+	hostNamePattern = regexp.MustCompile(`^\w([\w.-]*[\w.])?$`)
+	lineEndPattern  = regexp.MustCompile(`\r\n?|\n`)
+)
 
 func isHost(host string) bool {
 	_, err := netip.ParseAddr(host)
@@ -38,7 +41,7 @@ func NewNode(id topology.NodeID, host string, port int, failureDomain string) No
 }
 
 // LoadHosts reads a host list. Each line is "SITE HOST[:PORT] [FAILURE_DOMAIN]", separated by white
-// space or commas, and "#" starts a comment. Nodes are numbered in the order of their lines.
+// space, commas or semicolons, and "#" starts a comment. Nodes are numbered in the order of their lines.
 func LoadHosts(path string) ([]Node, error) {
 	text, err := readText(path)
 	if err != nil {
@@ -46,9 +49,9 @@ func LoadHosts(path string) ([]Node, error) {
 	}
 	var nodes []Node
 	nodeCounts := map[topology.Site]int{}
-	for index, line := range strings.Split(string(text), "\n") {
+	for index, line := range lineEndPattern.Split(string(text), -1) {
 		line, _, _ = strings.Cut(line, "#")
-		fields := strings.FieldsFunc(line, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		fields := strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(`,;"`, r) || unicode.IsSpace(r) })
 		if len(fields) == 0 {
 			continue
 		}
@@ -58,6 +61,9 @@ func LoadHosts(path string) ([]Node, error) {
 		}
 		nodeCounts[node.Name.GetSite()]++
 		nodes = append(nodes, node)
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("%s lists no host", path)
 	}
 	return nodes, nil
 }

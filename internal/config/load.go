@@ -36,6 +36,7 @@ func Load(path string) (*File, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, describeDecodeError(err))
 	}
+	file.CreatedAt = file.CreatedAt.UTC()
 	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -22,6 +22,8 @@ const (
 // Validate returns an error that names the first invalid setting.
 func (f *File) Validate() error {
 	switch {
+	case f.FormatVersion == 0:
+		return errors.New("format_version is missing")
 	case f.FormatVersion != FormatVersion:
 		return fmt.Errorf("format_version is %d, but this build reads only version %d", f.FormatVersion, FormatVersion)
 	case f.DeploymentID == "":

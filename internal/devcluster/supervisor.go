@@ -160,12 +160,17 @@ func StartSupervisor(ctx context.Context, directory string, command *exec.Cmd) e
 	if err := command.Start(); err != nil {
 		return err
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- command.Wait() }()
+	exited := make(chan struct{})
+	go func() {
+		_ = command.Wait() // The log explains a failure.
+		close(exited)
+	}()
 	for {
 		select {
 		case <-ctx.Done():
-			return errors.Join(ctx.Err(), command.Process.Signal(syscall.SIGTERM), <-exited)
+			err := command.Process.Signal(syscall.SIGTERM)
+			<-exited
+			return errors.Join(ctx.Err(), err)
 		case <-exited:
 			output, err := os.ReadFile(logPath)
 			return errors.Join(fmt.Errorf("the supervisor failed: %s", bytes.TrimSpace(output)), err)

@@ -56,6 +56,8 @@ type Host struct {
 	exports  exportRegistry
 	counters counters
 
+	isHandingOff atomic.Bool
+
 	// groupsMutex serializes SetGroups and Close. Readers load groups, which is copied on write.
 	groupsMutex sync.Mutex
 	groups      atomic.Pointer[map[GroupID]*Group]

@@ -163,7 +163,7 @@ func (r *replica) isCaughtUp(node topology.NodeID) bool {
 }
 
 // convergeLeadership transfers leadership to the preferred leader, or to any
-// suitable voter if this replica is leaving the group or its disk has stalled.
+// suitable voter if this replica is leaving the group, is handing off or has a stalled disk.
 func (r *replica) convergeLeadership() {
 	const (
 		retryTicks   = 50
@@ -174,7 +174,7 @@ func (r *replica) convergeLeadership() {
 	}
 	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
 	candidates := r.desiredVoters[:1]
-	if isStalled || r.isLeaving() {
+	if isStalled || r.isLeaving() || r.group.host.isHandingOff.Load() {
 		candidates = r.desiredVoters
 	}
 	for _, node := range candidates {

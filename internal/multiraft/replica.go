@@ -359,7 +359,7 @@ func (r *replica) send(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		annotateHeartbeatResponse(message, r.applied.entry.Index, r.group.host.options.Log.IsFull())
+		annotateHeartbeatResponse(message, r.getAdvertisedIndex(), r.group.host.options.Log.IsFull())
 	}
 	r.loop.outbox.getFrame(r.group.id, to).writeMessage(r.group.id, message)
 }

@@ -7,25 +7,38 @@ import (
 	"time"
 )
 
-// loadBalancerDelay is the time between failing the health check and closing idle connections. It
-// lets a load balancer stop sending requests, which closing would cut off with an unknown outcome.
-const loadBalancerDelay = time.Second
+const (
+	// loadBalancerDelay is the time between failing the health check and closing idle connections. It
+	// lets a load balancer stop sending requests, which closing would cut off with an unknown outcome.
+	loadBalancerDelay = time.Second
+	// handoffTimeout bounds the wait for other voters, which may all be down or shutting down too.
+	handoffTimeout = 3 * time.Second
+)
 
-// Shutdown fails the health check, finishes the requests in progress and closes the node.
-// When ctx ends, it aborts the remaining requests.
+// Shutdown fails the health check, finishes the requests in progress, hands off the node's
+// leaderships and closes it. When ctx ends, it aborts the remaining requests.
 func (n *Node) Shutdown(ctx context.Context) error {
 	n.options.Logger.Info("node shutting down")
 	if n.s3 != nil {
-		n.s3.AnnounceShutdown()
-		select {
-		case <-ctx.Done():
-		case <-time.After(loadBalancerDelay):
-		}
-		if err := n.s3.Shutdown(ctx); err != nil {
-			n.options.Logger.Warn("requests in progress were aborted", "error", err)
-		}
+		n.finishRequests(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
+	defer cancel()
+	if err := n.host.HandOffLeadership(ctx); err != nil {
+		n.options.Logger.Warn("no peer took over a leadership", "error", err)
 	}
 	return n.Close()
+}
+
+func (n *Node) finishRequests(ctx context.Context) {
+	n.s3.AnnounceShutdown()
+	select {
+	case <-ctx.Done():
+	case <-time.After(loadBalancerDelay):
+	}
+	if err := n.s3.Shutdown(ctx); err != nil {
+		n.options.Logger.Warn("requests in progress were aborted", "error", err)
+	}
 }
 
 // Close stops the node at once and waits for its goroutines. Later calls do nothing.

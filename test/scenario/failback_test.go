@@ -87,12 +87,12 @@ func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 		traffic.mix.ForgetDeletes()
 
 		if isDrainFirst {
-			f.restoreCluster(clusterA)
+			f.restoreClusterA()
 			f.WaitUntilDrained()
 		}
 		f.RequireNoError(traffic.sendMix(t.Context(), clusterB, 2000))
 		stopLoad := runInBackground(t, func() error { return traffic.sendMix(t.Context(), clusterB, 100) })
-		f.restoreCluster(clusterA)
+		f.restoreClusterA()
 		f.WaitUntil("epoch 1 is drained", func() bool { return len(f.GetStatus().UndrainedEpochs) == 0 })
 		f.RequireNoError(stopLoad())
 		f.CheckHistory(traffic.driver)

@@ -2,8 +2,6 @@ package scenario
 
 import (
 	"testing"
-
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // race is a conflict between the old primary's backlog and the new primary's writes on one key.
@@ -45,11 +43,11 @@ func runInBothOrders(t *testing.T, test func(t *testing.T, isDrainFirst bool)) {
 	t.Run("drain before writes", func(t *testing.T) { test(t, true) })
 }
 
-// restoreCluster ends the outage of the old primary.
-func (f *fixture) restoreCluster(site topology.Site) {
+// restoreClusterA ends the outage of the old primary.
+func (f *fixture) restoreClusterA() {
 	f.t.Helper()
 	f.HealLink()
-	f.BootCluster(site)
+	f.BootCluster(clusterA)
 }
 
 // F2: the result of each race is the same in both orders, and equals a replay in version order.
@@ -70,7 +68,7 @@ func TestRacesResolveInVersionOrder(t *testing.T) {
 		f.FailOver(clusterB)
 
 		if isDrainFirst {
-			f.restoreCluster(clusterA)
+			f.restoreClusterA()
 			f.WaitUntilDrained()
 		}
 		expected := map[string]objectState{"refused": {}}
@@ -78,7 +76,7 @@ func TestRacesResolveInVersionOrder(t *testing.T) {
 			f.applyChanges(clusterB, race.key, race.later...)
 			expected[race.key] = race.expected
 		}
-		f.restoreCluster(clusterA)
+		f.restoreClusterA()
 		f.requireRefusal(clusterA, "refused")
 		f.requireConvergence(expected)
 	})

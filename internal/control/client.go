@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -38,15 +37,17 @@ type Client struct {
 	options  ClientOptions
 	self     topology.NodeID
 	replicas LocalReplicas
+	files    fileStore
 
 	lease          atomic.Pointer[leaseState]
 	leaseMutex     sync.Mutex // Orders the updates of lease.
 	writesInFlight atomic.Int64
 
-	listeners []func(*Configuration) // Guarded by adoptMutex.
-	applied   atomic.Pointer[Configuration]
-	onApplied chan struct{} // Signals a change of applied.
-	renewNow  chan struct{}
+	listeners  []func(*Configuration) // Guarded by adoptMutex.
+	applied    atomic.Pointer[Configuration]
+	onApplied  chan struct{} // Signals a change of applied.
+	renewNow   chan struct{}
+	recoverNow chan struct{}
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -65,18 +66,24 @@ type Statistics struct {
 // answers no peer until Start.
 func OpenClient(options ClientOptions) (*Client, error) {
 	c := &Client{
-		options:   options,
-		self:      options.Transport.GetSelf(),
-		onApplied: make(chan struct{}, 1),
-		renewNow:  make(chan struct{}, 1),
-		stop:      func() {},
+		options:    options,
+		self:       options.Transport.GetSelf(),
+		files:      fileStore{options.FS, options.Directory},
+		recoverNow: make(chan struct{}, 1),
+		onApplied:  make(chan struct{}, 1),
+		renewNow:   make(chan struct{}, 1),
+		stop:       func() {},
 	}
-	known, err := loadConfiguration(options.FS, options.Directory)
+	known := new(Configuration)
+	found, err := c.files.load(configurationFileName, known)
 	if err != nil {
 		return nil, err
 	}
-	if known == nil {
+	if !found {
 		known = options.Initial
+	}
+	if err := known.checkFormat(); err != nil {
+		return nil, err
 	}
 	if known.IsRetired(c.self) {
 		return nil, fmt.Errorf("node %s: %w", c.self, ErrRetired)
@@ -110,6 +117,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
+	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 }
 
 // Close stops the renewals and the calls of listeners.
@@ -137,9 +145,9 @@ func (c *Client) GetStatistics() Statistics {
 
 // install persists a newer Configuration and then publishes it.
 func (c *Client) install(configuration *Configuration) error {
-	encoded, err := json.Marshal(configuration)
+	err := c.saveLostBuckets(configuration)
 	if err == nil {
-		err = storeConfiguration(c.options.FS, c.options.Directory, encoded)
+		err = c.files.save(configurationFileName, configuration)
 	}
 	if err != nil {
 		err = fmt.Errorf("persist the control configuration: %w", err)

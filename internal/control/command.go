@@ -20,6 +20,7 @@ var commandTypes = map[string]reflect.Type{
 	"set_bucket_cors":   reflect.TypeFor[setBucketCORS](),
 	"mark_bucket":       reflect.TypeFor[markBucket](),
 	"unmark_bucket":     reflect.TypeFor[UnmarkBucket](),
+	"recover_buckets":   reflect.TypeFor[recoverBuckets](),
 	"delete_bucket":     reflect.TypeFor[deleteBucket](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),

@@ -54,10 +54,13 @@ type Configuration struct {
 	// Retired lists removed nodes. Their IDs are never reused.
 	Retired []topology.NodeID `json:"retired,omitempty"`
 
-	// Generation counts the forced failovers, each of which replaces the control group.
-	Generation uint32 `json:"generation"`
+	// Forks holds, for each forced failover, the last CatalogRevision that it kept.
+	// Each one replaces the control group; their number is the group's generation.
+	Forks []uint64 `json:"forks,omitempty"`
+	// RecoveredBuckets lists the buckets taken over from replaced control groups.
+	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`
 	// Voters is the desired membership of the control group, and InitialVoters
-	// the membership with which this Generation started.
+	// the membership with which this generation started.
 	Voters        []topology.NodeID `json:"voters"`
 	InitialVoters []topology.NodeID `json:"initial_voters"`
 	// DepartingVoters are no longer in Voters, but may still be in the Raft group.
@@ -95,16 +98,11 @@ type Settings struct {
 	RepairDelay time.Duration `json:"repair_delay"`
 }
 
-// ParseConfiguration decodes the JSON form of a Configuration.
-func ParseConfiguration(encoded []byte) (*Configuration, error) {
-	configuration := new(Configuration)
-	if err := json.Unmarshal(encoded, configuration); err != nil {
-		return nil, fmt.Errorf("decode control configuration: %w", err)
+func (c *Configuration) checkFormat() error {
+	if c.FormatVersion != FormatVersion {
+		return fmt.Errorf("the control configuration has format_version %d, expected %d", c.FormatVersion, FormatVersion)
 	}
-	if configuration.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("control configuration has format_version %d, expected %d", configuration.FormatVersion, FormatVersion)
-	}
-	return configuration, nil
+	return nil
 }
 
 // GetPrimary returns the cluster that owns Epoch.
@@ -153,7 +151,8 @@ func (c *Configuration) clone() (*Configuration, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode control configuration: %w", err)
 	}
-	return ParseConfiguration(encoded)
+	clone := new(Configuration)
+	return clone, json.Unmarshal(encoded, clone)
 }
 
 // IsRetired reports whether node was removed from the deployment.

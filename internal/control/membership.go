@@ -15,7 +15,7 @@ const minRepairDelay = 5 * time.Second
 
 // GetControlGroup returns the Raft group that replicates this Configuration.
 func (c *Configuration) GetControlGroup() multiraft.GroupID {
-	return multiraft.ControlGroup + multiraft.GroupID(c.Generation)
+	return multiraft.ControlGroup + multiraft.GroupID(len(c.Forks))
 }
 
 // ListPossibleVoters returns the nodes that may lead the control group.

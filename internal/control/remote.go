@@ -57,8 +57,8 @@ func (r *Remote) Adopt(configuration *Configuration) error {
 	if configuration.Revision <= r.GetConfiguration().Revision {
 		return nil
 	}
-	if configuration.FormatVersion != FormatVersion {
-		return fmt.Errorf("received a control configuration with format_version %d, expected %d", configuration.FormatVersion, FormatVersion)
+	if err := configuration.checkFormat(); err != nil {
+		return err
 	}
 	r.transport.SetNodes(configuration.Nodes)
 	if r.onAdopt != nil {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,27 +11,44 @@ import (
 	"github.com/epochstore/epochstore/internal/atomicfile"
 )
 
-const configurationFileName = "configuration.json"
+// The files in ClientOptions.Directory.
+const (
+	configurationFileName = "configuration.json"
+	// recoveryFileName holds a recoverBuckets command until it is committed.
+	recoveryFileName = "recovered-buckets.json"
+)
 
-// loadConfiguration returns the Configuration stored in directory, or nil if there is none.
-func loadConfiguration(fileSystem vfs.FS, directory string) (*Configuration, error) {
-	path := fileSystem.PathJoin(directory, configurationFileName)
-	encoded, err := atomicfile.Read(fileSystem, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	configuration, err := ParseConfiguration(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return configuration, nil
+// fileStore keeps JSON files in a directory that exists.
+type fileStore struct {
+	fileSystem vfs.FS
+	directory  string
 }
 
-// storeConfiguration replaces the stored Configuration atomically and durably.
-// directory must exist.
-func storeConfiguration(fileSystem vfs.FS, directory string, encoded []byte) error {
-	return atomicfile.Write(fileSystem, fileSystem.PathJoin(directory, configurationFileName), encoded)
+// load decodes the named file into value, and reports whether the file exists.
+func (s fileStore) load(name string, value any) (bool, error) {
+	path := s.fileSystem.PathJoin(s.directory, name)
+	encoded, err := atomicfile.Read(s.fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if err := json.Unmarshal(encoded, value); err != nil {
+		return false, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return true, nil
+}
+
+// save replaces the named file atomically and durably.
+func (s fileStore) save(name string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(s.fileSystem, s.fileSystem.PathJoin(s.directory, name), encoded)
+}
+
+func (s fileStore) remove(name string) error {
+	return s.fileSystem.Remove(s.fileSystem.PathJoin(s.directory, name))
 }

@@ -47,6 +47,9 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 		if len(c.Leaving) > 0 || len(c.DepartingVoters) > 0 {
 			return false
 		}
+		if witnesses := c.ListNodeIDs(topology.Witness); !slices.Contains(c.Voters, witnesses[0]) && len(o.Exchange(ctx, witnesses, nil)) > 0 {
+			return false
+		}
 		for site, cluster := range c.Clusters {
 			if len(cluster.Departing) > 0 {
 				return false

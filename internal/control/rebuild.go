@@ -5,35 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-// A forced failover cannot know what the replaced control group committed after
-// the survivor last heard from it. It skips enough numbers to stay above them.
-const (
-	forcedEpochGap    = 1000
-	forcedRevisionGap = 1 << 32
-)
-
-// ForceFailover returns the first Configuration of a new control group on the
-// available nodes of cluster, with an epoch of that cluster pending.
-func (c *Configuration) ForceFailover(cluster topology.Site, available []topology.Node) (*Configuration, error) {
-	if err := c.checkPromotable(cluster); err != nil {
-		return nil, err
-	}
-	next, err := c.clone()
-	if err != nil {
-		return nil, err
-	}
-	next.Generation++
-	next.Revision += forcedRevisionGap
-	next.CatalogRevision += forcedRevisionGap
-	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
-	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
-	next.InitialVoters, next.DepartingVoters = next.Voters, nil
-	return next, nil
-}
 
 // RebuildCluster retires every node of the standby and starts its next
 // incarnation on new, empty nodes.

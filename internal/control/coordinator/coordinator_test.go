@@ -1,0 +1,279 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// All durations in these tests are virtual.
+
+func runTest(t *testing.T, options control.InitialOptions, test func(t *testing.T, d *deployment)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, startDeployment(t, options)) })
+}
+
+func expectWithin(t *testing.T, description string, elapsed, limit time.Duration) {
+	t.Helper()
+	t.Logf("%s took %v", description, elapsed)
+	if elapsed > limit {
+		t.Errorf("%s took %v, expected at most %v", description, elapsed, limit)
+	}
+}
+
+func expectRefusal(t *testing.T, node *testNode) {
+	t.Helper()
+	if _, err := node.AcquireWrite(t.Context()); !errors.Is(err, control.ErrNotPrimary) {
+		t.Errorf("AcquireWrite returned %v, expected ErrNotPrimary", err)
+	}
+}
+
+func isDrained(c *control.Configuration) bool { return !c.HasUndrainedEpoch() }
+
+func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+		_, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonFailover})
+		requireNoError(t, err)
+		configuration, err := d.Failover(t.Context(), b)
+		if err != nil || configuration.Epoch != 2 {
+			t.Fatalf("a repeated failover returned %+v, %v", configuration, err)
+		}
+
+		// The isolated cluster's leases are as fresh as they can be.
+		time.Sleep(5 * time.Second)
+		d.cutSites(b, a, witness)
+		for _, id := range listNodes(b, testNodeCount) {
+			d.network.Cut(0, id)
+		}
+		start := time.Now()
+		_, err = d.Failover(t.Context(), a)
+		requireNoError(t, err)
+		expectWithin(t, "the failover", time.Since(start), 5*time.Second)
+		expectRefusal(t, d.getNode(b, 0))
+		if role := d.getNode(b, 0).GetRole().Role; role != control.RoleFenced {
+			t.Errorf("the isolated primary has the role %s", role)
+		}
+		d.network.Heal()
+		d.waitUntil("all epochs are drained", isDrained)
+	})
+}
+
+func TestLeaseOfAnIsolatedNodeExpiresBeforeActivation(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		isolated := topology.NewNodeID(a, testNodeCount-1)
+		for _, node := range d.initial.Nodes {
+			d.network.Cut(node.ID, isolated)
+		}
+		// The node misses its seal, so the switchover must wait for its lease.
+		_, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonSwitchover})
+		requireNoError(t, err)
+		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+	})
+}
+
+func TestOppositeFailoversAgreeOnOnePrimary(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		first := make(chan error)
+		go func() {
+			_, err := d.Failover(t.Context(), b)
+			first <- err
+		}()
+		d.waitUntil("epoch 2 is pending", func(c *control.Configuration) bool { return c.Pending != nil })
+		configuration, err := d.Failover(t.Context(), a)
+		requireNoError(t, err)
+		if err := <-first; !errors.Is(err, control.ErrConflict) || configuration.Epoch != 3 {
+			t.Errorf("the first failover returned %v, and the epoch is %d", err, configuration.Epoch)
+		}
+		d.waitUntil("epoch 1 is drained", isDrained)
+	})
+}
+
+func TestFailoverToAStoppedClusterIsRefused(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		stopWrites := d.watchWrites(a)
+		d.stopNodes(listNodes(b, testNodeCount)...)
+		if _, err := d.Failover(t.Context(), b); err == nil {
+			t.Error("a stopped cluster was promoted")
+		}
+		stopWrites()
+	})
+}
+
+func TestSwitchoverHoldsAndForwardsWrites(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		for _, target := range []topology.Site{b, a, b} {
+			source := target.GetPeer()
+			stopWrites := d.watchWrites(source)
+			done := make(chan error)
+			go func() {
+				_, err := d.Switchover(t.Context(), target)
+				done <- err
+			}()
+			configuration := d.waitUntil("the epoch is active", func(c *control.Configuration) bool { return c.GetPrimary() == target })
+			if configuration.HasUndrainedEpoch() {
+				t.Error("the switchover left an undrained epoch")
+			}
+			time.Sleep(2 * time.Second)
+			if node := d.getNode(source, 0); node.IsPrimary() || node.GetRole().Cluster != target {
+				t.Errorf("the old primary has the role %+v and passes its health check: %t", node.GetRole(), node.IsPrimary())
+			}
+			expectWithin(t, "the longest hold", stopWrites(), time.Second)
+			requireNoError(t, <-done)
+			expectRefusal(t, d.getNode(source, 0))
+		}
+	})
+}
+
+func TestAutomaticFailoverDoesNotFlap(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		start := time.Now()
+		d.stopNodes(listNodes(a, testNodeCount)...)
+		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+		expectWithin(t, "the automatic failover", time.Since(start), 15*time.Second)
+
+		start = time.Now()
+		d.startNodes(listNodes(a, testNodeCount)...)
+		expectRefusal(t, d.getNode(a, 0))
+		d.waitUntil("epoch 1 is drained", isDrained)
+		d.stopNodes(listNodes(b, testNodeCount)...)
+		time.Sleep(failoverHoldDown / 2)
+		d.waitUntil("a is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == a })
+		if elapsed := time.Since(start); elapsed < failoverHoldDown {
+			t.Errorf("the second automatic failover came after %v", elapsed)
+		}
+	})
+}
+
+func TestNoAutomaticFailoverToAnIncompleteStandby(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount)[2:])...)
+		time.Sleep(20 * time.Second)
+		d.waitUntil("epoch 1 is still active", func(c *control.Configuration) bool { return c.Epoch == 1 && c.Pending == nil })
+	})
+}
+
+func TestSingleFaultsInterruptNoWrite(t *testing.T) {
+	for name, injectFault := range map[string]func(*deployment){
+		"cut between the clusters": func(d *deployment) { d.cutSites(a, b) },
+		"witness lost":             func(d *deployment) { d.stopNodes(listNodes(witness, 1)...) },
+		"standby isolated":         func(d *deployment) { d.cutSites(b, a, witness) },
+		"cut from the witness":     func(d *deployment) { d.cutSites(a, witness) },
+		"control leader lost":      func(d *deployment) { d.stopNodes(listNodes(a, 1)...) },
+		"cut with the leader in b": func(d *deployment) {
+			d.stopNodes(listNodes(a, 2)...)
+			time.Sleep(5 * time.Second)
+			d.cutSites(a, b)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, control.InitialOptions{DisableAutomaticFailover: name == "cut with the leader in b"}, func(t *testing.T, d *deployment) {
+				injectFault(d)
+				stopWrites := d.watchWrites(a)
+				time.Sleep(15 * time.Second)
+				expectWithin(t, "the longest wait", stopWrites(), time.Second)
+				d.waitUntil("epoch 1 is still active", func(c *control.Configuration) bool { return c.Epoch == 1 })
+			})
+		})
+	}
+}
+
+func TestCatalogChangeReachesEveryNodeBeforeItReturns(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		owner := d.initial.FindUser(control.RootUserName).ID
+		if err := d.getNode(b, 0).CreateBucket(t.Context(), "photos", owner, nil); !errors.Is(err, control.ErrNotPrimary) {
+			t.Errorf("CreateBucket on the standby returned %v", err)
+		}
+		requireNoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil))
+		for id, node := range d.running {
+			if id.GetSite() != witness && node.GetConfiguration().Buckets["photos"] == nil {
+				t.Errorf("node %s lacks the bucket", id)
+			}
+		}
+		if err := d.getNode(a, 2).CreateBucket(t.Context(), "photos", owner, nil); !errors.Is(err, control.ErrBucketOwned) {
+			t.Errorf("a second CreateBucket returned %v", err)
+		}
+		_, err := d.getNode(a, 3).BeginBucketDeletion(t.Context(), d.getNode(a, 3).GetConfiguration().Buckets["photos"])
+		requireNoError(t, err)
+		d.waitUntil("the abandoned deletion is lifted", func(c *control.Configuration) bool { return !c.Buckets["photos"].Deleting })
+	})
+}
+
+func TestLostNodeIsEvacuatedAndRefilled(t *testing.T) {
+	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+		lost := topology.NewNodeID(a, 0)
+		d.stopNodes(lost)
+		d.waitUntil("the node has no replica and no vote", func(c *control.Configuration) bool { return len(c.ListAssignments(lost)) == 0 })
+		d.startNodes(lost)
+		if assignments := d.waitUntilSettled().ListAssignments(lost); len(assignments) != 3 {
+			t.Errorf("the returned node has the assignments %v, expected 3 shards", assignments)
+		}
+	})
+}
+
+func TestVotersFollowALongOutage(t *testing.T) {
+	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+		hasVoters := func(voters []topology.NodeID) func(*control.Configuration) bool {
+			return func(c *control.Configuration) bool { return slices.Equal(c.ListPossibleVoters(), voters) }
+		}
+		d.stopNodes(listNodes(b, testNodeCount)...)
+		d.waitUntil("the votes have left b", hasVoters(slices.Concat(listNodes(a, 4), listNodes(witness, 1))))
+		stopWrites := d.watchWrites(a)
+		d.stopNodes(listNodes(witness, 1)...)
+		time.Sleep(4 * time.Second)
+		d.startNodes(slices.Concat(listNodes(b, testNodeCount), listNodes(witness, 1))...)
+		d.waitUntil("the votes have returned", func(c *control.Configuration) bool {
+			return len(c.DepartingVoters) == 0 && c.Voters[2].GetSite() == b && c.Voters[3].GetSite() == b && c.Voters[4].GetSite() == witness
+		})
+		stopWrites()
+	})
+}
+
+func TestReplaceAVoterAndTheWitness(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		added := []topology.NodeID{topology.NewNodeID(b, testNodeCount), topology.NewNodeID(witness, 1)}
+		removed := slices.Concat(listNodes(b, 1), listNodes(witness, 1))
+		stopWrites := d.watchWrites(a)
+		d.startNodes(added...)
+		requireNoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added...), removed))
+		configuration := d.waitUntilSettled()
+		if !haveSameNodes(configuration.Retired, removed) || !slices.Contains(configuration.Voters, added[1]) {
+			t.Errorf("the retired nodes are %v and the voters %v", configuration.Retired, configuration.Voters)
+		}
+		stopWrites()
+		d.stopNodes(slices.Concat(removed, listNodes(a, testNodeCount))...)
+		_, err := d.Failover(t.Context(), b)
+		requireNoError(t, err)
+	})
+}
+
+func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		d.cutSites(b, a, witness)
+		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil))
+		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
+		d.stopNodes(lost...)
+		if _, err := d.Failover(t.Context(), b); !errors.Is(err, control.ErrUnavailable) {
+			t.Fatalf("a failover without a quorum returned %v", err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := d.ForceFailover(ctx, b)
+		requireNoError(t, err)
+
+		stopWrites := d.watchWrites(b)
+		d.network.Heal()
+		d.startNodes(lost...)
+		expectRefusal(t, d.getNode(a, 0))
+		d.waitUntil("a has drained, its bucket is known, and it votes", func(c *control.Configuration) bool {
+			return isDrained(c) && c.Buckets["photos"] != nil && len(c.DepartingVoters) == 0 && c.Voters[1].GetSite() == a
+		})
+		stopWrites()
+	})
+}

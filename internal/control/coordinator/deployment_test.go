@@ -1,0 +1,252 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/transport/transporttest"
+)
+
+const (
+	a, b, witness = topology.ClusterA, topology.ClusterB, topology.Witness
+
+	testNodeCount  = 4
+	testShardCount = 4
+)
+
+// deployment runs the control planes and the empty shards of a deployment in a
+// synctest bubble. Throughout, it checks that all leases are for one cluster.
+type deployment struct {
+	*operator.Operator
+	t       *testing.T
+	network *transporttest.Network
+	initial *control.Configuration
+	disks   map[topology.NodeID]vfs.FS
+
+	mutex   sync.Mutex
+	running map[topology.NodeID]*testNode
+}
+
+type testNode struct {
+	*control.Client
+	stop func()
+}
+
+func listNodes(site topology.Site, count int) []topology.NodeID {
+	ids := make([]topology.NodeID, count)
+	for index := range ids {
+		ids[index] = topology.NewNodeID(site, index)
+	}
+	return ids
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startDeployment returns when cluster a serves. The network also knows one spare node at each site.
+func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
+	d := &deployment{t: t, disks: map[topology.NodeID]vfs.FS{}, running: map[topology.NodeID]*testNode{}}
+	d.network = transporttest.NewNetwork(t, slices.Concat(listNodes(a, testNodeCount+1), listNodes(b, testNodeCount+1), listNodes(witness, 2))...)
+	members := slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount), listNodes(witness, 1))
+	options.Nodes, options.ShardCount, options.RootKey = d.describeNodes(members...), testShardCount, control.GenerateAccessKey()
+	var err error
+	d.initial, err = control.NewInitialConfiguration(options)
+	requireNoError(t, err)
+	t.Cleanup(func() { d.stopNodes(slices.Collect(maps.Keys(d.running))...) })
+	d.startNodes(members...)
+
+	operatorTransport, err := transport.New(d.network.NewOptions(transport.Operator))
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, operatorTransport.Close()) })
+	d.Operator = operator.New(operatorTransport, options.Nodes)
+	go func() {
+		for control.Sleep(t.Context(), 5*time.Millisecond) {
+			d.checkLeases()
+		}
+	}()
+	d.waitUntil("the primary serves", func(c *control.Configuration) bool { return c.HasServed })
+	time.Sleep(control.LeaseExpiry)
+	return d
+}
+
+func (d *deployment) describeNodes(ids ...topology.NodeID) []topology.Node {
+	var nodes []topology.Node
+	for _, node := range d.network.Nodes {
+		if slices.Contains(ids, node.ID) {
+			node.FailureDomain = node.ID.String()
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (d *deployment) startNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		node := d.startNode(id)
+		d.mutex.Lock()
+		d.running[id] = node
+		d.mutex.Unlock()
+	}
+}
+
+func (d *deployment) startNode(id topology.NodeID) *testNode {
+	t := d.t
+	if d.disks[id] == nil {
+		d.disks[id] = vfs.NewMem()
+	}
+	disk, logger := d.disks[id], slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", id)
+	onFatal := func(err error) {
+		if !errors.Is(err, control.ErrRetired) {
+			t.Errorf("node %s: %v", id, err)
+		}
+	}
+	network, err := transport.New(d.network.NewOptions(id))
+	requireNoError(t, err)
+	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20})
+	requireNoError(t, err)
+	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
+	requireNoError(t, err)
+	client, err := control.OpenClient(control.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	requireNoError(t, err)
+	host, err := multiraft.Open(multiraft.Options{
+		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
+		NewStateMachine: func(group multiraft.GroupID) multiraft.StateMachine {
+			if group.IsControl() {
+				return client.NewStateMachine()
+			}
+			return shard.New(id.GetSite())
+		},
+	})
+	requireNoError(t, err)
+	coordinator := Start(Options{Node: id, Client: client, Host: host, Logger: logger})
+	requireNoError(t, network.Listen(id.String()))
+	return &testNode{Client: client, stop: func() {
+		err := network.Close()
+		coordinator.Close()
+		host.Close()
+		requireNoError(t, errors.Join(err, store.Close(), log.Close()))
+	}}
+}
+
+func (d *deployment) stopNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		d.mutex.Lock()
+		node := d.running[id]
+		delete(d.running, id)
+		d.mutex.Unlock()
+		node.stop()
+	}
+}
+
+func (d *deployment) getNode(site topology.Site, index int) *testNode {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.running[topology.NewNodeID(site, index)]
+}
+
+// cutSites discards the traffic between one site and the others, in both directions.
+func (d *deployment) cutSites(site topology.Site, others ...topology.Site) {
+	for _, other := range others {
+		for _, x := range d.initial.ListNodeIDs(site) {
+			for _, y := range d.initial.ListNodeIDs(other) {
+				d.network.Cut(x, y)
+				d.network.Cut(y, x)
+			}
+		}
+	}
+}
+
+// checkLeases fails the test if a node could acknowledge a write for one
+// cluster although another node knows a later epoch of the other cluster.
+func (d *deployment) checkLeases() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var latest object.Epoch
+	for _, node := range d.running {
+		latest = max(latest, node.GetConfiguration().Epoch)
+	}
+	noWait, cancel := context.WithCancel(context.Background())
+	cancel()
+	for id, node := range d.running {
+		epoch := node.GetConfiguration().Epoch
+		if epoch < latest && topology.GetOwner(epoch) != topology.GetOwner(latest) && node.ConfirmWrite(noWait, epoch) == nil {
+			d.t.Errorf("node %s holds a lease for epoch %d while epoch %d is active", id, epoch, latest)
+		}
+	}
+}
+
+func (d *deployment) waitUntil(description string, condition func(*control.Configuration) bool) *control.Configuration {
+	d.t.Helper()
+	ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
+	defer cancel()
+	configuration, err := d.WaitUntil(ctx, condition)
+	if err != nil {
+		d.t.Fatalf("wait until %s: %v", description, err)
+	}
+	return configuration
+}
+
+func (d *deployment) waitUntilSettled() *control.Configuration {
+	d.t.Helper()
+	ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
+	defer cancel()
+	configuration, err := d.WaitUntilSettled(ctx)
+	requireNoError(d.t, err)
+	return configuration
+}
+
+// watchWrites admits and confirms writes on the nodes of site until the
+// returned function is called, which reports the longest wait. A refusal fails the test.
+func (d *deployment) watchWrites(site topology.Site) func() time.Duration {
+	ctx, cancel := context.WithCancel(d.t.Context())
+	var writers sync.WaitGroup
+	longestWaits := make([]time.Duration, testNodeCount)
+	for index := range longestWaits {
+		node := d.getNode(site, index)
+		if node == nil {
+			continue
+		}
+		writers.Go(func() {
+			for control.Sleep(ctx, 3*time.Millisecond) {
+				start := time.Now()
+				epoch, err := node.AcquireWrite(d.t.Context())
+				if err == nil {
+					time.Sleep(20 * time.Millisecond)
+					err = node.ConfirmWrite(d.t.Context(), epoch)
+					node.ReleaseWrite()
+				}
+				if err != nil {
+					d.t.Errorf("a write on node %s%d failed: %v", site, index, err)
+					return
+				}
+				longestWaits[index] = max(longestWaits[index], time.Since(start))
+			}
+		})
+	}
+	return func() time.Duration {
+		cancel()
+		writers.Wait()
+		return slices.Max(longestWaits)
+	}
+}

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A forced failover cannot know what the replaced control group committed after
+// the survivor last heard from it. It skips enough numbers to stay above them.
+const (
+	forcedEpochGap    = 1000
+	forcedRevisionGap = 1 << 32
+)
+
+// ForceFailover returns the first Configuration of a new control group on the
+// available nodes of cluster, with an epoch of that cluster pending.
+func (c *Configuration) ForceFailover(cluster topology.Site, available []topology.Node) (*Configuration, error) {
+	if err := c.checkPromotable(cluster); err != nil {
+		return nil, err
+	}
+	next, err := c.clone()
+	if err != nil {
+		return nil, err
+	}
+	next.Forks = append(next.Forks, c.CatalogRevision)
+	next.Revision += forcedRevisionGap
+	next.CatalogRevision += forcedRevisionGap
+	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
+	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
+	next.InitialVoters, next.DepartingVoters = next.Voters, nil
+	return next, nil
+}
+
+// recoverBuckets adds buckets that only a replaced control group knew, so that
+// the objects which drain into them can be read. A bucket whose name has been
+// taken since gets a suffix. A missing owner is added without access keys.
+type recoverBuckets struct {
+	Generation int // The first one that lacks Buckets.
+	Buckets    []*Bucket
+	Owners     map[object.UserID]*User
+}
+
+// findLostBuckets returns the buckets of c that were created after the forced
+// failover which led to next had branched off.
+func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
+	lost := recoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
+	if len(next.Forks) <= len(c.Forks) {
+		return lost
+	}
+	for _, bucket := range slices.SortedFunc(maps.Values(c.Buckets), func(x, y *Bucket) int { return cmp.Compare(x.ID, y.ID) }) {
+		if uint64(bucket.ID) > next.Forks[len(c.Forks)] {
+			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.Users[bucket.Owner]
+		}
+	}
+	return lost
+}
+
+func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
+	if len(c.Forks) < r.Generation {
+		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, r.Generation)
+	}
+	for _, bucket := range r.Buckets {
+		if slices.Contains(c.RecoveredBuckets, bucket.ID) {
+			continue // Every returning node submits it.
+		}
+		addSuffix := func(name string) string { return fmt.Sprintf("%.30s-recovered-%d", name, bucket.ID) }
+		if c.Users[bucket.Owner] == nil {
+			owner := *r.Owners[bucket.Owner]
+			if c.FindUser(owner.Name) != nil {
+				owner.Name = addSuffix(owner.Name)
+			}
+			c.Users[owner.ID] = &owner
+		}
+		recovered := *bucket
+		recovered.Deleting, recovered.DeletionRevision = false, 0
+		if c.Buckets[recovered.Name] != nil {
+			recovered.Name = addSuffix(recovered.Name)
+		}
+		if c.Buckets[recovered.Name] != nil {
+			return fmt.Errorf("%w: bucket name %q is in use", ErrConflict, recovered.Name)
+		}
+		c.Buckets[recovered.Name] = &recovered
+		c.RecoveredBuckets = append(c.RecoveredBuckets, bucket.ID)
+		c.CatalogRevision++
+	}
+	return nil
+}
+
+// saveLostBuckets records what the node would forget by adopting next.
+func (c *Client) saveLostBuckets(next *Configuration) error {
+	lost := c.GetConfiguration().findLostBuckets(next)
+	if len(lost.Buckets) == 0 {
+		return nil
+	}
+	defer signal(c.recoverNow)
+	return c.files.save(recoveryFileName, lost)
+}
+
+// recoverLostBuckets submits what saveLostBuckets has recorded, in this run or an earlier one.
+func (c *Client) recoverLostBuckets(ctx context.Context) {
+	for ctx.Err() == nil {
+		var lost recoverBuckets
+		found, err := c.files.load(recoveryFileName, &lost)
+		if found {
+			if _, err = c.Submit(ctx, lost); err == nil {
+				err = c.files.remove(recoveryFileName)
+			}
+		}
+		if err != nil {
+			c.options.Logger.Warn("buckets of the replaced control group not recovered yet", "error", err)
+			Sleep(ctx, time.Second)
+			continue
+		}
+		select {
+		case <-c.recoverNow:
+		case <-ctx.Done():
+		}
+	}
+}

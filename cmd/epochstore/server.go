@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -47,10 +49,18 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 	return command
 }
 
-// runNode runs a node until ctx ends, and then shuts it down gracefully. A fatal error ends the process.
+// runNode runs a node until ctx ends or it is removed, and then shuts it down gracefully.
+// A fatal error ends the process.
 func runNode(ctx context.Context, options node.Options) error {
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	options.OnFatal = func(err error) {
+		if errors.Is(err, control.ErrRetired) {
+			options.Logger.Warn("stopping", "reason", err)
+			stop()
+			return
+		}
 		options.Logger.Error("fatal error", "error", err)
 		os.Exit(1)
 	}

@@ -52,7 +52,7 @@ type deployment struct {
 }
 
 func getRevision(configuration *control.Configuration) revision {
-	return revision{Generation: configuration.Generation, Revision: configuration.Revision}
+	return revision{Generation: configuration.GetGeneration(), Revision: configuration.Revision}
 }
 
 func describeDeployment(configuration *control.Configuration) *deployment {

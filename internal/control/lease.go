@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -134,11 +135,14 @@ func waitForChange(ctx context.Context, state *leaseState) error {
 func (c *Client) GetRole() RoleStatus { return c.lease.Load().getRole(time.Now()) }
 
 // IsPrimary answers the primary health check: whether a load balancer should
-// send requests to this node. It stays true while a switchover holds requests.
+// send requests to this node. It stays true while a switchover holds requests,
+// and is false for a leaving node, which still serves those that arrive.
 func (c *Client) IsPrimary() bool {
 	state, now := c.lease.Load(), time.Now()
 	isOwner := state.site == state.configuration.GetPrimary()
 	switch {
+	case slices.Contains(state.configuration.Leaving, c.self):
+		return false
 	case state.configuration.IsSwitchingOver():
 		return isOwner && state.expectsLease(now)
 	case state.configuration.Forwarding && !isOwner:

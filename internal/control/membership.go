@@ -13,9 +13,12 @@ import (
 // minRepairDelay keeps a pause or a restart from being taken for a lost node.
 const minRepairDelay = 5 * time.Second
 
+// GetGeneration returns how often a forced failover has replaced the control group.
+func (c *Configuration) GetGeneration() uint32 { return uint32(len(c.Forks)) }
+
 // GetControlGroup returns the Raft group that replicates this Configuration.
 func (c *Configuration) GetControlGroup() multiraft.GroupID {
-	return multiraft.ControlGroup + multiraft.GroupID(len(c.Forks))
+	return multiraft.ControlGroup + multiraft.GroupID(c.GetGeneration())
 }
 
 // ListPossibleVoters returns the nodes that may lead the control group.

@@ -147,7 +147,7 @@ func (c *Cluster) findCrashes(since time.Time) error {
 	defer c.mutex.Unlock()
 	var crashes error
 	for id, process := range c.processes {
-		if process.hasExited() && !process.isExitPlanned.Load() && process.exitedAt.After(since) {
+		if process.hasExited() && !process.isExitPlanned.Load() && !process.command.ProcessState.Success() && process.exitedAt.After(since) {
 			log, err := os.ReadFile(c.GetLogPath(id))
 			crashes = errors.Join(crashes, err, fmt.Errorf("node %s ended with %s; its log ends:\n%s",
 				id, process.command.ProcessState, log[max(0, len(log)-crashLogBytes):]))

@@ -74,7 +74,8 @@ func (c *Coordinator) sealNodes(ctx context.Context, observed observation, deadl
 		holders = configuration.ListNodeIDs(topology.Clusters[:]...)
 	}
 	sealed := control.CallNodes(holders, func(node topology.NodeID) error { return c.client.SealNode(ctx, node, configuration) })
-	return len(sealed) == len(holders)
+	// A retired node cannot be asked, so its lease has to expire.
+	return len(sealed) == len(holders) && control.Sleep(ctx, time.Until(observed.retiredSince.Add(control.LeaseExpiry)))
 }
 
 // drainShards seals the primary's shards, waits until they have shipped through

@@ -20,6 +20,8 @@ type observation struct {
 	// phaseSince is when Epoch or Forwarding last changed.
 	phaseSince   time.Time
 	pendingSince time.Time
+	// retiredSince is when a node was last retired. It is zero if none was.
+	retiredSince time.Time
 	// deletingSince holds the start of each bucket deletion, by DeletionRevision.
 	deletingSince map[uint64]time.Time
 }
@@ -32,6 +34,9 @@ func (o observation) advance(configuration *control.Configuration, now time.Time
 	}
 	if previous == nil || getPendingEpoch(previous) != getPendingEpoch(configuration) {
 		o.pendingSince = now
+	}
+	if len(configuration.Retired) > 0 && (previous == nil || len(previous.Retired) != len(configuration.Retired)) {
+		o.retiredSince = now
 	}
 	deletingSince := map[uint64]time.Time{}
 	for _, bucket := range configuration.Buckets {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -96,4 +97,20 @@ func (c *Cluster) AddNode(site topology.Site) (topology.Node, error) {
 	}
 	c.endpoint.addBackend(node)
 	return node.GetTopology(), c.StartNode(node.Name)
+}
+
+// ReloadConfig learns the nodes that "node create" has added to the configuration file, without starting them.
+func (c *Cluster) ReloadConfig() error {
+	previous := c.GetConfig()
+	updated, err := config.Load(previous.Path)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	c.file = updated
+	c.mutex.Unlock()
+	for _, node := range updated.Nodes[len(previous.Nodes):] {
+		c.endpoint.addBackend(node)
+	}
+	return nil
 }

@@ -17,12 +17,18 @@ const (
 // NewDriver returns a driver that records requests to every node, and creates its bucket through primary.
 func (c *Cluster) NewDriver(primary topology.Site) *workload.Driver {
 	c.t.Helper()
+	return c.NewDriverFor(map[topology.Site][]string{
+		topology.ClusterA: c.GetEndpoints(topology.ClusterA),
+		topology.ClusterB: c.GetEndpoints(topology.ClusterB),
+	}, primary)
+}
+
+// NewDriverFor is NewDriver for the given endpoints of each cluster.
+func (c *Cluster) NewDriverFor(endpoints map[topology.Site][]string, primary topology.Site) *workload.Driver {
+	c.t.Helper()
 	file := c.GetConfig()
 	driver, err := workload.NewDriver(workload.Options{
-		Endpoints: map[topology.Site][]string{
-			topology.ClusterA: c.GetEndpoints(topology.ClusterA),
-			topology.ClusterB: c.GetEndpoints(topology.ClusterB),
-		},
+		Endpoints: endpoints,
 		Client: s3client.Options{
 			Credentials: s3client.Credentials{AccessKeyID: file.Root.AccessKey, SecretAccessKey: file.Root.SecretKey, Region: file.S3.Region},
 			Timeout:     requestTimeout,

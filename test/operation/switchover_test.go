@@ -23,7 +23,7 @@ func testSwitchover(t *testing.T, cluster *testcluster.Cluster, endpoint string)
 		history.Put, history.PutWithMetadata, history.Copy, history.Delete, history.BatchDelete,
 		history.PutTags, history.PutACL, history.ReplaceHeaders, history.Get, history.Head, history.GetTags,
 	}
-	driver := cluster.NewDriverFor(map[topology.Site][]string{a: {endpoint}}, a)
+	driver := cluster.NewDriverFor(map[topology.Site][]string{a: {endpoint}, b: {endpoint}}, a)
 	load := startLoad(t, cluster, driver, kinds, func(*rand.Rand) (topology.Site, int) { return a, 0 })
 	for index, target := range []topology.Site{b, a} {
 		cluster.RunCommand("switchover", "--to", target.String())

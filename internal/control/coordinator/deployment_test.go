@@ -141,7 +141,17 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	requireNoError(t, err)
 	coordinator := Start(Options{Node: id, Client: client, Host: host, Logger: logger})
 	requireNoError(t, network.Listen(id.String()))
+	// In a full node, the replication service logs the active epoch.
+	ctx, stopLogging := context.WithCancel(t.Context())
+	var logging sync.WaitGroup
+	logging.Go(func() {
+		for control.Sleep(ctx, planInterval) {
+			localReplicas{host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
+		}
+	})
 	return &testNode{Client: client, stop: func() {
+		stopLogging()
+		logging.Wait()
 		err := network.Close()
 		coordinator.Close()
 		host.Close()
@@ -244,6 +254,7 @@ func (d *deployment) watchWrites(site topology.Site) func() time.Duration {
 			}
 		})
 	}
+	d.t.Cleanup(writers.Wait)
 	return func() time.Duration {
 		cancel()
 		writers.Wait()

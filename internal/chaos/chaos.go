@@ -7,6 +7,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if ctx.Err() != nil {
 		return result, ctx.Err()
 	}
-	if err = errors.Join(err, cluster.FindCrashes()); err != nil {
+	// A crash is the more useful report: it explains whatever else went wrong.
+	if err = cmp.Or(cluster.FindCrashes(), err); err != nil {
 		result.Failure = err.Error()
 	}
 	result.Report = history.Check(clients.driver.GetHistory(), history.Options{

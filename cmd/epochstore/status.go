@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,10 +20,10 @@ import (
 
 const (
 	watchInterval = time.Second
-	// rateSampleInterval separates the two samples from which one status gets its rates.
-	rateSampleInterval = 500 * time.Millisecond
-	listedEpochCount   = 5
-	clearScreen        = "\x1b[H\x1b[2J"
+	// resampleInterval precedes a second sample, which gives rates and outlasts a change of leader.
+	resampleInterval = 500 * time.Millisecond
+	listedEpochCount = 5
+	clearScreen      = "\x1b[H\x1b[2J"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -38,8 +39,8 @@ func newStatusCommand() *cobra.Command {
 			return watchStatus(command, client, *asJSON)
 		}
 		status, err := client.GetStatus(command.Context())
-		if err == nil && !*asJSON && !status.IsSettled() {
-			time.Sleep(rateSampleInterval)
+		if err == nil && (isElectingLeaders(status) || !*asJSON && !status.IsSettled()) {
+			time.Sleep(resampleInterval)
 			status, err = client.GetStatus(command.Context())
 		}
 		if err != nil {
@@ -48,6 +49,14 @@ func newStatusCommand() *cobra.Command {
 		return printReport(command.OutOrStdout(), status, *asJSON, formatStatus)
 	})
 	return command
+}
+
+// isElectingLeaders reports whether a shard lacks a leader although all nodes of its cluster answer.
+func isElectingLeaders(status *admin.Status) bool {
+	return slices.ContainsFunc(topology.Clusters[:], func(site topology.Site) bool {
+		cluster := status.Clusters[site]
+		return len(cluster.UnknownShards) > 0 && cluster.ReachableNodes == cluster.NodeCount
+	})
 }
 
 // watchStatus prints samples until the command is interrupted. It outlasts an outage of every node.

@@ -1,0 +1,86 @@
+package monitoring
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/workload"
+)
+
+// mergeRecord writes record into one cluster without marking it dirty, which is
+// the state that a lost offer would leave behind.
+func (f *fixture) mergeRecord(site topology.Site, name string, record object.Record) {
+	f.t.Helper()
+	client, err := operator.Dial(f.GetConfig())
+	f.RequireNoError(err)
+	defer client.Close()
+	configuration, err := client.Refresh(f.NewContext())
+	f.RequireNoError(err)
+
+	self := topology.NewNodeID(topology.Witness, 0)
+	tlsConfig, err := f.GetConfig().LoadTLS(self.String())
+	f.RequireNoError(err)
+	peer, err := transport.New(transport.Options{Self: self, Nodes: configuration.Nodes, TLS: tlsConfig})
+	f.RequireNoError(err)
+	defer peer.Close()
+
+	key := object.Key{Bucket: configuration.Buckets[bucket].ID, Name: name}
+	address := shardrpc.Address{Cluster: site, Shard: topology.FindShard(key, configuration.ShardCount)}
+	router := shardrpc.NewRouter(peer, func() *control.Configuration { return configuration })
+	f.RequireNoError(router.Propose(f.NewContext(), address, &shard.Merge{RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))
+}
+
+func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {
+	f := startFixture(t)
+	f.uploadObjects(clusterA, 1, "body")
+	f.RunCommand("switchover", "--to", "b")
+	f.WaitUntilDrained()
+
+	driver := f.NewDriver(clusterB)
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	load.Go(func() {
+		driver.RunClients(ctx, workload.ClientOptions{ClientCount: 8, KeyCount: 50, Seed: 1, Interval: time.Millisecond})
+	})
+	f.WaitUntil("the load runs", func() bool { return driver.GetHistory().Len() > 200 })
+	for range 5 {
+		f.RunCommand("verify", "--wait=1m")
+	}
+
+	// Epoch 1 is drained, so both clusters must have all of its versions.
+	lost := object.Version{Epoch: 1, Sequence: 1000}
+	var empty object.Record
+	empty.SetVersions(object.AllRegisters, lost)
+	f.mergeRecord(clusterA, "only in a\n", empty)
+	f.mergeRecord(clusterB, "only in b", empty)
+	f.mergeRecord(clusterB, "key0", object.Record{Tags: object.Tags{Version: lost, Values: []object.Pair{{Name: "label", Value: "lost"}}}})
+
+	output, err := f.TryCommand("verify", "--wait=1m")
+	if err == nil {
+		t.Error("verify succeeded on diverged clusters")
+	}
+	f.requireContains(output,
+		"diverged 1.1,1.1,1.1,1.1 1.1,1.1,1.1000,1.1 tags photos/key0",
+		`absent content,headers,tags,acl "photos/only in a\n"`,
+		"diverged absent 1.1000,1.1000,1.1000,1.1000 content,headers,tags,acl photos/only in b")
+
+	if result, err := runJSON[admin.VerifyResult](f, "verify", "--repair", "--wait=1m"); err != nil || result.DifferenceCount != 3 || result.RepairedCount != 3 {
+		t.Errorf("verify --repair returned %+v and %v, expected 3 repaired keys", result, err)
+	}
+	f.requireContains(f.RunCommand("verify", "--wait=1m"), "The clusters agree")
+	if inspection, _ := runJSON[admin.Inspection](f, "inspect", bucket, "key0"); inspection.Clusters[clusterA].Tags["label"] != "lost" {
+		t.Errorf("key0 on cluster a is %+v, expected the repaired tag", inspection.Clusters[clusterA])
+	}
+}

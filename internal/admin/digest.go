@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"runtime"
 
+	"github.com/tinylib/msgp/msgp"
 	"github.com/zeebo/xxh3"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -106,9 +107,7 @@ func listRange(ctx context.Context, source recordScanner, request listRequest) (
 	var summaries []recordSummary
 	err := scanRange(ctx, source, request.Range, func(key object.Key, record *object.Record) bool {
 		if isSelected[findPartition(key)] {
-			summaries = append(summaries, recordSummary{
-				Key: key, IsVisible: record.IsVisible(), Versions: record.GetVersions(), Hashes: hasher.hashRegisters(key, record),
-			})
+			summaries = append(summaries, hasher.summarizeRecord(key, record))
 		}
 		return true
 	})
@@ -118,12 +117,16 @@ func listRange(ctx context.Context, source recordScanner, request listRequest) (
 // recordHasher reuses one encoding buffer.
 type recordHasher struct{ buffer []byte }
 
+func (h *recordHasher) summarizeRecord(key object.Key, record *object.Record) recordSummary {
+	return recordSummary{Key: key, IsVisible: record.IsVisible(), Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record)}
+}
+
 // hashRegisters hashes each register together with the key and the register's index.
 func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (hashes [object.RegisterCount]uint64) {
 	h.buffer = binary.BigEndian.AppendUint64(h.buffer[:0], uint64(key.Bucket))
 	h.buffer = append(h.buffer, key.Name...)
 	seed := xxh3.Hash(h.buffer)
-	for index, register := range [...]interface{ MarshalMsg([]byte) ([]byte, error) }{&record.Content, &record.Headers, &record.Tags, &record.ACL} {
+	for index, register := range [...]msgp.Marshaler{&record.Content, &record.Headers, &record.Tags, &record.ACL} {
 		h.buffer, _ = register.MarshalMsg(h.buffer[:0]) // Generated encoders fail only on dynamic types.
 		hashes[index] = xxh3.HashSeed(h.buffer, seed+uint64(index))
 	}

@@ -74,21 +74,26 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*Drain
 	for index, name := range object.RegisterNames {
 		report.Applied[name], report.Superseded[name] = account.Applied[index], account.Superseded[index]
 	}
+	registersByKey, entryCount := map[object.Key]object.Registers{}, int64(0)
 	for id := range taken.shards[owner] {
-		keys, err := callShard[[]shard.SupersededKey](ctx, c, shardAddress{owner, id}, methodListSupersededKeys, epoch)
+		entries, err := callShard[[]shard.SupersededKey](ctx, c, shardAddress{owner, id}, methodListSupersededKeys, epoch)
 		if err != nil {
 			return nil, err
 		}
-		for _, key := range keys {
-			report.SupersededKeys = append(report.SupersededKeys, SupersededKey{
-				Bucket: taken.deployment.getBucketName(key.Key.Bucket), Key: key.Key.Name, Registers: listRegisterNames(key.Registers),
-			})
+		for _, entry := range entries {
+			registersByKey[entry.Key] |= entry.Registers
+			entryCount++
 		}
+	}
+	for key, registers := range registersByKey {
+		report.SupersededKeys = append(report.SupersededKeys, SupersededKey{
+			Bucket: taken.deployment.getBucketName(key.Bucket), Key: key.Name, Registers: listRegisterNames(registers),
+		})
 	}
 	slices.SortFunc(report.SupersededKeys, func(x, y SupersededKey) int {
 		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
 	})
-	report.AreKeysIncomplete = int64(len(report.SupersededKeys)) < report.SupersededObjects
+	report.AreKeysIncomplete = entryCount < report.SupersededObjects
 	return report, nil
 }
 

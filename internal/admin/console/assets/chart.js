@@ -10,7 +10,7 @@ const MIN_SPAN_MILLISECONDS = 30_000;
 // Returns the lowest multiple of a round step that is at least value.
 function findAxisMaximum(value) {
   const magnitude = 10 ** Math.floor(Math.log10(value / GRID_INTERVALS));
-  return [1, 2, 2.5, 5, 10].map((factor) => factor * magnitude * GRID_INTERVALS).find((maximum) => maximum >= value);
+  return [1, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10].map((factor) => factor * magnitude * GRID_INTERVALS).find((maximum) => maximum >= value);
 }
 
 // An unknown value leaves a gap in the line; it is never drawn as zero.

@@ -18,7 +18,7 @@ function sumTraffic(status, getRate) {
 const CHARTS = {
   "backlog-chart": {
     format: formatCompact,
-    minimumRange: 4,
+    minimumRange: 20,
     series: CLUSTERS.map((site) => ({
       label: formatDirection(site), className: `site-${site}`, getValue: (status) => status.clusters[site].backlog_objects,
     })),
@@ -28,13 +28,12 @@ const CHARTS = {
     minimumRange: 0.004,
     series: [
       { label: "write p99", className: "write", getValue: (status) => getPrimaryTraffic(status)?.writes.p99_seconds },
-      { label: "write p50", className: "neutral", getValue: (status) => getPrimaryTraffic(status)?.writes.p50_seconds },
       { label: "read p99", className: "read", getValue: (status) => getPrimaryTraffic(status)?.reads.p99_seconds },
     ],
   },
   "request-chart": {
     format: formatCompact,
-    minimumRange: 4,
+    minimumRange: 20,
     series: [
       { label: "writes", className: "write", getValue: (status) => sumTraffic(status, (traffic) => traffic.writes.per_second) },
       { label: "reads", className: "read", getValue: (status) => sumTraffic(status, (traffic) => traffic.reads.per_second) },

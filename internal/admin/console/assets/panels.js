@@ -74,7 +74,7 @@ export function renderWitness(status) {
     createElement("h2", {}, "Control group"),
     createFigures({ "Voters up": `${voters.filter((node) => node.is_reachable).length} / ${voters.length}` }),
     createNodeGrid(listNodes(status, "witness")),
-    createElement("p", { class: "muted" }, `Leader: ${leader?.id ?? "none"}. Voters are outlined.`),
+    createElement("p", { class: "muted" }, `Leader ${leader?.id ?? "unknown"}; voters outlined`),
   ];
 }
 

@@ -1,0 +1,140 @@
+//go:build interop
+
+package interop
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/testcluster"
+)
+
+const (
+	smallFile = "photos/a b+c&d.jpg"
+	// largeFile exceeds the multipart threshold of every client but rclone and restic.
+	largeFile = "video.mp4"
+)
+
+var fileSizes = map[string]int{
+	smallFile: 150_000, largeFile: 17<<20 + 1, "empty": 0, "photos/2024/été 100%.jpg": 3000, "photos/2024/#1=a,b.raw": 1<<20 + 1,
+}
+
+// session is one client's view of the deployment: a bucket, a home directory
+// and the endpoint that follows the primary.
+type session struct {
+	t             *testing.T
+	cluster       *testcluster.Cluster
+	treeDirectory string
+	home          string
+	bucket        string
+	endpoint      string
+}
+
+func newSession(t *testing.T, cluster *testcluster.Cluster, directory, name string) *session {
+	s := &session{t: t, cluster: cluster, treeDirectory: directory, home: filepath.Join(directory, name), bucket: "interop-" + name, endpoint: cluster.GetEndpoint()}
+	s.requireNoError(os.MkdirAll(s.home, 0o700))
+	return s
+}
+
+func (s *session) getTreePath(prefix string, name ...string) string {
+	return filepath.Join(s.treeDirectory, prefix, filepath.Join(name...))
+}
+
+// getURL returns the s3:// URL of a key or prefix in the session's bucket.
+func (s *session) getURL(elements ...string) string {
+	return "s3://" + s.bucket + "/" + strings.Join(elements, "/")
+}
+
+func (s *session) requireNoError(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// runProgram returns the standard output of a client. The client inherits none
+// of the user's settings, so it can reach only the test's deployment.
+func (s *session) runProgram(environment []string, program string, arguments ...string) string {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + s.home, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true",
+		"SSL_CERT_FILE=" + s.cluster.GetAuthorityPath()}, append(s.cluster.GetEnvironment(), environment...)...)
+	var diagnostics strings.Builder
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		s.t.Fatalf("%s %q: %v\n%s%s", program, arguments, err, output, &diagnostics)
+	}
+	return string(output)
+}
+
+func (s *session) expectSubstring(output, expected string) {
+	s.t.Helper()
+	if !strings.Contains(output, expected) {
+		s.t.Fatalf("the output lacks %q:\n%s", expected, output)
+	}
+}
+
+// expectDownload fetches url without credentials and compares it with smallFile.
+func (s *session) expectDownload(url string) {
+	s.t.Helper()
+	reply, err := (&http.Client{Transport: s.cluster.NewTransport()}).Get(strings.TrimSpace(url))
+	s.requireNoError(err)
+	defer reply.Body.Close()
+	actual, err := io.ReadAll(reply.Body)
+	s.requireNoError(err)
+	expected, err := os.ReadFile(s.getTreePath(promotedPrefix, smallFile))
+	s.requireNoError(err)
+	if !bytes.Equal(actual, expected) {
+		s.t.Fatalf("GET %s: status %d and %d bytes %.300q, expected the %d bytes of %s", url, reply.StatusCode, len(actual), actual, len(expected), smallFile)
+	}
+}
+
+// createTree writes files whose content depends on the base name of directory.
+func createTree(t *testing.T, directory string) {
+	for name, size := range fileSizes {
+		path, content := filepath.Join(directory, name), make([]byte, size)
+		_, _ = rand.NewChaCha8(sha256.Sum256([]byte(filepath.Base(directory) + name))).Read(content) // It never fails.
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func compareTrees(t *testing.T, expectedDirectory, actualDirectory string) {
+	t.Helper()
+	if expected, actual := hashTree(t, expectedDirectory), hashTree(t, actualDirectory); !maps.Equal(expected, actual) {
+		t.Errorf("the download of %s has the digests %v, expected %v", filepath.Base(expectedDirectory), actual, expected)
+	}
+}
+
+func hashTree(t *testing.T, directory string) map[string][sha256.Size]byte {
+	t.Helper()
+	digests, tree := map[string][sha256.Size]byte{}, os.DirFS(directory)
+	err := fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(tree, path)
+		digests[path] = sha256.Sum256(content)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return digests
+}

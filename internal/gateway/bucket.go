@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,9 +15,12 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// maxConcurrentCommands bounds the commands that one DeleteBucket or
-// DeleteObjects has in flight.
-const maxConcurrentCommands = 128
+const (
+	// maxConcurrentCommands bounds the commands that one DeleteBucket or
+	// DeleteObjects has in flight.
+	maxConcurrentCommands = 128
+	standbyFenceTimeout   = time.Second
+)
 
 // Bucket is a bucket as of one catalog revision. It is valid for one request.
 type Bucket struct {
@@ -103,18 +107,29 @@ func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) error {
 	if configuration.HasUndrainedEpoch() {
 		return ErrUndrained
 	}
-	var fences errgroup.Group
-	fences.SetLimit(maxConcurrentCommands)
-	for id := range topology.ShardID(g.shardCount) {
-		fences.Go(func() error {
-			address := shardrpc.Address{Cluster: configuration.GetPrimary(), Shard: id}
-			return g.router.Propose(ctx, address, &shard.FenceBucket{Bucket: marked.ID, Revision: marked.DeletionRevision})
-		})
-	}
-	if err := fences.Wait(); err != nil {
+	primary := configuration.GetPrimary()
+	if err := g.fenceBucket(ctx, primary, marked); err != nil {
 		return newUnavailableError(fmt.Errorf("fence bucket %q: %w", marked.Name, err))
 	}
-	return g.checkEmpty(ctx, configuration.GetPrimary(), marked)
+	if err := g.checkEmpty(ctx, primary, marked); err != nil {
+		return err
+	}
+	// The standby takes no writes. Its fence only makes a node that has not seen
+	// the mark refresh before a read, so an outage there must not block the deletion.
+	ctx, cancel := context.WithTimeout(ctx, standbyFenceTimeout)
+	defer cancel()
+	_ = g.fenceBucket(ctx, primary.GetPeer(), marked)
+	return nil
+}
+
+func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, marked Bucket) error {
+	fences, ctx := errgroup.WithContext(ctx)
+	fences.SetLimit(maxConcurrentCommands)
+	command := &shard.FenceBucket{Bucket: marked.ID, Revision: marked.DeletionRevision}
+	for id := range topology.ShardID(g.shardCount) {
+		fences.Go(func() error { return g.router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, command) })
+	}
+	return fences.Wait()
 }
 
 func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {

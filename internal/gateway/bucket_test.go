@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestDeleteBucketSeesWriteThatRacesItsMark(t *testing.T) {
@@ -24,12 +25,14 @@ func TestDeleteBucketRefusesUndrainedEpoch(t *testing.T) {
 
 func TestStaleNodeCannotUseDeletedBucket(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		stale := h.control.GetConfiguration()
+		stale, onStandby := h.control.GetConfiguration(), h.bucket
+		onStandby.Cluster = topology.ClusterB
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), nil)
 		requireEveryUseFails := func(expected error) {
 			for _, use := range []func() error{
 				func() error { return getError(h.putData("key", nil, Condition{})) },
 				func() error { return getError(h.HeadObject(h.ctx, h.bucket, "key")) },
+				func() error { return getError(h.HeadObject(h.ctx, onStandby, "key")) },
 				func() error { return getError(h.ListObjects(h.ctx, h.bucket, ListQuery{Limit: 1})) },
 			} {
 				h.control.known = stale

@@ -182,7 +182,7 @@ func (t *Table) loadBody(reference bodyReference) ([]byte, error) {
 	isActive := bytes.HasPrefix(reference.fullKey, batch.state.prefix[:])
 	if row.Body == reference.body && !isActive {
 		t.currentImport, t.stagingExpiry = nil, time.Now().Add(stagingLifetime)
-		batch.recordError(batch.rows.Delete(reference.fullKey, nil))
+		batch.deleteRow(reference.fullKey)
 	}
 	if err := batch.Commit(); err != nil || row.Body != reference.body || !isActive {
 		return nil, err

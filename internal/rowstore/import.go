@@ -118,7 +118,7 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 		return nil, errors.Join(err, active.Close())
 	}
 	if staged.First() {
-		batch.deleteFullRange(i.prefix.makeKey(startKey), i.prefix.makeUpperBound(nextKey))
+		batch.deleteSlotRange(i.prefix, startKey, nextKey)
 	}
 	for _, row := range rows {
 		body, isAvailable := findLocalBody(row, staged, active)
@@ -213,9 +213,8 @@ func (t *Table) discardExpiredStaging() error {
 	if batch.err == nil && t.currentImport == nil && !t.stagingExpiry.IsZero() && time.Now().After(t.stagingExpiry) {
 		t.stagingExpiry = time.Time{}
 		prefix := makePrefix(t.id, batch.state.slot.getOther())
-		lower, upper := prefix.makeKey(nil), prefix.makeUpperBound(nil)
-		batch.recordError(scanRange(t.store.database, lower, upper, func(_, _ []byte) bool {
-			batch.deleteFullRange(lower, upper)
+		batch.recordError(scanRange(t.store.database, prefix.makeKey(nil), prefix.makeUpperBound(nil), func(_, _ []byte) bool {
+			batch.deleteSlotRange(prefix, nil, nil)
 			return false
 		}))
 	}

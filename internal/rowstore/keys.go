@@ -45,6 +45,14 @@ func (p keyPrefix) makeUpperBound(key []byte) []byte {
 // stripPrefix returns the caller's part of a row's Pebble key.
 func stripPrefix(fullKey []byte) []byte { return fullKey[len(keyPrefix{}):] }
 
+// getFirstByte returns key[0], or zero for the empty key.
+func getFirstByte(key []byte) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
+}
+
 // makeTableBounds returns the range that covers both slots of a table.
 func makeTableBounds(tableID uint32) (lower, upper []byte) {
 	return makePrefix(tableID, 0).makeKey(nil), makePrefix(tableID, 1).makeUpperBound(nil)

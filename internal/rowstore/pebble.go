@@ -23,14 +23,13 @@ func openPebble(options Options) (*pebble.DB, error) {
 		reportOnce.Do(func() { go options.OnFatal(fmt.Errorf("row store %s: %w", options.Directory, err)) })
 	}
 	pebbleOptions := &pebble.Options{
-		FS:                 writeAheadFS{FS: options.FS, log: options.Log},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		DisableWAL:         true,
-		// Memtables are charged to the cache, so this bounds both.
-		CacheSize:                   int64(options.MemoryBytes),
-		MemTableSize:                uint64(options.MemoryBytes / 6),
+		FS:                          writeAheadFS{FS: options.FS, log: options.Log},
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		DisableWAL:                  true,
+		CacheSize:                   int64(options.MemoryBytes - options.MemoryBytes/rowCacheMemoryDivisor - options.MemoryBytes/keyFilterMemoryDivisor),
+		MemTableSize:                uint64(options.MemoryBytes / memtableMemoryDivisor),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       6,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       200,
 		LBaseMaxBytes:               256 << 20,
 		FlushSplitBytes:             64 << 20,

@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -30,9 +31,15 @@ import (
 const (
 	formatVersion = 1
 
-	defaultMemoryBytes         = 160 << 20
+	defaultMemoryBytes         = 192 << 20
 	defaultScrubInterval       = 10 * time.Minute
 	defaultScrubBytesPerSecond = 8 << 20
+
+	// The shares of Options.MemoryBytes. Pebble's cache gets the rest, and its
+	// memtables are charged to that cache.
+	rowCacheMemoryDivisor  = 6
+	keyFilterMemoryDivisor = 24
+	memtableMemoryDivisor  = 5
 )
 
 var (
@@ -53,7 +60,7 @@ type Options struct {
 	Logger *slog.Logger
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
-	// MemoryBytes bounds the block cache and the memtables together.
+	// MemoryBytes bounds the caches, the key filter and the memtables together.
 	MemoryBytes int
 	// ScrubInterval is the delay before each scrub pass.
 	ScrubInterval time.Duration
@@ -88,6 +95,11 @@ type Store struct {
 	database *pebble.DB
 	counters counters
 
+	hashSeed      maphash.Seed
+	cache         *rowCache
+	filters       atomic.Pointer[keyFilters]
+	batchSequence atomic.Uint64 // The sequence of the latest batch of any table.
+
 	retentionFloor atomic.Uint32
 	victims        atomic.Pointer[segmentSet] // The segments being emptied, or nil.
 	fetchBody      atomic.Pointer[BodyFetcher]
@@ -118,17 +130,23 @@ func Open(options Options) (*Store, error) {
 		options:  options,
 		log:      options.Log,
 		database: database,
+		hashSeed: maphash.MakeSeed(),
+		cache:    newRowCache(options.MemoryBytes / rowCacheMemoryDivisor),
 		tables:   map[uint32]*Table{},
 		exports:  map[*Export]struct{}{},
 	}
 	if err := errors.Join(s.checkFormat(), s.loadTables()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open row store %s: %w", options.Directory, err), database.Close())
 	}
+	s.filters.Store(&keyFilters{})
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { (&compactor{store: s}).run(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
+	s.workers.Go(func() { s.maintainKeyFilter(s.lifetime) })
 	return s, nil
 }
+
+func (s *Store) hashKey(fullKey []byte) uint64 { return maphash.Bytes(s.hashSeed, fullKey) }
 
 func (s *Store) checkFormat() error {
 	key, expected := []byte{namespaceFormat}, []byte{formatVersion}
@@ -177,7 +195,8 @@ func (s *Store) DropTable(id uint32) error {
 	}
 	batch := table.NewBatch()
 	table.state.Store(nil)
-	batch.deleteFullRange(makeTableBounds(id))
+	batch.deleteSlotRange(makePrefix(id, 0), nil, nil)
+	batch.deleteSlotRange(makePrefix(id, 1), nil, nil)
 	batch.recordError(batch.rows.Delete(makeTableKey(id), nil))
 
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -154,7 +155,7 @@ func TestTablesMatchModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	getRandomKey := func() string { return string([]byte{0, 1, 0xff, 0xff}[random.IntN(3):][:random.IntN(3)]) }
 	committed := map[string]string{}
-	for round := range 300 {
+	for range 1000 {
 		pending, batch := maps.Clone(committed), r.table.NewBatch()
 		for range 4 {
 			switch key := getRandomKey(); random.IntN(8) {
@@ -165,12 +166,19 @@ func TestTablesMatchModel(t *testing.T) {
 				batch.Delete([]byte(key))
 				delete(pending, key)
 			default:
-				pending[key] = fmt.Sprint(round)
+				if random.IntN(4) > 0 { // A row that is read and then written is cached.
+					_, _, err := batch.Get([]byte(key))
+					requireNoError(t, err)
+				}
+				pending[key] = fmt.Sprint(random.Uint32())
 				r.setRow(batch, key, pending[key])
 			}
 			key := getRandomKey()
 			if row, _, err := batch.Get([]byte(key)); err != nil || string(row.Value) != pending[key] {
 				t.Fatalf("Batch.Get(%q) = %q, %v; expected %q", key, row.Value, err, pending[key])
+			}
+			if row, _, err := r.table.Get([]byte(key)); err != nil || string(row.Value) != committed[key] {
+				t.Fatalf("Table.Get(%q) = %q, %v; expected %q", key, row.Value, err, committed[key])
 			}
 		}
 		if random.IntN(5) == 0 {
@@ -192,6 +200,38 @@ func TestTablesMatchModel(t *testing.T) {
 	if row, _, err := neighbor.Get(nil); err != nil || string(row.Value) != "neighbor" {
 		t.Errorf("the neighboring table's row = %q, %v", row.Value, err)
 	}
+}
+
+// TestGetOutlivesCacheAndFilter writes enough keys to wrap the row cache, to
+// rebuild the key filter and finally to saturate it.
+func TestGetOutlivesCacheAndFilter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		random := rand.New(rand.NewPCG(1, 0))
+		var versions []int
+		filters := map[*keyFilter]bool{}
+		for range 80 {
+			batch := r.table.NewBatch()
+			for range 3000 {
+				index := len(versions) - random.IntN(len(versions)+1)>>random.IntN(64)
+				if index == len(versions) {
+					versions = append(versions, 0)
+				}
+				key := fmt.Append(nil, index)
+				if row, _, err := batch.Get(key); err != nil || len(row.Value) != versions[index] {
+					t.Fatalf("row %d has version %d, expected %d; error %v", index, len(row.Value), versions[index], err)
+				}
+				versions[index]++
+				batch.Set(key, make([]byte, versions[index]), Body{})
+			}
+			requireNoError(t, batch.Commit())
+			time.Sleep(filterPollInterval)
+			filters[r.store.filters.Load().current] = true
+		}
+		if len(filters) < 3 || !filters[nil] {
+			t.Errorf("saw %d filters and disabled = %t; expected a rebuild and then saturation", len(filters), filters[nil])
+		}
+	})
 }
 
 func TestFlushMakesRowsAndMetadataDurable(t *testing.T) {

@@ -22,6 +22,12 @@ type Table struct {
 	// slot is cleared, so a read is valid if state is the same before and after.
 	state atomic.Pointer[tableState]
 
+	// A cached row is valid if the sequence of the batch that wrote it is above
+	// invalidatedSequences[first byte of its key], and is visible to readers if
+	// that sequence is at most committedSequence.
+	committedSequence    atomic.Uint64
+	invalidatedSequences [256]atomic.Uint64
+
 	// writeLock is a semaphore that the open batch holds. It guards the rest.
 	writeLock chan struct{}
 	batch     Batch
@@ -39,6 +45,7 @@ func newTable(store *Store, id uint32, active slot) *Table {
 	t := &Table{store: store, id: id, writeLock: make(chan struct{}, 1), stagingExpiry: time.Now().Add(stagingLifetime)}
 	t.batch = Batch{table: t, rows: store.database.NewIndexedBatch()}
 	t.setActiveSlot(active)
+	t.invalidateCache(nil, nil, store.batchSequence.Load())
 	return t
 }
 
@@ -49,12 +56,38 @@ func (t *Table) setActiveSlot(active slot) {
 // Get returns the row at key. The caller owns its Value.
 func (t *Table) Get(key []byte) (row Row, found bool, err error) {
 	for state := t.state.Load(); state != nil; state = t.state.Load() {
-		row, found, err = getRow(t.store.database, state.prefix.makeKey(key))
+		fullKey := state.prefix.makeKey(key)
+		row, found, err = t.findRow(t.store.database, fullKey, t.store.hashKey(fullKey), t.committedSequence.Load())
 		if t.state.Load() == state {
 			return row, found, err
 		}
 	}
 	return Row{}, false, ErrClosed
+}
+
+// findRow consults the key filter and the row cache before reader, which sees
+// the batches through maxSequence.
+func (t *Table) findRow(reader pebble.Reader, fullKey []byte, hash, maxSequence uint64) (Row, bool, error) {
+	if !t.store.filters.Load().current.mayContain(hash) {
+		return Row{}, false, nil
+	}
+	encoded, sequence := t.store.cache.get(hash, fullKey)
+	if sequence > t.invalidatedSequences[getFirstByte(stripPrefix(fullKey))].Load() && sequence <= maxSequence {
+		return decodeRow(encoded), true, nil
+	}
+	return getRow(reader, fullKey)
+}
+
+// invalidateCache invalidates at least the cached rows in [lower, upper) that
+// were written by the batches through sequence.
+func (t *Table) invalidateCache(lower, upper []byte, sequence uint64) {
+	last := len(t.invalidatedSequences) - 1
+	if upper != nil {
+		last = getFirstByte(upper)
+	}
+	for index := getFirstByte(lower); index <= last; index++ {
+		t.invalidatedSequences[index].Store(sequence)
+	}
 }
 
 // NewIterator returns an iterator over a point-in-time view of the keys in

@@ -60,7 +60,7 @@ func (d *deployment) logEvent(format string, arguments ...any) {
 func (d *deployment) addPause(node topology.NodeID, start time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.pauses = append(d.pauses, history.Pause{Node: node, Start: start, End: d.history.GetTime()})
+	d.pauses = append(d.pauses, history.Pause{Node: d.findEndpointOwner(node), Start: start, End: d.history.GetTime()})
 }
 
 func (d *deployment) listPauses() []history.Pause {
@@ -148,7 +148,11 @@ func (d *deployment) waitUntilServing(ctx context.Context, clients *load) error 
 		if err := checkReplicated(status); err != nil {
 			return err
 		}
-		return clients.writeThroughEveryNode(d.listMembers(status.Primary))
+		nodes := d.listMembers(status.Primary)
+		for index, node := range nodes {
+			nodes[index] = d.findEndpointOwner(node)
+		}
+		return clients.writeThroughEveryNode(nodes)
 	})
 }
 

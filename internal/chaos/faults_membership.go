@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"context"
-
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -19,11 +17,7 @@ func (i *injection) replaceNode() {
 	if i.random.IntN(2) == 0 {
 		i.kill(old)
 	}
-	i.recordError(retryUntilSuccess(i.ctx, func() error {
-		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
-		defer cancel()
-		return i.runCommand(ctx, "node", "replace", old.String(), added.ID.String())
-	}))
+	i.runUntilSuccess("node", "replace", old.String(), added.ID.String())
 	i.cluster.KillNode(old)
 	i.addRetired(old)
 }

@@ -22,6 +22,8 @@ const (
 	network
 	clocks
 	epochCommands
+
+	allButClocks = nodeProcesses | witnessProcess | network | epochCommands
 )
 
 // Fault is one kind of fault. It ends with its resources restored.
@@ -54,6 +56,8 @@ func ListFaults() []Fault {
 		{"switchover", "switch over to the standby", epochCommands, (*injection).switchOver},
 		{"failback", "cut the link, kill the primary, fail over and drain it", nodeProcesses | network | epochCommands, (*injection).failBack},
 		{"failover-during-drain", "fail over twice, leaving two backlogs", network | epochCommands, (*injection).failOverDuringDrain},
+		{"forced-failover", "kill the primary and the witness, force a failover and drain", allButClocks, (*injection).forceFailover},
+		{"rebuild", "destroy the drained standby and rebuild it from the primary", allButClocks, (*injection).rebuildStandby},
 		{"pause-primary", "SIGSTOP the primary, fail over and resume it", nodeProcesses | epochCommands, (*injection).pausePrimary},
 		{"late-commit", "let the old primary commit writes after a failover", nodeProcesses | network | epochCommands, (*injection).commitLate},
 	}

@@ -37,7 +37,8 @@ func (c *Client) renewLeases(ctx context.Context) {
 		cancel()
 		if err != nil {
 			c.renewalFailureCount.Add(1)
-			c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+			// The voters may have changed. A silent one must not delay the next renewal.
+			c.goroutines.Go(func() { c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil) })
 			continue
 		}
 		c.renewalCount.Add(1)

@@ -11,6 +11,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +48,7 @@ type Coordinator struct {
 	changed     chan struct{} // Closed when observed is replaced.
 	leaderTerm  uint64
 	leaderSince time.Time
+	outageAt    map[topology.Site]time.Time
 
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
@@ -56,11 +59,12 @@ type Coordinator struct {
 func Start(options Options) *Coordinator {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Coordinator{
-		client:  options.Client,
-		server:  control.NewServer(options.Client, options.Host),
-		logger:  options.Logger,
-		changed: make(chan struct{}),
-		stop:    stop,
+		client:   options.Client,
+		server:   control.NewServer(options.Client, options.Host),
+		logger:   options.Logger,
+		outageAt: map[topology.Site]time.Time{},
+		changed:  make(chan struct{}),
+		stop:     stop,
 	}
 	c.client.Subscribe(func(configuration *control.Configuration) {
 		options.Host.SetGroups(configuration.ListAssignments(options.Node))
@@ -164,5 +168,12 @@ func (c *Coordinator) getLeaderView() *view {
 	if status.Term != c.leaderTerm {
 		c.leaderTerm, c.leaderSince = status.Term, now
 	}
-	return &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports()}
+	v := &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports()}
+	for _, cluster := range topology.Clusters {
+		if !slices.ContainsFunc(v.configuration.ListNodeIDs(cluster), v.isAlive) {
+			c.outageAt[cluster] = now
+		}
+	}
+	v.outageAt = maps.Clone(c.outageAt)
+	return v
 }

@@ -235,6 +235,18 @@ func TestVotersFollowALongOutage(t *testing.T) {
 	})
 }
 
+func TestSlowNodeOfAReturningClusterKeepsItsReplicas(t *testing.T) {
+	runTest(t, control.InitialOptions{RepairDelay: 10 * time.Second}, func(t *testing.T, d *deployment) {
+		nodes := listNodes(b, testNodeCount)
+		d.stopNodes(nodes...)
+		time.Sleep(15 * time.Second)
+		d.startNodes(nodes[:3]...)
+		time.Sleep(8 * time.Second)
+		d.waitUntil("the replicas have stayed", func(c *control.Configuration) bool { return len(c.ListAssignments(nodes[3])) == 3 })
+		d.waitUntil("the replicas have moved", func(c *control.Configuration) bool { return len(c.ListAssignments(nodes[3])) == 0 })
+	})
+}
+
 func TestReplaceAVoterAndTheWitness(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		added := []topology.NodeID{topology.NewNodeID(b, testNodeCount), topology.NewNodeID(witness, 1)}

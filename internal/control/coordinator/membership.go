@@ -92,7 +92,8 @@ func planEvacuation(v *view, site topology.Site, reports control.ShardReports, t
 		}
 		for _, from := range replicas {
 			// A shard makes one move at a time, unless a lost replica may be blocking it.
-			if v.isLost(from) || v.isEvacuating(from) && cluster.Departing[shard] == nil {
+			isLeaving := slices.Contains(v.configuration.Leaving, from)
+			if v.isLost(from) && !v.isReturning(site) || isLeaving && cluster.Departing[shard] == nil {
 				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
 					return move, true
 				}

@@ -60,8 +60,10 @@ func getPendingEpoch(configuration *control.Configuration) object.Epoch {
 // view is what the control leader knows at one moment.
 type view struct {
 	observation
-	now           time.Time
-	leaderSince   time.Time
+	now         time.Time
+	leaderSince time.Time
+	// outageAt is when each cluster last had no live node.
+	outageAt      map[topology.Site]time.Time
 	controlVoters []topology.NodeID
 	reports       map[topology.NodeID]control.ReceivedReport
 }
@@ -81,6 +83,12 @@ func (v *view) isLost(node topology.NodeID) bool {
 // isEvacuating reports whether the replicas and the vote of node belong elsewhere.
 func (v *view) isEvacuating(node topology.NodeID) bool {
 	return v.isLost(node) || slices.Contains(v.configuration.Leaving, node)
+}
+
+// isReturning reports whether cluster had an outage within the repair delay. Its
+// silent nodes may then still be booting, however long they have been away.
+func (v *view) isReturning(cluster topology.Site) bool {
+	return v.now.Sub(v.outageAt[cluster]) < v.configuration.Settings.RepairDelay
 }
 
 func (v *view) listSilentNodes() []topology.NodeID {

@@ -51,6 +51,10 @@ func PlanReplacement(shards [][]topology.NodeID, nodes []topology.Node, shard to
 func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node) (Move, bool) {
 	l := newLayout(shards, nodes)
 	targets := listIDs(nodes)
+	fewestCount := len(shards)
+	for _, target := range targets {
+		fewestCount = min(fewestCount, l.replicas[target])
+	}
 	var best Move
 	var bestGain []int
 	for index, replicas := range shards {
@@ -59,6 +63,9 @@ func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node) (Move, bool)
 			continue
 		}
 		for position, from := range replicas {
+			if l.replicas[from]-fewestCount < 2 {
+				continue
+			}
 			to, found := l.findTarget(shard, from, targets)
 			gain := []int{l.replicas[from] - l.replicas[to], 0}
 			if position == 0 {

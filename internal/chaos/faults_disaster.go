@@ -1,0 +1,79 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// These faults begin and end with every replica caught up.
+
+func (i *injection) forceFailover() {
+	if i.recordError(i.waitUntilReplicated(i.ctx)); i.err != nil {
+		return
+	}
+	primary := i.buildBacklog()
+	i.killSite(primary)
+	i.kill(i.listMembers(topology.Witness)...)
+	i.runUntilSuccess("failover", "--to", primary.GetPeer().String(), "--force", "--confirm-stopped", primary.String())
+	i.sleepBetween(0, 2*time.Second)
+	i.healLinks()
+	i.start(i.listMembers(primary)...)
+	i.start(i.listMembers(topology.Witness)...)
+	i.recordError(i.waitUntilReplicated(i.ctx))
+}
+
+// rebuildStandby starts empty nodes on the standby's ports. It writes nothing
+// off, so every acknowledged write must survive.
+func (i *injection) rebuildStandby() {
+	i.recordError(i.waitForStatus(i.ctx, func(status *admin.Status) error {
+		if status.Pending != nil || len(status.UndrainedEpochs) > 0 {
+			return errors.New("an epoch is pending or undrained")
+		}
+		return checkReplicated(status)
+	}))
+	if i.err != nil {
+		return
+	}
+	standby := i.findPrimary().GetPeer()
+	lost := i.listMembers(standby)
+	i.killSite(standby)
+	i.recordError(i.runCommand(i.ctx, "node", "create", "--succeed", strings.Join(formatNodes(lost), ",")))
+	i.recordError(i.cluster.ReloadConfig())
+	for _, node := range lost {
+		i.addRetired(node)
+	}
+	successors := i.listMembers(standby)
+	i.start(successors...)
+	i.runUntilSuccess(append([]string{"rebuild", standby.String()}, formatNodes(successors)...)...)
+	i.recordError(i.waitUntilReplicated(i.ctx))
+}
+
+// runUntilSuccess repeats an operator command that is safe to run again.
+func (i *injection) runUntilSuccess(arguments ...string) {
+	i.recordError(retryUntilSuccess(i.ctx, func() error {
+		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+		defer cancel()
+		return i.runCommand(ctx, arguments...)
+	}))
+}
+
+// findEndpointOwner returns the first node that had the ports of node. The history knows node by that name.
+func (d *deployment) findEndpointOwner(node topology.NodeID) topology.NodeID {
+	if entry, err := d.cluster.GetConfig().FindNode(node); err == nil && entry.Predecessor != 0 {
+		return d.findEndpointOwner(entry.Predecessor)
+	}
+	return node
+}
+
+func formatNodes(nodes []topology.NodeID) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.String()
+	}
+	return names
+}

@@ -63,7 +63,10 @@ func (h *History) All() iter.Seq[*Operation] { return h.From(0) }
 func (h *History) From(first int) iter.Seq[*Operation] {
 	return func(yield func(*Operation) bool) {
 		recorded := h.getView()
-		for index := first; index < recorded.length && yield(recorded.getOperation(index)); index++ {
+		for index := first; index < recorded.length; index++ {
+			if !yield(recorded.getOperation(index)) {
+				return
+			}
 		}
 	}
 }

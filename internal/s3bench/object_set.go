@@ -68,7 +68,8 @@ func (s *objectSet) runRequests(ctx context.Context, current operation, first, l
 	startedAt := time.Now()
 	for _, c := range s.clients {
 		clients.Go(func() {
-			for ctx.Err() == nil {
+			// Every client sends at least one request, however short the duration.
+			for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
 				number := int(next.Add(1) - 1)
 				if number >= limit {
 					return

@@ -32,7 +32,8 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 	case operation.Kind.IsWrite():
 		operation.SetWriteVersion(parseVersion(string(header.Peek("X-Epochstore-Version"))))
 	default:
-		text, rest := "", string(header.Peek("X-Epochstore-Versions"))
+		var text string
+		rest := string(header.Peek("X-Epochstore-Versions"))
 		for index := range operation.Versions {
 			text, rest, _ = strings.Cut(rest, ",")
 			operation.Versions[index] = parseVersion(text)

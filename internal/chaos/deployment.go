@@ -117,10 +117,11 @@ func (d *deployment) waitForStatus(ctx context.Context, check func(*admin.Status
 
 // waitUntilReplicated returns when every node runs and every replica can vote.
 func (d *deployment) waitUntilReplicated(ctx context.Context) error {
-	return d.waitForStatus(ctx, checkReplicated)
+	return d.waitForStatus(ctx, CheckReplicated)
 }
 
-func checkReplicated(status *admin.Status) error {
+// CheckReplicated returns nil if every node runs and every replica can vote.
+func CheckReplicated(status *admin.Status) error {
 	replicaCount := 0
 	for _, node := range status.Nodes {
 		switch replicaCount += node.Replicas; {
@@ -145,7 +146,7 @@ func (d *deployment) waitUntilServing(ctx context.Context, clients *load) error 
 		if status.Pending != nil {
 			return fmt.Errorf("epoch %d is still pending", status.Pending.Epoch)
 		}
-		if err := checkReplicated(status); err != nil {
+		if err := CheckReplicated(status); err != nil {
 			return err
 		}
 		nodes := d.listMembers(status.Primary)

@@ -34,7 +34,7 @@ func (i *injection) rebuildStandby() {
 		if status.Pending != nil || len(status.UndrainedEpochs) > 0 {
 			return errors.New("an epoch is pending or undrained")
 		}
-		return checkReplicated(status)
+		return CheckReplicated(status)
 	}))
 	if i.err != nil {
 		return

@@ -82,6 +82,7 @@ type Log struct {
 
 	wakeWriter    chan struct{}
 	writerStopped chan struct{}
+	writerError   error // Set before writerStopped is closed.
 
 	durablePosition atomic.Uint64
 	pendingBytes    atomic.Int64
@@ -220,7 +221,8 @@ func (l *Log) Sync(done func()) {
 	}
 }
 
-// WaitDurable blocks until all earlier appends are durable, or returns ErrClosed.
+// WaitDurable blocks until all earlier appends are durable, or returns ErrClosed
+// together with the failure that closed the log.
 func (l *Log) WaitDurable() error {
 	durable := make(chan struct{})
 	l.Sync(func() { close(durable) })
@@ -228,7 +230,7 @@ func (l *Log) WaitDurable() error {
 	case <-durable:
 		return nil
 	case <-l.writerStopped:
-		return ErrClosed
+		return errors.Join(ErrClosed, l.writerError)
 	}
 }
 

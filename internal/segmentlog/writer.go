@@ -39,6 +39,7 @@ type writer struct {
 
 func (w *writer) run() {
 	err := errors.Join(w.commitUntilClosed(), w.closeFile())
+	w.log.writerError = err
 	close(w.log.writerStopped)
 	if err != nil {
 		w.log.options.OnFatal(err)

@@ -95,8 +95,11 @@ func (h Host) DialAddress(ctx context.Context, to topology.NodeID, address strin
 }
 
 // Cut holds back everything that from sends to to, until Heal.
-func (n *Network) Cut(from, to topology.NodeID) {
-	n.update(func() { n.cuts[route{from, to}] = true })
+func (n *Network) Cut(from, to topology.NodeID) { n.SetCut(from, to, true) }
+
+// SetCut cuts or heals the one direction from from to to.
+func (n *Network) SetCut(from, to topology.NodeID, isCut bool) {
+	n.update(func() { n.cuts[route{from, to}] = isCut })
 }
 
 // Partition cuts both directions between each host of left and each host of right.

@@ -1,0 +1,289 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// pastLease exceeds a lease together with the margin of a failover.
+	pastLease      = 5 * time.Second
+	commandTimeout = 10 * time.Second
+)
+
+// injector runs the faults of one track, one after the other. Tracks run
+// concurrently and control different resources.
+type injector struct {
+	*deployment
+	random *rand.Rand
+	shape  layout
+}
+
+type fault func(*injector)
+
+func listTracks() [][]fault {
+	return [][]fault{
+		{
+			(*injector).crashNodes, (*injector).crashAtFileOperation, (*injector).crashCluster, (*injector).crashCluster,
+			(*injector).failFsync, (*injector).fillDisk, (*injector).wipeDisk, (*injector).rollBackDisk,
+		},
+		{
+			(*injector).cutClusterLink, (*injector).cutClusterLink, (*injector).isolateSite, (*injector).isolateNodes,
+			(*injector).cutRandomRoutes, (*injector).resetConnections, (*injector).slowLink,
+		},
+		{(*injector).failOver, (*injector).failOver, (*injector).switchOver, (*injector).idle},
+		{(*injector).slowDisks, (*injector).jumpClock, (*injector).idle},
+	}
+}
+
+// injectFaults runs a random subset of the tracks, always including the first,
+// and starts no fault after duration. Every fault restores what it changed.
+func injectFaults(d *deployment, shape layout, random *rand.Rand, duration time.Duration) {
+	deadline := time.Now().Add(duration)
+	var tracks sync.WaitGroup
+	for index, track := range listTracks() {
+		if index > 0 && random.IntN(5) == 0 {
+			continue
+		}
+		i := &injector{deployment: d, shape: shape, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		tracks.Go(func() {
+			for i.sleepUpTo(3 * time.Second); time.Now().Before(deadline) && !d.t.Failed(); i.sleepUpTo(3 * time.Second) {
+				track[i.random.IntN(len(track))](i)
+			}
+		})
+	}
+	tracks.Wait()
+}
+
+func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
+	return low + time.Duration(random.Int64N(int64(high-low)+1))
+}
+
+func (i *injector) sleepUpTo(duration time.Duration) { time.Sleep(drawDuration(i.random, 0, duration)) }
+
+func (i *injector) idle() { i.sleepUpTo(pastLease) }
+
+func (i *injector) drawMachines(maxCount int) []*machine {
+	machines := slices.Clone(i.machines)
+	i.random.Shuffle(len(machines), func(x, y int) { machines[x], machines[y] = machines[y], machines[x] })
+	return machines[:1+i.random.IntN(maxCount)]
+}
+
+// drawKeptPercent favors a power loss that keeps nothing, and a kill that keeps everything.
+func (i *injector) drawKeptPercent() int { return min(100, max(0, i.random.IntN(200)-70)) }
+
+func (i *injector) isolate(machines []*machine) (heal func()) {
+	isIsolated := func(id topology.NodeID) bool {
+		return slices.ContainsFunc(machines, func(m *machine) bool { return m.id == id })
+	}
+	return i.cutRoutes(func(r route) bool { return isIsolated(r.from) != isIsolated(r.to) })
+}
+
+// restart crashes machines at one instant and starts them at different times.
+func (i *injector) restart(machines []*machine) {
+	if i.random.IntN(2) == 0 { // Peers get no reset from a machine without power.
+		defer i.isolate(machines)()
+	}
+	for _, m := range machines {
+		m.process.crash(i.drawKeptPercent())
+	}
+	for _, m := range machines {
+		m.stop(0)
+	}
+	i.sleepUpTo(pastLease)
+	for _, m := range machines {
+		m.start()
+		i.sleepUpTo(time.Duration(i.random.IntN(2)) * time.Second)
+	}
+}
+
+func (i *injector) crashNodes() { i.restart(i.drawMachines(len(i.machines))) }
+
+func (i *injector) crashCluster() {
+	site := i.findPrimary()
+	if i.random.IntN(4) == 0 {
+		site = site.GetPeer()
+	}
+	i.restart(i.listMachines(site))
+}
+
+// crashAtFileOperation cuts the power between two steps of a flush, a
+// checkpoint, a segment change or a configuration write.
+func (i *injector) crashAtFileOperation() {
+	m := i.drawMachines(1)[0]
+	p, keptPercent := m.process, i.drawKeptPercent()
+	var remaining atomic.Int32
+	remaining.Store(1 + i.random.Int32N(30))
+	p.trap.Store(new(func(operation errorfs.Op) error {
+		isAppend := isLogSync(operation) || operation.Kind == errorfs.OpFileWriteAt
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !isAppend && remaining.Add(-1) == 0 {
+			p.crash(keptPercent)
+		}
+		return nil
+	}))
+	select {
+	case <-p.crashed:
+	case <-time.After(pastLease):
+	}
+	i.restart([]*machine{m})
+}
+
+// failFsync fails one fsync of a log. The node must stop, and must not have
+// acknowledged what the fsync covered.
+func (i *injector) failFsync() {
+	m := i.drawMachines(1)[0]
+	i.logEvent("fail an fsync of %s", m.id)
+	var hasFailed atomic.Bool
+	m.process.trap.Store(new(func(operation errorfs.Op) error {
+		if isLogSync(operation) && !hasFailed.Swap(true) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	select {
+	case <-m.process.fatalError:
+	case <-time.After(2 * time.Second):
+		// The log reports a failure without delay, so it has done so once all goroutines wait.
+		m.process.trap.Store(nil)
+		if time.Sleep(time.Nanosecond); hasFailed.Load() && len(m.process.fatalError) == 0 {
+			i.t.Errorf("node %s survived a failed fsync", m.id)
+		}
+	}
+	i.restart([]*machine{m})
+}
+
+func (m *machine) setDiskFull(isFull bool) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}
+	if isFull {
+		usage.AvailBytes = 1 << 20
+	}
+	m.deployment.logEvent("the disk of %s is full: %t", m.id, isFull)
+	m.disk.TestingSetDiskUsage(usage)
+}
+
+func (i *injector) fillDisk() {
+	m := i.drawMachines(1)[0]
+	m.setDiskFull(true)
+	i.idle()
+	m.setDiskFull(false)
+}
+
+func (i *injector) wipeDisk() {
+	i.replaceDisk(func(*machine) *vfs.MemFS { return vfs.NewCrashableMem() })
+}
+
+func (i *injector) rollBackDisk() {
+	i.replaceDisk(func(m *machine) *vfs.MemFS {
+		backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
+		time.Sleep(drawDuration(i.random, 2*time.Second, pastLease))
+		return backup
+	})
+}
+
+// replaceDisk begins and ends with every replica caught up, because losing two
+// copies of a shard is outside the guarantees.
+func (i *injector) replaceDisk(getDisk func(*machine) *vfs.MemFS) {
+	m := i.drawMachines(1)[0]
+	disk := getDisk(m)
+	err := i.waitUntilReplicated()
+	if err == nil {
+		m.stop(0)
+		i.logEvent("replace the disk of %s", m.id)
+		m.disk = disk
+		m.start()
+		err = i.waitUntilReplicated()
+	}
+	if err != nil {
+		i.t.Errorf("replace the disk of %s: %v", m.id, err)
+	}
+}
+
+func (i *injector) cutClusterLink() {
+	defer i.cutRoutes(func(r route) bool {
+		return r.from.GetSite() != topology.Witness && r.to.GetSite() == r.from.GetSite().GetPeer()
+	})()
+	i.sleepUpTo(3 * pastLease)
+}
+
+func (i *injector) isolateSite() {
+	defer i.isolate(i.listMachines(i.drawMachines(1)[0].id.GetSite()))()
+	i.sleepUpTo(3 * pastLease)
+}
+
+func (i *injector) isolateNodes() {
+	defer i.isolate(i.drawMachines(3))()
+	i.sleepUpTo(2 * pastLease)
+}
+
+// cutRandomRoutes makes connectivity asymmetric and intransitive.
+func (i *injector) cutRandomRoutes() {
+	share := i.random.Float64() / 2
+	defer i.cutRoutes(func(route) bool { return i.random.Float64() < share })()
+	i.idle()
+}
+
+// resetConnections loses the requests and replies that are in flight.
+func (i *injector) resetConnections() {
+	i.logEvent("reset connections")
+	for range 50 {
+		i.network.Reset(i.drawMachines(1)[0].id, i.drawMachines(1)[0].id)
+		i.sleepUpTo(100 * time.Millisecond)
+	}
+}
+
+func (i *injector) slowLink() {
+	delay := drawDuration(i.random, 0, 500*time.Millisecond)
+	i.logEvent("delay the links by %v", delay)
+	i.setLinkDelay(delay)
+	i.idle()
+	i.setLinkDelay(i.shape.linkDelay)
+}
+
+func (i *injector) slowDisks() {
+	for _, m := range i.drawMachines(3) {
+		latency := drawDuration(i.random, 0, 2*time.Second>>i.random.IntN(5))
+		i.logEvent("delay the fsyncs of %s by up to %v", m.id, latency)
+		m.syncLatency.Store(int64(latency))
+	}
+	i.idle()
+	for _, m := range i.machines {
+		m.syncLatency.Store(int64(defaultSyncLatency))
+	}
+}
+
+// jumpClock leaves the offset in place. It stays within what signatures tolerate.
+func (i *injector) jumpClock() {
+	for _, m := range i.drawMachines(len(i.machines)) {
+		offset := drawDuration(i.random, -5*time.Minute, 5*time.Minute)
+		i.logEvent("offset the clock of %s by %v", m.id, offset)
+		m.clockOffset.Store(int64(offset))
+	}
+}
+
+func (i *injector) failOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	target := i.findPrimary().GetPeer()
+	i.logEvent("fail over to %s", target)
+	_, err := i.operator.Failover(ctx, target)
+	i.logEvent("the failover returned %v", err) // Another fault may make it fail.
+	i.idle()
+}
+
+func (i *injector) switchOver() {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	target := i.findPrimary().GetPeer()
+	i.logEvent("switch over to %s", target)
+	_, err := i.operator.Switchover(ctx, target)
+	i.logEvent("the switchover returned %v", err)
+}

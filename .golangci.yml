@@ -31,6 +31,10 @@ linters:
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      # The io.Reader contract requires ==: a wrapped io.EOF is a failure, not the end of the data.
+      - linters: [errorlint]
+        source: '[=!]= io\.(EOF|ErrUnexpectedEOF)\b'
 
 formatters:
   enable: [gofmt, goimports]

@@ -26,15 +26,16 @@ type chaosSeries struct {
 
 func newChaosCommand() *cobra.Command {
 	var series chaosSeries
-	description := "Starts two small clusters on loopback, injects seeded faults under load, and checks every\n" +
-		"request and reply against the guarantees. A failed run keeps its logs and its history.\n\nFaults:\n"
+	var description strings.Builder
+	description.WriteString("Starts two small clusters on loopback, injects seeded faults under load, and checks every\n" +
+		"request and reply against the guarantees. A failed run keeps its logs and its history.\n\nFaults:\n")
 	for _, fault := range chaos.ListFaults() {
-		description += fmt.Sprintf("  %-22s %s\n", fault.Name, fault.Description)
+		fmt.Fprintf(&description, "  %-22s %s\n", fault.Name, fault.Description)
 	}
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Check the guarantees under seeded faults",
-		Long:  description,
+		Long:  description.String(),
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return series.run(command.Context(), command.OutOrStdout())

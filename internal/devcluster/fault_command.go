@@ -65,6 +65,9 @@ func (c *Cluster) ApplyFault(ctx context.Context, words []string) error {
 	if index < 0 {
 		return fmt.Errorf("%q is not a fault with its arguments", strings.Join(words, " "))
 	}
+	if err := c.ReloadConfig(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
 	return commands[index].apply(ctx, c, words[1:])

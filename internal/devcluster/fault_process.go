@@ -101,16 +101,17 @@ func (c *Cluster) AddNode(site topology.Site) (topology.Node, error) {
 
 // ReloadConfig learns the nodes that "node create" has added to the configuration file, without starting them.
 func (c *Cluster) ReloadConfig() error {
-	previous := c.GetConfig()
-	updated, err := config.Load(previous.Path)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	updated, err := config.Load(c.file.Path)
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	c.file = updated
-	c.mutex.Unlock()
-	for _, node := range updated.Nodes[len(previous.Nodes):] {
-		c.endpoint.addBackend(node)
+	for _, node := range updated.Nodes {
+		if _, err := c.file.FindNode(node.Name); err != nil {
+			c.endpoint.addBackend(node)
+		}
 	}
+	c.file = updated
 	return nil
 }

@@ -66,7 +66,7 @@ func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
 			return total, err
 		}
 	}
-	if r.err == io.EOF { //nolint:errorlint // A failed fetch may wrap io.EOF.
+	if r.err == io.EOF { // A failed fetch may wrap io.EOF.
 		return total, nil
 	}
 	return total, r.err

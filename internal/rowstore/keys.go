@@ -1,6 +1,9 @@
 package rowstore
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The first byte of a Pebble key selects its namespace.
 const (
@@ -65,4 +68,4 @@ func makeTableKey(tableID uint32) []byte {
 func makeNamedKey(namespace byte, name string) []byte { return append([]byte{namespace}, name...) }
 
 // makeSuccessor returns the smallest key that is greater than key.
-func makeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+func makeSuccessor(key []byte) []byte { return append(slices.Clip(key), 0) }

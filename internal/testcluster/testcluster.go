@@ -4,9 +4,12 @@ package testcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +29,9 @@ const (
 
 // buildBinary compiles the command into the build cache, which concurrent test processes share.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if err := recordSourceDependencies(); err != nil {
+		return "", err
+	}
 	var diagnostics strings.Builder
 	command := exec.Command("go", "tool", "-n", "github.com/epochstore/epochstore/cmd/epochstore")
 	command.Stderr = &diagnostics
@@ -35,6 +41,20 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return strings.TrimSpace(string(path)), nil
 })
+
+// recordSourceDependencies lists the source directories of the command. "go test" tracks such reads,
+// and so does not reuse a cached result after the command has changed.
+func recordSourceDependencies() error {
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return fmt.Errorf("find the module: %w", err)
+	}
+	for _, name := range []string{"cmd", "internal"} {
+		root := filepath.Join(filepath.Dir(string(moduleFile)), name)
+		err = errors.Join(err, filepath.WalkDir(root, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
+}
 
 // GetBinary returns the path of the epochstore executable, built from the current sources.
 func GetBinary(t testing.TB) string {

@@ -21,7 +21,7 @@ type permissionCase struct {
 // standby must deny what the primary denies, and refuse every write.
 func checkPermissions(c client) {
 	users := map[string]user{"owner": c.user, "anonymous": {}}
-	for _, role := range strings.Fields("stranger lister writer uploader bucket-acl-reader bucket-acl-writer reader acl-reader acl-writer controller") {
+	for role := range strings.FieldsSeq("stranger lister writer uploader bucket-acl-reader bucket-acl-writer reader acl-reader acl-writer controller") {
 		users[role] = issueKey(c.cluster, "create", role)
 	}
 	grant := func(roles ...string) string {

@@ -152,7 +152,7 @@ func TestAutomaticFailoverDoesNotFlap(t *testing.T) {
 }
 
 func TestNoAutomaticFailoverToAnIncompleteStandby(t *testing.T) {
-	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+	runTest(t, control.InitialOptions{}, func(_ *testing.T, d *deployment) {
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount)[2:])...)
 		time.Sleep(20 * time.Second)
 		d.waitUntil("epoch 1 is still active", func(c *control.Configuration) bool { return c.Epoch == 1 && c.Pending == nil })
@@ -218,7 +218,7 @@ func TestLostNodeIsEvacuatedAndRefilled(t *testing.T) {
 }
 
 func TestVotersFollowALongOutage(t *testing.T) {
-	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(_ *testing.T, d *deployment) {
 		hasVoters := func(voters []topology.NodeID) func(*control.Configuration) bool {
 			return func(c *control.Configuration) bool { return slices.Equal(c.ListPossibleVoters(), voters) }
 		}
@@ -236,7 +236,7 @@ func TestVotersFollowALongOutage(t *testing.T) {
 }
 
 func TestSlowNodeOfAReturningClusterKeepsItsReplicas(t *testing.T) {
-	runTest(t, control.InitialOptions{RepairDelay: 10 * time.Second}, func(t *testing.T, d *deployment) {
+	runTest(t, control.InitialOptions{RepairDelay: 10 * time.Second}, func(_ *testing.T, d *deployment) {
 		nodes := listNodes(b, testNodeCount)
 		d.stopNodes(nodes...)
 		time.Sleep(15 * time.Second)

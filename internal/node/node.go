@@ -90,10 +90,11 @@ func (n *Node) openStorage() error {
 	n.closeLater(lock.Close)
 
 	n.log, err = segmentlog.Open(segmentlog.Options{
-		FS:          options.FS,
-		Directory:   options.FS.PathJoin(n.directory, LogDirectory),
-		OnFatal:     options.OnFatal,
-		SegmentSize: options.SegmentSize,
+		FS:           options.FS,
+		Directory:    options.FS.PathJoin(n.directory, LogDirectory),
+		OnFatal:      options.OnFatal,
+		SegmentSize:  options.SegmentSize,
+		ReserveBytes: options.Config.ReserveBytes,
 	})
 	if err != nil {
 		return err

@@ -33,11 +33,13 @@ type Remote struct {
 	adoptMutex    sync.Mutex // Orders the calls of onAdopt.
 	onAdopt       func(*Configuration) error
 	configuration atomic.Pointer[Configuration]
+
+	refreshes refreshQueue
 }
 
 // NewRemote returns a Remote that starts from the Configuration known.
 func NewRemote(t *transport.Transport, known *Configuration, now func() time.Time) *Remote {
-	remote := &Remote{transport: t, now: now}
+	remote := &Remote{transport: t, now: now, refreshes: refreshQueue{turn: make(chan struct{}, 1)}}
 	remote.configuration.Store(known)
 	return remote
 }
@@ -65,15 +67,6 @@ func (r *Remote) Adopt(configuration *Configuration) error {
 	}
 	r.configuration.Store(configuration)
 	return nil
-}
-
-// Refresh returns a Configuration that includes every change completed before
-// the call, or ErrUnavailable.
-func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
-	if _, _, err := r.read(ctx, readRequest{}); err != nil {
-		return nil, err
-	}
-	return r.GetConfiguration(), nil
 }
 
 // read performs a linearizable read and adopts its result. It also returns the

@@ -1,0 +1,38 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// refreshQueue limits a node to one refresh in flight. Any client can cause
+// refreshes, by naming an unknown bucket or access key, and they must not crowd
+// out lease renewals.
+type refreshQueue struct {
+	turn       chan struct{} // Holds an element during a read, and guards lastNumber.
+	startCount atomic.Uint64 // The number of reads that have started.
+	lastNumber uint64        // The one-based number of the last read that succeeded.
+}
+
+// Refresh returns a Configuration that includes every change completed before
+// the call, or ErrUnavailable. Concurrent calls share a read that starts after them.
+func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	queue := &r.refreshes
+	earlierCount := queue.startCount.Load()
+	select {
+	case queue.turn <- struct{}{}:
+		defer func() { <-queue.turn }()
+	case <-ctx.Done():
+		return nil, ErrUnavailable
+	}
+	if queue.lastNumber <= earlierCount {
+		number := queue.startCount.Add(1)
+		if _, _, err := r.read(ctx, readRequest{}); err != nil {
+			return nil, err
+		}
+		queue.lastNumber = number
+	}
+	return r.GetConfiguration(), nil
+}

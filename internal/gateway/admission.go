@@ -25,9 +25,12 @@ const (
 	largeUploadBudget = 128 << 20 // One buffer for each upload.
 	downloadBudget    = 128 << 20 // One chunk or inline body for each download.
 	pipelineBudget    = 64 << 20  // Further chunks, which only make a transfer faster.
+	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
+	// fetchTimeout outlasts an election, during which reads hold fetchBudget.
+	fetchTimeout = 5 * time.Second
 )
 
 // admission bounds the requests of a node and the memory of their bodies.
@@ -36,17 +39,20 @@ type admission struct {
 	refusalCount atomic.Uint64
 
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
+	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
 
 	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
 }
 
 func newAdmission() *admission {
 	return &admission{
-		smallUploads: semaphore.NewWeighted(smallUploadBudget),
-		largeUploads: semaphore.NewWeighted(largeUploadBudget),
-		downloads:    semaphore.NewWeighted(downloadBudget),
-		pipelines:    semaphore.NewWeighted(pipelineBudget),
-		pools:        make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
+		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
+		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
+		downloads:     semaphore.NewWeighted(downloadBudget),
+		pipelines:     semaphore.NewWeighted(pipelineBudget),
+		inlineFetches: semaphore.NewWeighted(fetchBudget),
+		chunkFetches:  semaphore.NewWeighted(fetchBudget),
+		pools:         make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
 	}
 }
 
@@ -66,12 +72,12 @@ func (a *admission) refuseRequest() error {
 	return ErrOverloaded
 }
 
-// reserveMemory takes size bytes from budget, waiting up to memoryTimeout.
-func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64) error {
+// reserveMemory takes size bytes from budget, waiting up to timeout.
+func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64, timeout time.Duration) error {
 	if budget.TryAcquire(size) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if budget.Acquire(ctx, size) != nil {
 		return a.refuseRequest()
@@ -94,7 +100,7 @@ func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, erro
 	if size > maxSmallBody {
 		budget = a.largeUploads
 	}
-	if err := a.reserveMemory(ctx, budget, minBufferSize<<class); err != nil {
+	if err := a.reserveMemory(ctx, budget, minBufferSize<<class, memoryTimeout); err != nil {
 		return nil, err
 	}
 	return a.getPooledBuffer(class, budget), nil

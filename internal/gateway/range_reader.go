@@ -36,7 +36,7 @@ type fetchedChunk struct {
 // openRangeReader waits for the first chunk, so that the likeliest failures are
 // known before the caller commits to a response.
 func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
-	if err := g.admission.reserveMemory(ctx, g.admission.downloads, object.ChunkSize); err != nil {
+	if err := g.admission.reserveMemory(ctx, g.admission.downloads, object.ChunkSize, memoryTimeout); err != nil {
 		return nil, err
 	}
 	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length}

@@ -64,26 +64,47 @@ func (r *inlineReader) Close() error {
 
 // HeadObject returns the record of a visible object, or ErrNoSuchKey.
 func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (object.Record, error) {
-	found, err := g.readObject(ctx, bucket, name, false)
+	found, err := g.readObject(ctx, bucket, name, 0)
 	return found.Record, err
 }
 
-// GetObject is HeadObject with access to the body.
+// GetObject is HeadObject with access to the body. The size of an inline body
+// is unknown until it arrives, so a large one is requested only within
+// fetchBudget. If that has no room, a second read fetches it.
 func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*Object, error) {
-	found, err := g.readObject(ctx, bucket, name, true)
-	if err != nil {
-		return nil, err
+	fetches, reservedSize := g.admission.inlineFetches, int64(0)
+	if fetches.TryAcquire(object.ChunkSize) {
+		reservedSize = object.ChunkSize
 	}
-	return &found, nil
+	for isRepeated := false; ; isRepeated = true {
+		found, err := g.readObject(ctx, bucket, name, max(reservedSize, maxSmallBody))
+		if reservedSize > 0 {
+			fetches.Release(reservedSize)
+		}
+		if err != nil {
+			return nil, err
+		}
+		content := &found.Record.Content
+		if !content.IsInline() || content.Size == int64(len(found.inline)) {
+			return &found, nil
+		}
+		if reservedSize = content.Size; isRepeated { // The object has been replaced by a larger one.
+			reservedSize = object.ChunkSize
+		}
+		if err := g.admission.reserveMemory(ctx, fetches, reservedSize, fetchTimeout); err != nil {
+			return nil, err
+		}
+	}
 }
 
-func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, needsBody bool) (Object, error) {
+// readObject returns the record, with its inline body if that has at most maxBodySize bytes.
+func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (Object, error) {
 	var address shardrpc.Address
 	var reply shardrpc.ObjectReply
 	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
 		key := bucket.makeKey(name)
 		address = g.findAddress(cluster, key)
-		reply, err = g.router.ReadObject(ctx, address, key, needsBody)
+		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
 		return reply.Revision, err
 	})
 	if err != nil {
@@ -93,7 +114,7 @@ func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, ne
 		return Object{}, ErrNoSuchKey
 	}
 	content := &reply.Record.Content
-	if needsBody && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
+	if content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
 		return Object{}, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
 	}
 	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body}, nil

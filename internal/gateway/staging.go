@@ -84,6 +84,10 @@ func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob
 }
 
 func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest) (chunk []byte, err error) {
+	if err := g.admission.chunkFetches.Acquire(ctx, object.ChunkSize); err != nil {
+		return nil, newUnavailableError(err)
+	}
+	defer g.admission.chunkFetches.Release(object.ChunkSize)
 	err = retryWhileOverloaded(ctx, func() error {
 		chunk, _, err = g.router.ReadChunk(ctx, address, request)
 		return err
@@ -104,7 +108,7 @@ func retryWhileOverloaded(ctx context.Context, transferChunk func() error) error
 // restageBlob copies a staged blob to the other cluster, which became the
 // primary during the upload.
 func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedBody) error {
-	if err := g.admission.reserveMemory(ctx, g.admission.largeUploads, maxChunksInFlight*object.ChunkSize); err != nil {
+	if err := g.admission.reserveMemory(ctx, g.admission.largeUploads, maxChunksInFlight*object.ChunkSize, memoryTimeout); err != nil {
 		return err
 	}
 	defer g.admission.largeUploads.Release(maxChunksInFlight * object.ChunkSize)

@@ -148,7 +148,7 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 	grantee := object.UserID(strings.TrimSpace(value))
 	switch strings.ToLower(kind) {
 	case "id":
-		if !r.isKnownUser(grantee) {
+		if r.server.control.GetConfiguration().Users[grantee] == nil {
 			return nil, s3error.New(s3error.InvalidArgument, "No user has the ID %q.", value)
 		}
 	case "uri":
@@ -162,11 +162,6 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 		return nil, s3error.New(s3error.InvalidArgument, "A grantee must be given by id or uri, not by %q.", kind)
 	}
 	return append(grants, object.Grant{Grantee: grantee, Permission: permission}), nil
-}
-
-func (r *request) isKnownUser(id object.UserID) bool {
-	return r.server.control.GetConfiguration().Users[id] != nil ||
-		r.tryRefreshCatalog() && r.server.control.GetConfiguration().Users[id] != nil
 }
 
 // sendACL lists the owner's implicit full control, and then the other grants.

@@ -9,7 +9,7 @@ import (
 )
 
 // authorizeBucket resolves r.bucket and applies the operation's accessRule.
-func (r *request) authorizeBucket() error {
+func (r *request) authorizeBucket() (err error) {
 	access := r.operation.access
 	if r.identity.User == "" && (access == needsUser || access == needsUserWithWrite) {
 		return errAccessDenied
@@ -17,33 +17,15 @@ func (r *request) authorizeBucket() error {
 	if access == needsUser {
 		return nil
 	}
-	if err := r.resolveBucket(); err != nil {
+	if r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName); err != nil {
 		return err
 	}
-	if !r.satisfiesAccessRule() {
-		// The grant may be newer than this node's configuration. If the refresh
-		// fails, the denial stands.
-		if r.tryRefreshCatalog() {
-			if err := r.resolveBucket(); err != nil {
-				return err
-			}
-		}
-		if !r.satisfiesAccessRule() {
-			return errAccessDenied
-		}
+	isAllowed := access == checkedByHandler || r.isBucketOwner() ||
+		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
+	if !isAllowed {
+		return errAccessDenied
 	}
 	return r.checkExpectedOwner("x-amz-expected-bucket-owner", r.bucket)
-}
-
-func (r *request) resolveBucket() (err error) {
-	r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
-	return err
-}
-
-func (r *request) satisfiesAccessRule() bool {
-	access := r.operation.access
-	return access == checkedByHandler || r.isBucketOwner() ||
-		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
 }
 
 func (r *request) checkExpectedOwner(header string, bucket gateway.Bucket) error {

@@ -4,27 +4,17 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
 	"hash"
 	"io"
-	"net"
-	"os"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3error"
-	"github.com/epochstore/epochstore/internal/s3xml"
 )
 
-const (
-	// prefetchedBodySize is how much of a body fasthttp reads before the handler runs.
-	prefetchedBodySize = 8 << 10
-	// Limits on XML bodies. The larger admits 1,000 keys or 10,000 parts.
-	maxSmallDocumentSize = 64 << 10
-	maxLargeDocumentSize = 4 << 20
-)
+// prefetchedBodySize is how much of a body fasthttp reads before the handler runs.
+const prefetchedBodySize = 8 << 10
 
 // bodyReader reads a body, computes each of its digests once, and compares
 // them with the client's. It implements gateway.BodyReader.
@@ -112,7 +102,7 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	b.size += int64(count)
 	b.isAtEnd = err == io.EOF
 	switch {
-	case err == io.ErrUnexpectedEOF, b.isAtEnd && b.size < b.expectedSize:
+	case err == io.ErrUnexpectedEOF, b.isAtEnd && b.size < b.expectedSize: //nolint:errorlint // A wrapped one is a failed read of a copy source.
 		return 0, s3error.New(s3error.IncompleteBody, "The body ends early, after %d bytes.", b.size)
 	case b.expectedSize != gateway.UnknownSize && b.size > b.expectedSize:
 		return 0, s3error.New(s3error.IncompleteBody, "The body is longer than its declared %d bytes.", b.expectedSize)
@@ -132,7 +122,7 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 // then verifies the digests.
 func (b *bodyReader) Finish() (gateway.Digests, error) {
 	for !b.isAtEnd {
-		if _, err := b.Read(b.probe[:]); err != nil && err != io.EOF {
+		if _, err := b.Read(b.probe[:]); err != nil && !b.isAtEnd {
 			return gateway.Digests{}, err
 		}
 	}
@@ -148,86 +138,4 @@ func (b *bodyReader) Finish() (gateway.Digests, error) {
 		b.digests.Checksum = object.Checksum{Algorithm: b.claim.algorithm.Name, Digest: b.checksum.Sum(nil)}
 	}
 	return b.digests, b.claim.verifyDigest(b.digests.Checksum.Digest)
-}
-
-// readDocument reads, verifies and parses an XML body. It returns nil for an
-// empty body. digestHeaders holds the headers that describe the body.
-func (r *request) readDocument(root string, schema s3xml.Schema, maxSize int64, digestHeaders auth.Fields) (*s3xml.Element, error) {
-	if r.document != nil {
-		return r.document, nil
-	}
-	if err := r.openBody(); err != nil {
-		return nil, err
-	}
-	if r.body.expectedSize == 0 {
-		return nil, nil // The document is optional.
-	}
-	if err := r.body.expectDigests(digestHeaders); err != nil {
-		return nil, err
-	}
-	text := bytes.NewBuffer(r.scratch[:0])
-	if r.body.expectedSize <= maxSize {
-		if _, err := text.ReadFrom(io.LimitReader(&r.body, maxSize+1)); err != nil {
-			return nil, err
-		}
-	}
-	if max(r.body.expectedSize, r.body.size) > maxSize {
-		return nil, s3error.New(s3error.MaxMessageLengthExceeded, "The XML document exceeds %d bytes.", maxSize)
-	}
-	if _, err := r.body.Finish(); err != nil || text.Len() == 0 {
-		return nil, err
-	}
-	document, err := s3xml.Parse(text.String(), root, schema)
-	if err != nil {
-		return nil, newMalformedXMLError("%v", err)
-	}
-	r.document = &document
-	return r.document, nil
-}
-
-// readRequiredDocument is readDocument for a body that must not be empty.
-func (r *request) readRequiredDocument(root string, schema s3xml.Schema, maxSize int64) (*s3xml.Element, error) {
-	document, err := r.readDocument(root, schema, maxSize, r.Headers)
-	if err == nil && document == nil {
-		err = newMalformedXMLError("the body is empty; expected <%s>", root)
-	}
-	return document, err
-}
-
-// socketReader reads the HTTP body from a client, which gets one timeout for
-// each progressSize bytes. Time that the server spends elsewhere does not count.
-type socketReader struct {
-	stream     io.Reader // Nil if there is no body.
-	connection net.Conn  // Nil if the whole body is already in memory.
-	timeout    time.Duration
-	waited     time.Duration
-	progress   int
-}
-
-func (s *socketReader) Read(buffer []byte) (int, error) {
-	if s.stream == nil {
-		return 0, io.EOF
-	}
-	if s.connection == nil {
-		return s.stream.Read(buffer)
-	}
-	start := time.Now()
-	_ = s.connection.SetReadDeadline(start.Add(s.timeout - s.waited)) // If it fails, so does Read.
-	count, err := s.stream.Read(buffer)
-	s.waited += time.Since(start)
-	if s.progress += count; s.progress >= progressSize {
-		s.progress, s.waited = 0, 0
-	}
-	switch {
-	case err == nil, err == io.EOF:
-		return count, err
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return 0, newTimeoutError(s.timeout)
-	default:
-		return 0, io.ErrUnexpectedEOF
-	}
-}
-
-func newTimeoutError(timeout time.Duration) *s3error.Error {
-	return s3error.New(s3error.RequestTimeout, "The client sent less than %d bytes in %s.", progressSize, timeout)
 }

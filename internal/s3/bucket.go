@@ -1,22 +1,16 @@
 package s3
 
 import (
-	"context"
 	"maps"
 	"math"
 	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/s3error"
 	"github.com/epochstore/epochstore/internal/s3xml"
 )
-
-// optionalRefreshTimeout bounds the delay that an unreachable control group
-// adds to a request that can be answered without it.
-const optionalRefreshTimeout = 500 * time.Millisecond
 
 var (
 	bucketNamePattern  = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*$`)
@@ -60,14 +54,7 @@ func deleteBucket(r *request) error {
 	return r.sendNoContent()
 }
 
-// headBucket works without the control group, because clients call it before
-// they read from a cluster that may be cut off.
 func headBucket(r *request) error {
-	if r.tryRefreshCatalog() {
-		if err := r.authorizeBucket(); err != nil {
-			return err
-		}
-	}
 	r.addHeader("x-amz-bucket-region", r.server.options.Region)
 	return nil
 }
@@ -146,12 +133,4 @@ func (r *request) prepareBucketChange() error {
 		return err
 	}
 	return r.refreshBucket()
-}
-
-// tryRefreshCatalog reports whether it brought the node's configuration up to date.
-func (r *request) tryRefreshCatalog() bool {
-	ctx, cancel := context.WithTimeout(r.server.ctx, optionalRefreshTimeout)
-	defer cancel()
-	_, err := r.server.control.Refresh(ctx)
-	return err == nil
 }

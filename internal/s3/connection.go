@@ -11,13 +11,18 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3error"
 )
 
 const (
 	// progressSize is how much of a body must move within Options.ClientTimeout.
-	progressSize  = 64 << 10
-	lingerTimeout = 2 * time.Second
-	acceptBackoff = 100 * time.Millisecond
+	progressSize = 64 << 10
+	// maxBufferedBytes exceeds the gateway's budget for downloads, which count too.
+	maxBufferedBytes = 192 << 20
+	lingerTimeout    = 2 * time.Second
+	acceptBackoff    = 100 * time.Millisecond
 )
 
 // clientListener wraps accepted connections and bounds their number.
@@ -52,7 +57,7 @@ type clientConnection struct {
 	set     *connectionSet
 	timeout time.Duration
 
-	// isBusy is set while an authorized operation runs.
+	// isBusy is set while a read or an authenticated write is being handled.
 	isBusy atomic.Bool
 	// lastUse is connectionSet.clock as of the accept or the last write.
 	lastUse atomic.Uint64
@@ -70,6 +75,10 @@ func getConnection(http *fasthttp.RequestCtx) *clientConnection {
 
 // Write fails if less than progressSize bytes are sent within the timeout.
 func (c *clientConnection) Write(data []byte) (int, error) {
+	if size := int64(len(data)); size > progressSize {
+		c.set.bufferedBytes.Add(size)
+		defer c.set.bufferedBytes.Add(-size)
+	}
 	for total := 0; ; {
 		c.lastUse.Store(c.set.clock.Load())
 		if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
@@ -101,6 +110,18 @@ type connectionSet struct {
 	mutex   sync.Mutex
 	members map[*clientConnection]struct{}
 	clock   atomic.Uint64 // Counts accepted connections.
+	// bufferedBytes is the size of the large writes and XML documents that wait
+	// for their clients. The gateway bounds bodies; this bounds documents.
+	bufferedBytes atomic.Int64
+}
+
+// checkMemory refuses to buffer size more bytes for a client if slow clients
+// already hold maxBufferedBytes. It never refuses a small request.
+func (s *connectionSet) checkMemory(size int64) error {
+	if size > progressSize && s.bufferedBytes.Load() > maxBufferedBytes {
+		return gateway.ErrOverloaded
+	}
+	return nil
 }
 
 // addConnection reports whether connection fits within limit. At the limit it
@@ -148,4 +169,42 @@ func (s *connectionSet) closeAll() {
 	for member := range s.members {
 		_ = member.Conn.Close()
 	}
+}
+
+// socketReader reads the HTTP body from a client, which gets one timeout for
+// each progressSize bytes. Time that the server spends elsewhere does not count.
+type socketReader struct {
+	stream     io.Reader // Nil if there is no body.
+	connection net.Conn  // Nil if the whole body is already in memory.
+	timeout    time.Duration
+	waited     time.Duration
+	progress   int
+}
+
+func (s *socketReader) Read(buffer []byte) (int, error) {
+	if s.stream == nil {
+		return 0, io.EOF
+	}
+	if s.connection == nil {
+		return s.stream.Read(buffer)
+	}
+	start := time.Now()
+	_ = s.connection.SetReadDeadline(start.Add(s.timeout - s.waited)) // If it fails, so does Read.
+	count, err := s.stream.Read(buffer)
+	s.waited += time.Since(start)
+	if s.progress += count; s.progress >= progressSize {
+		s.progress, s.waited = 0, 0
+	}
+	switch {
+	case err == nil, err == io.EOF:
+		return count, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, newTimeoutError(s.timeout)
+	default:
+		return 0, io.ErrUnexpectedEOF
+	}
+}
+
+func newTimeoutError(timeout time.Duration) *s3error.Error {
+	return s3error.New(s3error.RequestTimeout, "The client sent less than %d bytes in %s.", progressSize, timeout)
 }

@@ -117,9 +117,6 @@ func answerPreflight(r *request) error {
 	}
 	headers := strings.ToLower(r.Headers.Get("access-control-request-headers"))
 	rule := findCORSRule(r.bucket.CORS, origin, method, headers)
-	if rule == nil && r.tryRefreshCatalog() && r.resolveBucket() == nil {
-		rule = findCORSRule(r.bucket.CORS, origin, method, headers)
-	}
 	if rule == nil {
 		return s3error.New(s3error.AccessForbidden, "No CORS rule of the bucket allows this origin, method and set of headers.")
 	}

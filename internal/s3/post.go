@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"mime"
@@ -167,9 +168,9 @@ func (f *formFile) Read(buffer []byte) (int, error) {
 	switch {
 	case f.size > f.permit.MaxSize:
 		return 0, s3error.New(s3error.EntityTooLarge, "The file exceeds the policy's maximum of %d bytes.", f.permit.MaxSize)
-	case err == io.EOF && f.size < f.permit.MinSize:
+	case errors.Is(err, io.EOF) && f.size < f.permit.MinSize:
 		return 0, s3error.New(s3error.EntityTooSmall, "The file has %d bytes; the policy's minimum is %d.", f.size, f.permit.MinSize)
-	case err != nil && err != io.EOF:
+	case err != nil && !errors.Is(err, io.EOF):
 		return 0, convertFormError(err)
 	}
 	return count, err

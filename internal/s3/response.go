@@ -86,13 +86,17 @@ func (r *request) startXML(root string) *s3xml.Writer {
 
 func (r *request) sendXML() error {
 	r.http.SetContentType("application/xml")
-	if document := r.xml.Finish(); len(document) > maxPooledDocumentSize {
-		r.http.Response.SetBodyRaw(document)
-		r.xml = s3xml.Writer{}
-	} else {
+	document := r.xml.Finish()
+	if len(document) <= maxPooledDocumentSize {
 		r.http.SetBody(document)
+		return nil
 	}
-	return nil
+	r.xml = s3xml.Writer{}
+	r.http.Response.SetBodyRaw(document)
+	if r.operation.isWrite() { // It has taken effect, so it cannot be refused.
+		return nil
+	}
+	return r.server.connections.checkMemory(int64(len(document)))
 }
 
 func (r *request) sendNoContent() error {

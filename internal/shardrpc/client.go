@@ -49,9 +49,9 @@ func (r *Router) Propose(ctx context.Context, address Address, command shard.Com
 	return err
 }
 
-// ReadObject reads the record of key linearizably, and its inline body if needsBody is set.
-func (r *Router) ReadObject(ctx context.Context, address Address, key object.Key, needsBody bool) (reply ObjectReply, err error) {
-	request := objectRequest{Key: key, NeedsBody: needsBody}
+// ReadObject reads the record of key linearizably, and an inline body of up to maxBodySize bytes.
+func (r *Router) ReadObject(ctx context.Context, address Address, key object.Key, maxBodySize int64) (reply ObjectReply, err error) {
+	request := objectRequest{Key: key, MaxBodySize: maxBodySize}
 	reply.Body, err = r.callRead(ctx, address, methodReadObject, &request, &reply)
 	return reply, err
 }

@@ -777,7 +777,7 @@ func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
-	o = msgp.AppendBool(o, z.NeedsBody)
+	o = msgp.AppendInt64(o, z.MaxBodySize)
 	return
 }
 
@@ -798,9 +798,9 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
-	z.NeedsBody, bts, err = msgp.ReadBoolBytes(bts)
+	z.MaxBodySize, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "NeedsBody")
+		err = msgp.WrapError(err, "MaxBodySize")
 		return
 	}
 	o = bts
@@ -809,7 +809,7 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *objectRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.BoolSize
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -39,7 +39,7 @@ func handleReadObject(request Request) error {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode object request: %w", err)
 	}
-	record, body, err := request.Shard.ReadObject(input.Key, func(*object.Record) bool { return input.NeedsBody })
+	record, body, err := request.Shard.ReadObject(input.Key, func(record *object.Record) bool { return record.Content.Size <= input.MaxBodySize })
 	if err != nil {
 		return err
 	}

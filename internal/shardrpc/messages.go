@@ -19,8 +19,8 @@ import (
 //msgp:tuple ListQuery ListPosition ListEntry listRequest listReply redirect
 
 type objectRequest struct {
-	Key       object.Key
-	NeedsBody bool
+	Key         object.Key
+	MaxBodySize int64 // A larger inline body is left out of the reply.
 }
 
 // ObjectReply is the result of Router.ReadObject.

@@ -65,13 +65,10 @@ func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
 	})
 }
 
-func TestLeaseOfAnIsolatedNodeExpiresBeforeActivation(t *testing.T) {
+func TestSwitchoverWaitsForTheLeaseOfAnUnreachableNode(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
-		isolated := topology.NewNodeID(a, testNodeCount-1)
-		for _, node := range d.initial.Nodes {
-			d.network.Cut(node.ID, isolated)
-		}
-		// The node misses its seal, so the switchover must wait for its lease.
+		// The node refuses connections, so its seal fails at once, but it keeps its lease.
+		requireNoError(t, d.getNode(a, testNodeCount-1).transport.Close())
 		_, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonSwitchover})
 		requireNoError(t, err)
 		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
@@ -108,6 +105,12 @@ func TestFailoverToAStoppedClusterIsRefused(t *testing.T) {
 
 func TestSwitchoverHoldsAndForwardsWrites(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		// One node of each cluster learns of every change late.
+		for _, node := range d.initial.Nodes {
+			for _, cluster := range topology.Clusters {
+				d.network.SetDelay(node.ID, topology.NewNodeID(cluster, testNodeCount-1), 20*time.Millisecond)
+			}
+		}
 		for _, target := range []topology.Site{b, a, b} {
 			source := target.GetPeer()
 			stopWrites := d.watchWrites(source)
@@ -287,5 +290,20 @@ func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 			return isDrained(c) && c.Buckets["photos"] != nil && len(c.DepartingVoters) == 0 && c.Voters[1].GetSite() == a
 		})
 		stopWrites()
+	})
+}
+
+func TestStartingNodeFindsTheNewGroupWithoutItsLeader(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
+		d.stopNodes(lost...)
+		_, err := d.ForceFailover(t.Context(), b)
+		requireNoError(t, err)
+
+		// The replaced group has a quorum, and the new one has none.
+		d.stopNodes(listNodes(b, testNodeCount)[1:]...)
+		time.Sleep(5 * time.Second)
+		d.startNodes(lost...)
+		expectRefusal(t, d.getNode(a, 0))
 	})
 }

@@ -46,7 +46,8 @@ type deployment struct {
 
 type testNode struct {
 	*control.Client
-	stop func()
+	transport *transport.Transport
+	stop      func()
 }
 
 func listNodes(site topology.Site, count int) []topology.NodeID {
@@ -149,7 +150,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 			localReplicas{host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
 		}
 	})
-	return &testNode{Client: client, stop: func() {
+	return &testNode{Client: client, transport: network, stop: func() {
 		stopLogging()
 		logging.Wait()
 		err := network.Close()

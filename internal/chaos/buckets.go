@@ -8,11 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
+	ruleBucketDeletion history.Rule = "DeleteBucket loses no write (P1)"
+
 	racedKey           = "raced"
 	bucketRaceInterval = 250 * time.Millisecond
 	maxRaceOffset      = 40 * time.Millisecond
@@ -46,12 +49,22 @@ func (l *load) raceBucketDeletions(ctx context.Context, random *rand.Rand) {
 }
 
 // checkRacedBuckets checks that both clusters hold every upload of raceBucketDeletions.
-func (l *load) checkRacedBuckets(ctx context.Context) error {
+func (l *load) checkRacedBuckets(ctx context.Context, report *history.Report) error {
 	for _, site := range topology.Clusters {
 		for _, bucket := range l.racedBuckets {
-			err := l.retryOnEveryNode(ctx, site, func(client *s3client.Client) error { return sendRequest(client, http.MethodGet, bucket, racedKey) })
+			var response s3client.Response
+			err := l.retryOnEveryNode(ctx, site, func(client *s3client.Client) error {
+				err := client.Do(&s3client.Request{Method: http.MethodGet, Bucket: bucket, Key: racedKey}, &response)
+				if err != nil || response.Header.StatusCode() == http.StatusNotFound {
+					return err
+				}
+				return response.CheckStatus()
+			})
 			if err != nil {
-				return fmt.Errorf("cluster %s lacks the upload that raced the deletion of bucket %s: %w", site, bucket, err)
+				return fmt.Errorf("read bucket %s on cluster %s: %w", bucket, site, err)
+			}
+			if err := response.CheckStatus(); err != nil {
+				addViolation(report, ruleBucketDeletion, "cluster %s lacks the acknowledged upload to bucket %s: %v", site, bucket, err)
 			}
 		}
 	}

@@ -54,7 +54,7 @@ type Result struct {
 	NodeCount int            `json:"nodes_per_cluster"`
 	Faults    []string       `json:"faults"`
 	Report    history.Report `json:"report"`
-	// Failure describes a crash, a deployment that did not recover, or a failed final comparison.
+	// Failure describes a crash, a deployment that did not recover, or a failed verify.
 	Failure string `json:"failure,omitempty"`
 }
 
@@ -111,7 +111,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	stopLoad()
 	running.Wait()
 	if err == nil {
-		err = checkConvergence(ctx, target, clients)
+		err = checkConvergence(ctx, target, clients, &result.Report)
 	}
 	if ctx.Err() != nil {
 		return result, ctx.Err()
@@ -120,32 +120,36 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err = cmp.Or(cluster.FindCrashes(), err); err != nil {
 		result.Failure = err.Error()
 	}
-	result.Report = history.Check(clients.driver.GetHistory(), history.Options{
+	result.Report.Add(history.Check(clients.driver.GetHistory(), history.Options{
 		SearchLinearizations: true,
 		SkipFinalState:       err != nil,
 		MaxReplyDelay:        maxReplyDelay,
 		Pauses:               target.listPauses(),
-	})
+	}))
 	result.Report.Add(clients.conditional.check())
 	return result, writeHistory(filepath.Join(options.Directory, "history.txt"), clients)
 }
 
 // checkConvergence waits for both backlogs to drain, reads every key on both
 // clusters, and compares the clusters record by record.
-func checkConvergence(ctx context.Context, target *deployment, clients *load) error {
+func checkConvergence(ctx context.Context, target *deployment, clients *load, report *history.Report) error {
 	if err := target.waitUntilDrained(ctx); err != nil {
 		return err
 	}
 	if err := clients.driver.ReadFinalState(ctx, finalReadConcurrency); err != nil {
 		return fmt.Errorf("read the final state: %w", err)
 	}
-	if err := clients.checkListings(ctx); err != nil {
+	if err := clients.checkListings(ctx, report); err != nil {
 		return err
 	}
-	if err := clients.checkRacedBuckets(ctx); err != nil {
+	if err := clients.checkRacedBuckets(ctx, report); err != nil {
 		return err
 	}
 	return target.runCommand(ctx, "verify")
+}
+
+func addViolation(report *history.Report, rule history.Rule, format string, arguments ...any) {
+	report.Add(history.Report{ViolationCount: 1, Violations: []history.Violation{{Rule: rule, Detail: fmt.Sprintf(format, arguments...)}}})
 }
 
 func writeHistory(path string, clients *load) error {

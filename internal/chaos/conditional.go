@@ -41,13 +41,13 @@ type conditionalLoad struct {
 	updates []update
 }
 
-// updateKey performs and records one update.
-func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) {
+// updateKey performs and records one update, and reports whether a drained primary decided it.
+func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) bool {
 	current := update{key: random.Uint32N(conditionalKeyCount), start: c.clock.GetTime()}
 	request := s3client.Request{Method: http.MethodGet, Bucket: bucketName, Key: fmt.Sprint("conditional/", current.key)}
 	var response s3client.Response
 	if client.Do(&request, &response) != nil {
-		return
+		return false
 	}
 	switch response.Header.StatusCode() {
 	case http.StatusOK:
@@ -56,7 +56,7 @@ func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) 
 	case http.StatusNotFound:
 		request.Headers = []s3client.Header{{Name: "if-none-match", Value: "*"}}
 	default:
-		return
+		return false
 	}
 	current.readEpoch = getDrainedEpoch(&response)
 
@@ -70,6 +70,7 @@ func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updates = append(c.updates, current)
+	return current.writeEpoch != 0
 }
 
 func (u *update) decodeReply(response *s3client.Response, err error) {

@@ -14,7 +14,7 @@ func (c *conditionalLoad) check() (report history.Report) {
 	for key := range uint32(conditionalKeyCount) {
 		updates := slices.DeleteFunc(slices.Clone(c.updates), func(u update) bool { return u.key != key })
 		for _, detail := range checkUpdates(updates) {
-			report.Add(history.Report{ViolationCount: 1, Violations: []history.Violation{{Rule: ruleConditionalWrite, Key: key, Detail: detail}}})
+			addViolation(&report, ruleConditionalWrite, "%s", detail)
 		}
 	}
 	report.OperationCount = len(c.updates)

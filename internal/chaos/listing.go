@@ -14,8 +14,10 @@ import (
 	"github.com/epochstore/epochstore/internal/workload"
 )
 
+const ruleListing history.Rule = "a listing shows the objects that reads return (P4)"
+
 // checkListings compares each cluster's listing with the keys that the final reads found.
-func (l *load) checkListings(ctx context.Context) error {
+func (l *load) checkListings(ctx context.Context, report *history.Report) error {
 	prefix, _, _ := strings.Cut(workload.GetScatteredKeyName(0), "/")
 	for _, site := range topology.Clusters {
 		var expected []string
@@ -34,7 +36,7 @@ func (l *load) checkListings(ctx context.Context) error {
 			return fmt.Errorf("list cluster %s: %w", site, err)
 		}
 		if !slices.Equal(listed, expected) {
-			return fmt.Errorf("cluster %s lists %d keys that differ from the %d that it serves", site, len(listed), len(expected))
+			addViolation(report, ruleListing, "cluster %s lists %d keys that differ from the %d that it serves", site, len(listed), len(expected))
 		}
 	}
 	return nil

@@ -117,10 +117,7 @@ func (l *load) run(ctx context.Context) {
 			})
 		}
 		for _, client := range l.clients[site] {
-			startClient(func(random *rand.Rand) bool {
-				l.conditional.updateKey(client, random)
-				return false
-			})
+			startClient(func(random *rand.Rand) bool { return l.conditional.updateKey(client, random) })
 		}
 	}
 	l.raceBucketDeletions(ctx, seeds)

@@ -90,7 +90,8 @@ func TestWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 		time.AfterFunc(200*time.Millisecond, func() { // The write has committed, and its leader disappears.
 			h.network.Partition([]topology.NodeID{leader}, h.control.GetConfiguration().GetReplicas(topology.ClusterA, 0))
 		})
-		result := requireValue(h.putData("key", nil, Condition{IfAbsent: true}))
+		result, err := h.putData("key", nil, Condition{IfAbsent: true})
+		h.requireError(err, nil)
 		if result.Version.Sequence != previous.Version.Sequence+1 || h.GetStatistics().Retries == 0 {
 			t.Fatalf("write has version %v after %v with %+v, expected the next version and a retry", result.Version, previous.Version, h.GetStatistics())
 		}

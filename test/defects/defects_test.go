@@ -60,6 +60,16 @@ func TestChaosCatchesDefects(t *testing.T) {
 			"object.MinVersion(shipped, w.peerShipped)",
 			"object.MaxVersion(shipped, w.peerShipped)",
 		}, []string{"failback"}},
+		"condition is ignored": {patch{
+			"internal/gateway/write.go",
+			"if condition == (Condition{}) {",
+			"if true {",
+		}, []string{"jump-clock"}},
+		"no listing after the bucket fence": {patch{
+			"internal/gateway/bucket.go",
+			"err := g.checkEmpty(ctx, primary, marked);",
+			"err := error(nil);",
+		}, []string{"jump-clock"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +89,39 @@ func TestChaosCatchesDefects(t *testing.T) {
 				}
 			}
 			t.Fatalf("%d runs found no violation", maxSeedCount)
+		})
+	}
+}
+
+// TestVirtualTimeTestsCatchDefects covers the defects that killing a process
+// cannot expose, or exposes only within a window of microseconds.
+func TestVirtualTimeTestsCatchDefects(t *testing.T) {
+	for name, test := range map[string]struct {
+		patch
+		packagePath, testName, expectedOutput string
+	}{
+		"no fsync": {patch{
+			"internal/segmentlog/writer.go",
+			"err := w.file.SyncData();",
+			"err := error(nil);",
+		}, "./internal/simulation", "TestSeededFaults", "violations in"},
+		"a retry applies twice": {patch{
+			"internal/shard/write.go",
+			"session.findResult(w.Request.Sequence); found",
+			"session.findResult(w.Request.Sequence); found && false",
+		}, "./internal/gateway", "TestWriteWhoseReplyIsLostAppliesOnce", "the condition does not hold"},
+		"no bucket fence": {patch{
+			"internal/shard/write.go",
+			"fenced && w.Revision <= revision",
+			"fenced && w.Revision <= revision && false",
+		}, "./internal/gateway", "TestStaleNodeCannotUseDeletedBucket", "expected the bucket does not exist"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, _ := test.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+test.testName+"$", test.packagePath)
+			if !strings.Contains(string(output), "--- FAIL: "+test.testName) || !strings.Contains(string(output), test.expectedOutput) {
+				t.Fatalf("%s did not fail with %q:\n%.4000s", test.testName, test.expectedOutput, output)
+			}
+			t.Logf("%.600s", output)
 		})
 	}
 }

@@ -11,13 +11,9 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const (
-	// maxQueueSize bounds the bytes that wait for one connection's writer. A
-	// dialer refuses requests above it; an acceptor stops reading requests.
-	maxQueueSize = 32 << 20
-	// maxRetainedQueueSize bounds the capacity that a drained queue keeps.
-	maxRetainedQueueSize = 2 << 20
-)
+// maxQueueSize bounds the bytes that wait for one connection's writer. A dialer
+// refuses requests above it; an acceptor stops reading requests.
+const maxQueueSize = 32 << 20
 
 // connection is one TLS session with its send queue. Senders append frames to
 // the queue and one writer goroutine drains it, so frames that are queued
@@ -90,7 +86,7 @@ func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 }
 
 func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
-	c.queue = appendFrame(c.queue, header, parts)
+	c.queue = appendFrame(c.transport.buffers.grow(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
 	c.hasSent = true
 	c.transport.counters.framesSent.Add(1)
 	c.queueFilled.Signal()
@@ -122,7 +118,7 @@ func (c *connection) writeFrames(s *session) error {
 			c.mutex.Unlock()
 			return nil
 		}
-		batch, c.queue = c.queue, batch[:0]
+		batch, c.queue = c.queue, batch
 		c.writtenCallID = c.queuedCallID
 		c.queueDrained.Signal()
 		c.mutex.Unlock()
@@ -130,9 +126,7 @@ func (c *connection) writeFrames(s *session) error {
 		if err := s.write(batch); err != nil {
 			return err
 		}
-		if cap(batch) > maxRetainedQueueSize {
-			batch = nil
-		}
+		batch = c.transport.buffers.recycle(batch)
 	}
 }
 

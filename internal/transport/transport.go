@@ -88,6 +88,7 @@ type Transport struct {
 	context   context.Context // Canceled by Close.
 	cancel    context.CancelFunc
 	counters  counters
+	buffers   bufferPool
 	local     callTable // Calls to Options.Self.
 
 	// Copy-on-write maps: readers take no lock, writers hold mutex.

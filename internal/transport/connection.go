@@ -24,6 +24,7 @@ type connection struct {
 	context   context.Context // Canceled by close, which also closes the socket.
 	cancel    context.CancelFunc
 	calls     callTable
+	hasSocket atomic.Bool // The dial has succeeded; the handshake may still run.
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.

@@ -43,6 +43,22 @@ func TestSilentPeerIsDetectedThenFailsFast(t *testing.T) {
 	}
 }
 
+func TestReplicationOutlastsAStalledLink(t *testing.T) {
+	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
+		caller := startNode(network, a0)
+		startNode(network, b0)
+		requireNoError(t, callEcho(caller, b0, transport.LaneReplication))
+		network.Cut(a0, b0)
+		time.AfterFunc(10*time.Second, network.Heal)
+		requireNoError(t, callEcho(caller, b0, transport.LaneReplication))
+
+		network.Cut(a0, b0)
+		start := time.Now()
+		requireUnknownOutcome(t, callEcho(caller, b0, transport.LaneReplication))
+		requireElapsedAtMost(t, start, 15200*time.Millisecond)
+	})
+}
+
 func TestRestartedPeerIsReachedWithoutBackoff(t *testing.T) {
 	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
 		caller := startNode(network, a0)

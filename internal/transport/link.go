@@ -133,7 +133,7 @@ func (l *link) resetBackoff() {
 	l.mutex.Lock()
 	c := l.connection
 	l.mutex.Unlock()
-	if c != nil && c.isRefusing() {
+	if c != nil && !c.hasSocket.Load() && c.isRefusing() {
 		// The kernel may be backing off between this dial's SYN packets.
 		c.close(errPeerSilent)
 	}

@@ -17,6 +17,9 @@ const (
 	suspectTicks   = 5  // Silence after which control traffic takes the relay.
 	refusalTicks   = 10 // Time that requests wait for a handshake.
 	timeoutTicks   = 25 // Silence after which the connection is closed.
+	// congestedTimeoutTicks replaces timeoutTicks for replication between the
+	// clusters. It saturates that link by design, and TCP then stalls for seconds.
+	congestedTimeoutTicks = 150
 )
 
 // liveness is a connection's failure detection state.
@@ -95,9 +98,18 @@ func (c *connection) checkPeer(now time.Time) {
 	c.mutex.Unlock()
 
 	failCalls()
-	if silentTicks >= timeoutTicks {
+	if silentTicks >= c.getTimeoutTicks() {
 		c.close(errPeerSilent)
 	}
+}
+
+func (c *connection) getTimeoutTicks() int {
+	l := c.link
+	// A dial is never extended: a new one beats the kernel's backoff between SYN packets.
+	if c.hasSocket.Load() && (l.lane == LaneReplication || l.lane == LaneBulk) && areInOppositeClusters(c.transport.options.Self, l.node.ID) {
+		return congestedTimeoutTicks
+	}
+	return timeoutTicks
 }
 
 // isSuspect reports whether the peer has been silent for suspectTicks.

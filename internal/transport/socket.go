@@ -26,6 +26,7 @@ type socket struct {
 // newSocket wraps raw and closes it when owner closes.
 func newSocket(owner *connection, raw net.Conn) *socket {
 	context.AfterFunc(owner.context, func() { _ = raw.Close() })
+	owner.hasSocket.Store(true)
 	return &socket{Conn: raw, owner: owner}
 }
 

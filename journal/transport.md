@@ -63,4 +63,5 @@ What failed:
   within one tick started no silence count, and the relay test missed its first call. Every socket read now clears a
   flag that every request sets.
 - One timeout for all lanes. On separate machines with a saturated, capped link, offers' connections were closed as
-  silent while TCP was only stalled, which discards their queues and restarts the congestion window.
+  silent although their peers ran, which discards their queues and restarts the congestion window. The 15 s timeout
+  is tested against a simulated 10 s stall; that run on separate machines was not repeated with it.

@@ -71,8 +71,11 @@ func (v *Verifier) verifyQueryV4(request *Request) (Identity, error) {
 		signedHeaders: request.Query.Get("X-Amz-SignedHeaders"),
 		signature:     request.Query.Get("X-Amz-Signature"),
 		timestamp:     request.Query.Get("X-Amz-Date"),
-		payloadHash:   cmp.Or(request.Query.Get("X-Amz-Content-Sha256"), request.Headers.Get(payloadHashHeader), unsignedPayload),
+		payloadHash:   cmp.Or(request.Query.Get("X-Amz-Content-Sha256"), unsignedPayload),
 		malformedCode: s3error.AuthorizationQueryParametersError,
+	}
+	if containsName(signature.signedHeaders, payloadHashHeader) {
+		signature.payloadHash = request.Headers.Get(payloadHashHeader)
 	}
 	if algorithm := request.Query.Get("X-Amz-Algorithm"); algorithm != algorithmV4 {
 		return Identity{}, s3error.New(signature.malformedCode, "X-Amz-Algorithm is %q; expected %s.", algorithm, algorithmV4)

@@ -105,10 +105,12 @@ func TestFailoverToAStoppedClusterIsRefused(t *testing.T) {
 
 func TestSwitchoverHoldsAndForwardsWrites(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
-		// One node of each cluster learns of every change late.
-		for _, node := range d.initial.Nodes {
-			for _, cluster := range topology.Clusters {
-				d.network.SetDelay(node.ID, topology.NewNodeID(cluster, testNodeCount-1), 20*time.Millisecond)
+		// The sites are 40 ms apart, and one node of each cluster learns of every change late.
+		for _, from := range d.initial.Nodes {
+			for _, to := range d.initial.Nodes {
+				if from.ID.GetSite() != to.ID.GetSite() || to.ID.GetIndex() == testNodeCount-1 {
+					d.network.SetDelay(from.ID, to.ID, 20*time.Millisecond)
+				}
 			}
 		}
 		for _, target := range []topology.Site{b, a, b} {

@@ -25,6 +25,21 @@ client consumed a chunk, so 22 stalled downloads of 6 MiB each would have blocke
 bodies of up to 1 MiB were not counted at all. Each use now has its own budget, and read-ahead comes from a fourth that nothing
 waits for. `TestStalledDownloadsAreBoundedAndStarveNoUpload` covers it.
 
+## Overload: bound what can no longer be refused
+
+`TestOverloadCausesOnlySlowDown` sends 3,600 uploads of 1 MiB from 900 clients to one node of a 2 x 3 cluster, each node with one
+thread. The 32-core machine had a load average of 80 to 105 from other work, so only the direction of each change is meaningful.
+Two runs each, not alternated:
+
+| Design | Status 500 | Peak memory of the node | Median time to `SlowDown` |
+|---|---|---|---|
+| 128 MiB of upload buffers, all of which may be in flight | 28, 26 | 1,084 and 1,034 MiB | 1.5 and 1.4 s |
+| At most 32 MiB in flight to shards | 0, 0 | 705 and 723 MiB | 2.0 and 1.3 s |
+| Also at most 256 uploads waiting for a buffer | 0, 0 | 612 and 667 MiB | 1.1 and 0.7 s |
+
+With 1 KiB bodies, 6,000 clients on one node got no refusal at all, only latency (median 0.5 s). The limit of 4,096 pending
+requests counts those that await a shard, and a node that is short of CPU presumably queues the rest before they get there.
+
 ## Listings
 
 Asking each of N nodes for a whole page costs N pages. Keys are hashed, so a node holds close to its share of any page. The first

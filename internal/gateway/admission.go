@@ -15,6 +15,9 @@ import (
 const (
 	// maxPendingRequests is a node's peak rate during an election, with slack.
 	maxPendingRequests = 4096
+	// maxWaitingUploads bounds the uploads that wait for a large buffer. Further
+	// ones are refused at once.
+	maxWaitingUploads = 256
 
 	minBufferSize = 4 << 10
 	maxSmallBody  = 64 << 10
@@ -26,20 +29,26 @@ const (
 	downloadBudget    = 128 << 20 // One chunk or inline body for each download.
 	pipelineBudget    = 64 << 20  // Further chunks, which only make a transfer faster.
 	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
+	// sendBudget bounds the large bodies and chunks that await a shard. Each is
+	// copied several times on its way, and can no longer be refused: in a deeper
+	// queue, writes would time out with an unknown outcome.
+	sendBudget = 32 << 20
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
-	// fetchTimeout outlasts an election, during which reads hold fetchBudget.
+	// These outlast an election, during which requests hold fetchBudget and sendBudget.
 	fetchTimeout = 5 * time.Second
+	sendTimeout  = 2 * time.Second
 )
 
 // admission bounds the requests of a node and the memory of their bodies.
 type admission struct {
-	pendingCount atomic.Int64
-	refusalCount atomic.Uint64
+	pendingCount       atomic.Int64
+	waitingUploadCount atomic.Int64
+	refusalCount       atomic.Uint64
 
-	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
-	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
+	smallUploads, largeUploads, downloads, pipelines, sends *semaphore.Weighted // In bytes.
+	inlineFetches, chunkFetches                             *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
 
 	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
 }
@@ -52,6 +61,7 @@ func newAdmission() *admission {
 		pipelines:     semaphore.NewWeighted(pipelineBudget),
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
+		sends:         semaphore.NewWeighted(sendBudget),
 		pools:         make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
 	}
 }
@@ -99,6 +109,15 @@ func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, erro
 	class, budget := findSizeClass(size), a.smallUploads
 	if size > maxSmallBody {
 		budget = a.largeUploads
+	}
+	if budget.TryAcquire(minBufferSize << class) {
+		return a.getPooledBuffer(class, budget), nil
+	}
+	if budget == a.largeUploads {
+		defer a.waitingUploadCount.Add(-1)
+		if a.waitingUploadCount.Add(1) > maxWaitingUploads {
+			return nil, a.refuseRequest()
+		}
 	}
 	if err := a.reserveMemory(ctx, budget, minBufferSize<<class, memoryTimeout); err != nil {
 		return nil, err

@@ -50,6 +50,12 @@ func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write,
 		return WriteResult{}, err
 	}
 	defer g.admission.endRequest()
+	if body != nil && len(body.inline) > maxSmallBody {
+		if err := g.admission.reserveMemory(ctx, g.admission.sends, body.size, sendTimeout); err != nil {
+			return WriteResult{}, err
+		}
+		defer g.admission.sends.Release(body.size)
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := g.sendWrite(ctx, bucket, write, body)
 		switch {

@@ -77,7 +77,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 		time.Sleep(time.Second) // For abandoned chunk reads.
 		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 ||
 			!h.admission.smallUploads.TryAcquire(smallUploadBudget) || !h.admission.largeUploads.TryAcquire(largeUploadBudget) ||
-			!h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
+			!h.admission.sends.TryAcquire(sendBudget) || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
 			t.Errorf("the test leaked memory, one of %d requests or one of %d leases", pendingCount, h.control.heldCount.Load())
 		}
 	})

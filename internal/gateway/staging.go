@@ -75,6 +75,10 @@ func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.Blo
 }
 
 func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
+	if err := g.admission.sends.Acquire(ctx, int64(len(chunk))); err != nil {
+		return newUnavailableError(err)
+	}
+	defer g.admission.sends.Release(int64(len(chunk)))
 	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
 	err := retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) })
 	if errors.Is(err, shardrpc.ErrOutcomeUnknown) {

@@ -128,7 +128,7 @@ func TestFullDiskRefusesOnlyUploads(t *testing.T) {
 
 func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		const excess = 5
+		const excess = maxWaitingUploads + 5
 		data, errStalled := makeData(object.ChunkSize), errors.New("client stalled")
 		var uploads sync.WaitGroup
 		var refusalCount atomic.Int32
@@ -144,6 +144,9 @@ func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 			})
 		}
 		time.Sleep(memoryTimeout / 2)
+		if count := refusalCount.Load(); count != excess-maxWaitingUploads {
+			t.Errorf("%d uploads were refused at once, expected %d", count, excess-maxWaitingUploads)
+		}
 		requireValue(h.putData("small", data[:100], Condition{}))
 		if uploads.Wait(); refusalCount.Load() != excess {
 			t.Fatalf("%d uploads were refused, expected %d", refusalCount.Load(), excess)

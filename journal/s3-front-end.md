@@ -57,6 +57,16 @@ flat: after the system calls, the largest entries are short copies and compariso
 Package `s3` makes between one and two allocations per request. No single change promised more than about 1% of a node's CPU, which
 was below the noise of the machine, so none was made.
 
+## Large objects
+
+`go test -tags long ./test/protocol -run LargeObject -v -object-size 5368709120` sends one object through three nodes, with the link to
+the standby cut, and reads it back. One run, on the same VM:
+
+| Object | Upload | Download | Peak memory of the three nodes |
+|---|---|---|---|
+| 320 MiB | 2.0 s | 0.4 s | 172, 185 and 138 MiB |
+| 5 GiB | 19.7 s | 4.9 s | 179, 203 and 152 MiB |
+
 ## What the tests found
 
 - **Refusing unknown `x-amz-*` headers has a price.** aws-cli 2.36 sends `x-amz-object-annotation-directive` with a plain copy, and

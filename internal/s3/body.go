@@ -102,7 +102,7 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	b.size += int64(count)
 	b.isAtEnd = err == io.EOF
 	switch {
-	case err == io.ErrUnexpectedEOF, b.isAtEnd && b.size < b.expectedSize: //nolint:errorlint // A wrapped one is a failed read of a copy source.
+	case err == io.ErrUnexpectedEOF, b.isAtEnd && b.size < b.expectedSize: // A wrapped one is a failed read of a copy source.
 		return 0, s3error.New(s3error.IncompleteBody, "The body ends early, after %d bytes.", b.size)
 	case b.expectedSize != gateway.UnknownSize && b.size > b.expectedSize:
 		return 0, s3error.New(s3error.IncompleteBody, "The body is longer than its declared %d bytes.", b.expectedSize)

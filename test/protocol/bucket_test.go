@@ -86,3 +86,18 @@ func TestFailoverEndsUploadsAndProtectsUndrainedBuckets(t *testing.T) {
 	video.client = old
 	video.completeWith(video.parts).expectError(503, "ServiceUnavailable").expectHeader("x-epochstore-primary", "b")
 }
+
+func TestIsolatedClusterServesObjectsButNeverCallsABucketMissing(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
+	primary := newClient(t, cluster)
+	primary.putObject("key", "content")
+	cluster.WaitUntilDrained()
+	cluster.IsolateCluster(topology.ClusterB)
+
+	isolated := primary.withNode(topology.ClusterB, 0)
+	isolated.expectObject("key", "content")
+	isolated.send("HEAD", "", "").expectStatus(200)
+	isolated.send("GET", "?location", "").expectStatus(200)
+	isolated.send("GET", "", "").expectTexts("Key", "key")
+	newClient(t, cluster).withNode(topology.ClusterB, 0).send("GET", "key", "").expectError(503, "ServiceUnavailable")
+}

@@ -13,6 +13,8 @@ const (
 	tombstoneInterval = time.Second
 	// costOfCollection is the paced cost of one CollectTombstones command.
 	costOfCollection = 256
+	// unpacedCollections is the number of commands per interval that keep up with users' deletes.
+	unpacedCollections = 4
 
 	blobInterval = 10 * time.Second
 	// releasedBlobTimeout is how long a read of replaced content may pause.
@@ -35,11 +37,11 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	w.mutex.Lock()
 	stable := object.MinVersion(shipped, w.peerShipped)
 	w.mutex.Unlock()
-	for isFirst := true; ; isFirst = false {
+	for commandCount := 0; ; commandCount++ {
 		if found, err := w.shard.HasCollectableTombstones(stable); err != nil || !found {
 			return err
 		}
-		if !isFirst {
+		if commandCount >= unpacedCollections {
 			if err := w.pacer.wait(ctx, costOfCollection); err != nil {
 				return err
 			}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
 // The pacer's unit of cost is the merge of one small object.
@@ -18,88 +16,89 @@ const (
 // measurements behind these constants.
 const (
 	// minRate guarantees that a drain ends.
-	minRate     = 1000
-	initialRate = 3000
-	// rateStep is added after each interval in which users noticed nothing.
-	rateStep = 250
-	// maxRateCut is the share of the rate that one interval can remove.
-	maxRateCut = 0.2
+	minRate = 1000
+	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
+	referenceRate = 8000
+	// The tolerated delay is the larger of these.
+	absoluteDelay = 2 * time.Millisecond
+	relativeDelay = 0.1
 
-	controlInterval = 100 * time.Millisecond
+	controlInterval = 50 * time.Millisecond
+	// One interval changes the rate by at most these factors.
+	maxIncrease, maxDecrease = 1.15, 0.75
+	// recentWeight and baselineWeight are the weights of one interval in the two moving averages.
+	recentWeight, baselineWeight = 0.25, 0.02
+	// maxLatencyRatio caps each latency at a multiple of the baseline, so that a
+	// stall with another cause, such as an election, has a bounded effect.
+	maxLatencyRatio = 4
+
 	// idleTimeout is the time without writes after which nothing is paced, and the
 	// time without paced work after which latencies count toward the baseline.
 	idleTimeout = time.Second
-
-	// A write is slow if it exceeds the baseline's 99th percentile by both margins.
-	absoluteMargin = 3 * time.Millisecond
-	relativeMargin = 0.15
-	// toleratedSlowShare is the share of slow writes that the rate converges to.
-	toleratedSlowShare = 0.01
-
-	// The baseline is the percentile of the last baselineSampleCount writes.
-	baselineSampleCount = 4000
-	initialBaseline     = 10 * time.Millisecond
-	maxLatency          = 10 * time.Second
 )
 
-// pacer limits a node's background work so that users do not notice it. It
-// learns the latency of writes while there is no such work. While there is, it
-// raises the rate additively, and cuts it in proportion to the share of slow writes.
+// pacer limits a node's background work so that users do not notice it.
 //
-// A gateway writes to every shard, so each pacer sees the whole cluster's
-// latency, and the rates of all nodes converge without coordination.
+// It learns the mean latency of writes while there is no such work. While there
+// is, the excess over that baseline is the delay that the work causes, and the
+// rate falls with the square of the delay. A gateway writes to every shard, so
+// all nodes see about the same delay, choose about the same rate, and finish
+// together without coordination.
 type pacer struct {
+	firstWaiter chan struct{}
+
 	mutex     sync.Mutex
 	rate      float64
 	nextStart time.Time // When the work admitted so far has been paid for.
 	lastWrite time.Time
 
-	baseline        time.Duration
-	baselineSamples *hdrhistogram.Histogram // In microseconds.
+	// Mean latencies in seconds.
+	recent, baseline      float64
+	baselineIntervalCount float64
 
-	intervalStart         time.Time
-	writeCount, slowCount int
+	intervalStart          time.Time
+	writeCount, latencySum float64
 }
 
-func newPacer() *pacer {
-	return &pacer{rate: initialRate, baseline: initialBaseline, baselineSamples: hdrhistogram.New(1, maxLatency.Microseconds(), 2)}
-}
+func newPacer() *pacer { return &pacer{firstWaiter: make(chan struct{}, 1), rate: minRate} }
 
 func (p *pacer) observeLatency(latency time.Duration) {
-	now := time.Now()
+	now, seconds := time.Now(), latency.Seconds()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if now.Sub(p.lastWrite) > idleTimeout {
+		p.rate, p.intervalStart = minRate, now
+	}
 	p.lastWrite = now
-	if now.Sub(p.nextStart) > idleTimeout {
-		p.learnBaselineLocked(latency)
+	if p.baseline > 0 {
+		seconds = min(seconds, maxLatencyRatio*p.baseline)
 	}
 	p.writeCount++
-	if latency > p.baseline+max(absoluteMargin, time.Duration(relativeMargin*float64(p.baseline))) {
-		p.slowCount++
-	}
+	p.latencySum += seconds
 	if now.Sub(p.intervalStart) >= controlInterval {
-		p.adjustRateLocked()
-		p.intervalStart, p.writeCount, p.slowCount = now, 0, 0
+		p.endIntervalLocked(now, p.latencySum/p.writeCount)
+		p.intervalStart, p.writeCount, p.latencySum = now, 0, 0
 	}
 }
 
-func (p *pacer) learnBaselineLocked(latency time.Duration) {
-	_ = p.baselineSamples.RecordValue(min(latency, maxLatency).Microseconds()) // The value is in range.
-	if p.baselineSamples.TotalCount() == baselineSampleCount {
-		p.baseline = time.Duration(p.baselineSamples.ValueAtQuantile(99)) * time.Microsecond
-		p.baselineSamples.Reset()
+func (p *pacer) endIntervalLocked(now time.Time, mean float64) {
+	if p.baseline == 0 {
+		p.recent = mean
 	}
-}
+	p.recent += recentWeight * (mean - p.recent)
+	// Latency below the baseline is not caused by background work either.
+	if isIdle := now.Sub(p.nextStart) > idleTimeout; isIdle || p.baseline == 0 || p.recent < p.baseline {
+		p.baselineIntervalCount++
+		p.baseline += max(baselineWeight, 1/p.baselineIntervalCount) * (mean - p.baseline)
+	}
 
-func (p *pacer) adjustRateLocked() {
-	if p.nextStart.Before(p.intervalStart) {
-		return // No paced work ran, so the interval says nothing about the rate.
+	tolerated := max(absoluteDelay.Seconds(), relativeDelay*p.baseline)
+	ratio := tolerated / max(p.recent-p.baseline, tolerated/8)
+	target := referenceRate * ratio * ratio
+	if p.nextStart.Before(now) { // The rate is not in use, so nothing shows that a higher one is safe.
+		target = min(target, max(p.rate, referenceRate/2))
 	}
-	if excess := float64(p.slowCount)/float64(p.writeCount) - toleratedSlowShare; excess > 0 {
-		p.rate = max(minRate, p.rate*(1-min(maxRateCut, 2*excess)))
-	} else if time.Until(p.nextStart) > 0 {
-		p.rate += rateStep
-	}
+	p.rate = max(minRate, min(max(target, p.rate*maxDecrease), p.rate*maxIncrease))
 }
 
 // getRate returns the current limit, or 0 if no user is writing and there is none.
@@ -114,14 +113,18 @@ func (p *pacer) getRate() float64 {
 
 // wait returns when work of the given cost may start.
 func (p *pacer) wait(ctx context.Context, cost float64) error {
-	rate := p.getRate()
-	if rate == 0 {
+	if p.getRate() == 0 {
 		return nil
 	}
+	// Only the first waiter is scheduled, so a new rate applies to all the others.
+	if err := acquire(ctx, p.firstWaiter); err != nil {
+		return err
+	}
+	defer func() { <-p.firstWaiter }()
 	p.mutex.Lock()
 	now := time.Now()
 	delay := max(p.nextStart.Sub(now), 0)
-	p.nextStart = now.Add(delay + time.Duration(cost/rate*float64(time.Second)))
+	p.nextStart = now.Add(delay + time.Duration(cost/p.rate*float64(time.Second)))
 	p.mutex.Unlock()
 	return sleep(ctx, delay)
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	heartbeatInterval = 500 * time.Millisecond
-	heartbeatTimeout  = 2 * time.Second
+	heartbeatTimeout  = 15 * time.Second
 	// requestTimeout allows for the receiver's pacing and for a slow link. The
 	// router notices a failed peer much sooner.
 	requestTimeout = 2 * time.Minute
@@ -55,17 +55,6 @@ func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *sha
 	return outcomes, nil
 }
 
-// exchangeProgress logs the current epoch, which ends the older ones on this
-// shard, and reports the shipped version to the peer.
-func (w *worker) exchangeProgress(ctx context.Context) error {
-	if epoch := w.options.GetConfiguration().Epoch; epoch > w.shard.GetEpoch() {
-		if err := w.commit(ctx, &shard.AdvanceEpoch{Epoch: epoch}); err != nil {
-			return err
-		}
-	}
-	return w.sendHeartbeat(ctx)
-}
-
 // getShippedVersion returns the shard's shipped version for this worker's peer.
 func (w *worker) getShippedVersion() (object.Version, error) {
 	status, err := w.shard.GetStatus()
@@ -80,6 +69,7 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The heartbeat queues behind offers, so on a full link it is slow without being lost.
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	_, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{}))

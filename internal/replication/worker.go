@@ -12,8 +12,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// retryDelay separates attempts that failed because a leader or the peer was unavailable.
-const retryDelay = 100 * time.Millisecond
+const (
+	// retryDelay separates attempts that failed because a leader or the peer was unavailable.
+	retryDelay    = 100 * time.Millisecond
+	epochInterval = 500 * time.Millisecond
+)
 
 // worker replicates one shard during one term of leadership. All its progress
 // is committed to the shard's log, so the next leader resumes where it stopped.
@@ -70,7 +73,8 @@ func (w *worker) run(ctx context.Context) {
 	for priority := range shard.Priority(shard.PriorityCount) {
 		tasks.Go(func() { w.runContentLane(ctx, priority) })
 	}
-	tasks.Go(func() { w.repeat(ctx, heartbeatInterval, "exchange shipped versions", w.exchangeProgress) })
+	tasks.Go(func() { w.repeat(ctx, heartbeatInterval, "report the shipped version", w.sendHeartbeat) })
+	tasks.Go(func() { w.repeat(ctx, epochInterval, "log the current epoch", w.logEpoch) })
 	tasks.Go(func() { w.repeat(ctx, tombstoneInterval, "collect tombstones", w.collectTombstones) })
 	blobs := blobCollector{worker: w}
 	tasks.Go(func() { w.repeat(ctx, blobInterval, "drop unreferenced blobs", blobs.dropIdleBlobs) })
@@ -87,6 +91,14 @@ func (w *worker) repeat(ctx context.Context, interval time.Duration, description
 			return
 		}
 	}
+}
+
+// logEpoch logs the current epoch, which ends the older ones on this shard.
+func (w *worker) logEpoch(ctx context.Context) error {
+	if epoch := w.options.GetConfiguration().Epoch; epoch > w.shard.GetEpoch() {
+		return w.commit(ctx, &shard.AdvanceEpoch{Epoch: epoch})
+	}
+	return nil
 }
 
 func (w *worker) waitForReadIndex(ctx context.Context) error {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -67,5 +69,25 @@ func TestForcedFailoverStillDrains(t *testing.T) {
 	cluster.WaitUntil("epoch 1 is drained", func() bool { return len(cluster.GetStatus().UndrainedEpochs) == 0 })
 	cluster.RunCommand("switchover", "--to", "a")
 	load.finish()
+	cluster.CheckHistory(load.Driver)
+}
+
+func TestSwitchoverIsAbortedWhenTheLinkFails(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{})
+	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
+	cluster.CutLink()
+	load.waitForWrites()
+
+	// This is the step of the command that follows its check of the replication lag.
+	client, err := operator.Dial(cluster.GetConfig())
+	cluster.RequireNoError(err)
+	defer client.Close()
+	_, err = client.Submit(cluster.NewContext(), control.BeginEpoch{Cluster: b, Reason: control.ReasonSwitchover})
+	cluster.RequireNoError(err)
+	cluster.WaitUntil("a has a fresh epoch", func() bool { return cluster.GetStatus().Epoch == 3 })
+
+	cluster.HealLink()
+	load.finish()
+	load.expectNoFailure(t)
 	cluster.CheckHistory(load.Driver)
 }

@@ -164,7 +164,7 @@ func (d *deployment) checkHistory(driver *workload.Driver) history.Report {
 	if d.t.Failed() {
 		var text strings.Builder
 		requireNoError(d.t, driver.GetHistory().WriteText(&text))
-		saveArtifact(d.t, "history.txt", []byte(text.String()))
+		d.saveArtifact("history.txt", []byte(text.String()))
 	}
 	return report
 }

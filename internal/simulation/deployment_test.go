@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/chaos"
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -29,6 +32,7 @@ const (
 	recoveryTimeout    = time.Minute
 	pollInterval       = 250 * time.Millisecond
 	defaultSyncLatency = 4 * time.Millisecond
+	shortRepairDelay   = 5 * time.Second
 	localDelay         = 200 * time.Microsecond
 )
 
@@ -44,8 +48,10 @@ type deployment struct {
 	admin    *admin.Client
 	operator *operator.Operator
 
-	logger    *slog.Logger // Receives the faults and every node's log.
-	logOutput bytes.Buffer
+	// artifactDirectory is kept if go test has the -artifacts flag.
+	artifactDirectory string
+	logger            *slog.Logger // Receives the faults and every node's log.
+	logOutput         bytes.Buffer
 
 	cutsMutex sync.Mutex
 	cutCounts map[route]int
@@ -55,12 +61,14 @@ type deployment struct {
 type layout struct {
 	nodeCount, shardCount, segmentSize int
 	hasAutomaticFailover               bool
+	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
 }
 
 func drawLayout(random *rand.Rand) layout {
 	return layout{
-		nodeCount:            3 + random.IntN(2),
+		nodeCount:            3 + random.IntN(5)/2,
+		repairDelay:          []time.Duration{shortRepairDelay, control.DefaultRepairDelay}[random.IntN(3)/2],
 		shardCount:           1 + random.IntN(4),
 		segmentSize:          16 << 10 << random.IntN(5),
 		hasAutomaticFailover: random.IntN(3) > 0,
@@ -95,7 +103,7 @@ func newConfig(shape layout) *config.File {
 // startDeployment returns once every replica votes. The deployment stops when
 // the test ends.
 func startDeployment(t *testing.T, shape layout) *deployment {
-	d := &deployment{t: t, config: newConfig(shape), network: memnet.New(), cutCounts: map[route]int{}}
+	d := &deployment{t: t, artifactDirectory: t.ArtifactDir(), config: newConfig(shape), network: memnet.New(), cutCounts: map[route]int{}}
 	d.logger = slog.New(slog.NewTextHandler(&d.logOutput, nil))
 	d.logEvent("layout %+v", shape)
 	authority, err := pki.NewAuthority(d.config.DeploymentID)
@@ -129,14 +137,20 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		}
 		time.Sleep(time.Minute) // fasthttp's cleaner goroutine ends only after a sleep.
 		if t.Failed() {
-			saveArtifact(t, "nodes.log", d.logOutput.Bytes())
+			d.saveArtifact("nodes.log", d.logOutput.Bytes())
 		}
 	})
 	for _, m := range d.machines {
 		m.start()
 	}
 	requireNoError(t, d.waitUntilReplicated())
+	_, err = d.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: &shape.repairDelay})
+	requireNoError(t, err)
 	return d
+}
+
+func (d *deployment) saveArtifact(name string, content []byte) {
+	requireNoError(d.t, os.WriteFile(filepath.Join(d.artifactDirectory, name), content, 0o600))
 }
 
 func (d *deployment) logEvent(format string, arguments ...any) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,6 +37,7 @@ func listTracks() [][]fault {
 		{
 			(*injector).crashNodes, (*injector).crashAtFileOperation, (*injector).crashCluster, (*injector).crashCluster,
 			(*injector).failFsync, (*injector).fillDisk, (*injector).wipeDisk, (*injector).rollBackDisk,
+			(*injector).corruptLog, (*injector).shutDownNode, (*injector).loseNodes,
 		},
 		{
 			(*injector).cutClusterLink, (*injector).cutClusterLink, (*injector).isolateSite, (*injector).isolateNodes,
@@ -108,6 +111,33 @@ func (i *injector) restart(machines []*machine) {
 
 func (i *injector) crashNodes() { i.restart(i.drawMachines(len(i.machines))) }
 
+// loseNodes keeps a node or a whole site down for longer than the repair delay.
+// It then returns at any stage of the moves of its replicas and votes.
+func (i *injector) loseNodes() {
+	machines := i.drawMachines(1)
+	if i.random.IntN(3) == 0 {
+		machines = i.listMachines(machines[0].id.GetSite())
+	}
+	for _, m := range machines {
+		m.stop(i.drawKeptPercent())
+	}
+	time.Sleep(drawDuration(i.random, shortRepairDelay, 3*shortRepairDelay))
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+func (i *injector) shutDownNode() {
+	m := i.drawMachines(1)[0]
+	i.logEvent("shut down %s", m.id)
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	if err := m.process.node.Shutdown(ctx); err != nil {
+		i.t.Errorf("shut down %s: %v", m.id, err)
+	}
+	i.restart([]*machine{m})
+}
+
 func (i *injector) crashCluster() {
 	site := i.findPrimary()
 	if i.random.IntN(4) == 0 {
@@ -150,11 +180,11 @@ func (i *injector) failFsync() {
 		return nil
 	}))
 	select {
-	case <-m.process.fatalError:
+	case <-m.process.failed:
 	case <-time.After(2 * time.Second):
 		// The log reports a failure without delay, so it has done so once all goroutines wait.
 		m.process.trap.Store(nil)
-		if time.Sleep(time.Nanosecond); hasFailed.Load() && len(m.process.fatalError) == 0 {
+		if time.Sleep(time.Nanosecond); hasFailed.Load() && !isClosed(m.process.failed) {
 			i.t.Errorf("node %s survived a failed fsync", m.id)
 		}
 	}
@@ -178,32 +208,51 @@ func (i *injector) fillDisk() {
 }
 
 func (i *injector) wipeDisk() {
-	i.replaceDisk(func(*machine) *vfs.MemFS { return vfs.NewCrashableMem() })
+	m := i.drawMachines(1)[0]
+	i.damageDisk(m, "wipe", func() { m.disk = vfs.NewCrashableMem() })
 }
 
 func (i *injector) rollBackDisk() {
-	i.replaceDisk(func(m *machine) *vfs.MemFS {
-		backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
-		time.Sleep(drawDuration(i.random, 2*time.Second, pastLease))
-		return backup
+	m := i.drawMachines(1)[0]
+	backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
+	time.Sleep(drawDuration(i.random, 2*time.Second, pastLease))
+	i.damageDisk(m, "roll back", func() { m.disk = backup })
+}
+
+// corruptLog inverts a byte in some completed segments.
+func (i *injector) corruptLog() {
+	m := i.drawMachines(1)[0]
+	i.damageDisk(m, "corrupt", func() {
+		directory := m.disk.PathJoin(i.config.GetDataDirectory(m.id), node.LogDirectory)
+		names, _ := m.disk.List(directory) // A running node has created it.
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+		slices.Sort(names)
+		for _, name := range names[:i.random.IntN(len(names))] {
+			if data, err := m.disk.UnsafeGetFileDataBuffer(m.disk.PathJoin(directory, name)); err == nil {
+				data[i.random.IntN(len(data))] ^= 0xff
+			}
+		}
 	})
 }
 
-// replaceDisk begins and ends with every replica caught up, because losing two
-// copies of a shard is outside the guarantees.
-func (i *injector) replaceDisk(getDisk func(*machine) *vfs.MemFS) {
-	m := i.drawMachines(1)[0]
-	disk := getDisk(m)
+// damageDisk begins and ends with every replica caught up, because losing two
+// copies of a shard is outside the guarantees. The node may lose power again
+// while it recovers.
+func (i *injector) damageDisk(m *machine, description string, damage func()) {
 	err := i.waitUntilReplicated()
 	if err == nil {
 		m.stop(0)
-		i.logEvent("replace the disk of %s", m.id)
-		m.disk = disk
+		i.logEvent("%s the disk of %s", description, m.id)
+		damage()
 		m.start()
+		if i.random.IntN(2) == 0 {
+			i.sleepUpTo(2 * time.Second >> i.random.IntN(6))
+			i.restart([]*machine{m})
+		}
 		err = i.waitUntilReplicated()
 	}
 	if err != nil {
-		i.t.Errorf("replace the disk of %s: %v", m.id, err)
+		i.t.Errorf("%s the disk of %s: %v", description, m.id, err)
 	}
 }
 

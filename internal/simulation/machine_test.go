@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -45,8 +46,9 @@ type process struct {
 	host    memnet.Host
 
 	// trap, if set, is consulted before each file operation.
-	trap       atomic.Pointer[func(errorfs.Op) error]
-	fatalError chan error
+	trap     atomic.Pointer[func(errorfs.Op) error]
+	failOnce sync.Once
+	failed   chan struct{} // Closed by OnFatal.
 
 	crashOnce    sync.Once
 	crashed      chan struct{}
@@ -56,7 +58,7 @@ type process struct {
 func (m *machine) start() {
 	d := m.deployment
 	d.logEvent("start %s", m.id)
-	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), fatalError: make(chan error, 1), crashed: make(chan struct{})}
+	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), failed: make(chan struct{}), crashed: make(chan struct{})}
 	started, err := node.Start(node.Options{
 		Config:       d.config,
 		ID:           m.id,
@@ -71,8 +73,7 @@ func (m *machine) start() {
 		MemoryBytes:  nodeMemoryBytes,
 	})
 	if err != nil {
-		d.t.Errorf("start %s: %v", m.id, err)
-		return
+		panic(fmt.Sprintf("%s: start %s: %v", d.t.Name(), m.id, err)) // The faults cannot continue without it.
 	}
 	p.node, m.process = started, p
 }
@@ -101,9 +102,11 @@ func (p *process) crash(keptPercent int) {
 	})
 }
 
-func (p *process) hasCrashed() bool {
+func (p *process) hasCrashed() bool { return isClosed(p.crashed) }
+
+func isClosed(channel chan struct{}) bool {
 	select {
-	case <-p.crashed:
+	case <-channel:
 		return true
 	default:
 		return false
@@ -117,10 +120,7 @@ func (p *process) handleFatalError(err error) {
 	if !errors.Is(err, errorfs.ErrInjected) {
 		p.machine.deployment.t.Errorf("node %s stopped on its own: %v", p.machine.id, err)
 	}
-	select {
-	case p.fatalError <- err:
-	default:
-	}
+	p.failOnce.Do(func() { close(p.failed) })
 }
 
 func isLogSync(operation errorfs.Op) bool {

@@ -4,8 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime/debug"
 	"testing"
 	"testing/synctest"
@@ -34,11 +32,6 @@ func requireNoError(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-// saveArtifact writes a file that go test keeps if it has the -artifacts flag.
-func saveArtifact(t *testing.T, name string, content []byte) {
-	requireNoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name), content, 0o600))
 }
 
 // TestSeededFaults runs clients through overlapping faults and checks their

@@ -43,7 +43,7 @@ type Client struct {
 	leaseMutex     sync.Mutex // Orders the updates of lease.
 	writesInFlight atomic.Int64
 
-	listeners  []func(*Configuration) // Guarded by adoptMutex.
+	listeners  []func(*Configuration) // Guarded by adoptLock.
 	applied    atomic.Pointer[Configuration]
 	onApplied  chan struct{} // Signals a change of applied.
 	renewNow   chan struct{}
@@ -124,16 +124,14 @@ func (c *Client) Start(replicas LocalReplicas) {
 func (c *Client) Close() {
 	c.stop()
 	c.goroutines.Wait()
-	c.adoptMutex.Lock()
-	defer c.adoptMutex.Unlock()
+	defer c.lockAdoption()()
 	c.onAdopt = func(*Configuration) error { return ErrUnavailable }
 }
 
 // Subscribe calls listener with the current Configuration and then with newer
 // ones, in order, each after it is durable. listener must not call the control group.
 func (c *Client) Subscribe(listener func(*Configuration)) {
-	c.adoptMutex.Lock()
-	defer c.adoptMutex.Unlock()
+	defer c.lockAdoption()()
 	c.listeners = append(c.listeners, listener)
 	listener(c.GetConfiguration())
 }

@@ -30,7 +30,9 @@ type Remote struct {
 	now       func() time.Time
 	leader    atomic.Uint32 // The NodeID that last answered as the leader.
 
-	adoptMutex    sync.Mutex // Orders the calls of onAdopt.
+	// adoptLock orders the calls of onAdopt. It is a channel because its holder can
+	// wait for the log, and waiting for a mutex stops virtual time in tests.
+	adoptLock     chan struct{}
 	onAdopt       func(*Configuration) error
 	configuration atomic.Pointer[Configuration]
 
@@ -39,7 +41,7 @@ type Remote struct {
 
 // NewRemote returns a Remote that starts from the Configuration known.
 func NewRemote(t *transport.Transport, known *Configuration, now func() time.Time) *Remote {
-	remote := &Remote{transport: t, now: now, refreshes: refreshQueue{turn: make(chan struct{}, 1)}}
+	remote := &Remote{adoptLock: make(chan struct{}, 1), transport: t, now: now, refreshes: refreshQueue{turn: make(chan struct{}, 1)}}
 	remote.configuration.Store(known)
 	return remote
 }
@@ -47,14 +49,18 @@ func NewRemote(t *transport.Transport, known *Configuration, now func() time.Tim
 // GetConfiguration returns the latest known Configuration without blocking.
 func (r *Remote) GetConfiguration() *Configuration { return r.configuration.Load() }
 
+func (r *Remote) lockAdoption() (unlock func()) {
+	r.adoptLock <- struct{}{}
+	return func() { <-r.adoptLock }
+}
+
 // Adopt makes configuration the latest known one, unless it is nil or not
 // newer. It must be committed, or the result of ForceFailover.
 func (r *Remote) Adopt(configuration *Configuration) error {
 	if configuration == nil {
 		return nil
 	}
-	r.adoptMutex.Lock()
-	defer r.adoptMutex.Unlock()
+	defer r.lockAdoption()()
 	if configuration.Revision <= r.GetConfiguration().Revision {
 		return nil
 	}

@@ -17,7 +17,8 @@ import (
 
 // checkpoint does what the Raft host does to release the log.
 func (r *replica) checkpoint() {
-	segment := r.log.Rotate()
+	r.log.AppendBody(make([]byte, testSegmentSize)) // Fills a segment, so the next append starts another.
+	segment := r.log.AppendBody(nil).Segment
 	requireNoError(r.t, r.store.Flush())
 	r.store.SetRetentionFloor(segment)
 }

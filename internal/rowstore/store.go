@@ -230,25 +230,6 @@ func (s *Store) SetMetadata(key string, value []byte) error {
 	return s.database.Set(makeNamedKey(namespaceMetadata, key), value, pebble.NoSync)
 }
 
-// DeleteMetadata removes a node-local value.
-func (s *Store) DeleteMetadata(key string) error {
-	return s.database.Delete(makeNamedKey(namespaceMetadata, key), pebble.NoSync)
-}
-
-// ListMetadata returns the node-local values whose keys start with prefix.
-func (s *Store) ListMetadata(prefix string) (map[string][]byte, error) {
-	values := map[string][]byte{}
-	lower := makeNamedKey(namespaceMetadata, prefix)
-	err := scanRange(s.database, lower, []byte{namespaceMetadata + 1}, func(key, value []byte) bool {
-		if !bytes.HasPrefix(key, lower) {
-			return false
-		}
-		values[string(key[1:])] = bytes.Clone(value)
-		return true
-	})
-	return values, err
-}
-
 // Flush makes all earlier commits and log appends durable.
 func (s *Store) Flush() error {
 	if err := s.log.WaitDurable(); err != nil {

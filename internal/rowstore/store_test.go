@@ -103,7 +103,7 @@ func (r *replica) readRows() map[string]string {
 	iterator, err := r.table.NewIterator(nil, nil)
 	requireNoError(r.t, err)
 	rows := map[string]string{}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		row := iterator.Row()
 		rows[string(iterator.Key())] = string(row.Value)
 		if body, err := r.table.ReadBody(iterator.Key(), row.Body, nil); err != nil || !bytes.Equal(body, makeBody(string(row.Value))) {
@@ -238,16 +238,13 @@ func TestFlushMakesRowsAndMetadataDurable(t *testing.T) {
 	r := newReplica(t)
 	rows := makeRows(0, 10, "flushed")
 	r.putRows(rows)
-	for _, key := range []string{"a", "b/1", "b/2", "c"} {
-		requireNoError(t, r.store.SetMetadata(key, []byte(key)))
-	}
-	requireNoError(t, errors.Join(r.store.DeleteMetadata("b/2"), r.store.Flush()))
+	requireNoError(t, errors.Join(r.store.SetMetadata("name", []byte("value")), r.store.Flush()))
 	r.putRows(makeRows(5, 10, "unflushed"))
 
 	r = r.losePower()
 	r.requireRows(rows)
-	if values, err := r.store.ListMetadata("b/"); err != nil || len(values) != 1 || string(values["b/1"]) != "b/1" {
-		t.Errorf("ListMetadata = %q, %v", values, err)
+	if value, _, err := r.store.GetMetadata("name"); err != nil || string(value) != "value" {
+		t.Errorf("GetMetadata = %q, %v", value, err)
 	}
 }
 

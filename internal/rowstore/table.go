@@ -132,9 +132,6 @@ func (i *Iterator) SeekGE(key []byte) bool {
 // Next moves to the next row and reports whether there is one.
 func (i *Iterator) Next() bool { return i.rows.Next() }
 
-// Valid reports whether the iterator is positioned at a row.
-func (i *Iterator) Valid() bool { return i.rows.Valid() }
-
 // Key returns the current key, which is valid until the iterator moves.
 func (i *Iterator) Key() []byte { return stripPrefix(i.rows.Key()) }
 

@@ -18,8 +18,8 @@ func (l Location) Slice(offset, length int) Location {
 	return Location{Segment: l.Segment, Offset: l.Offset + uint32(offset), Length: uint32(length)}
 }
 
-// GetEndPosition returns the log position that follows l. The range is durable
-// once Log.GetDurablePosition has reached it.
+// GetEndPosition returns the log position that follows l. No two ranges that
+// are disjoint and not empty share it.
 func (l Location) GetEndPosition() uint64 { return makePosition(l.Segment, l.Offset+l.Length) }
 
 func (l Location) String() string {

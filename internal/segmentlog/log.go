@@ -73,12 +73,11 @@ type Statistics struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	options           Options
-	lock              io.Closer
-	segments          *segmentSet
-	space             spaceMonitor
-	firstNewSegment   uint32 // Segments below it were found by Open.
-	recoveredPosition uint64
+	options         Options
+	lock            io.Closer
+	segments        *segmentSet
+	space           spaceMonitor
+	firstNewSegment uint32 // Segments below it were found by Open.
 
 	wakeWriter    chan struct{}
 	writerStopped chan struct{}
@@ -184,16 +183,7 @@ func (l *Log) appendLocked(header recordHeader, parts [][]byte) Location {
 	return Location{Segment: segment, Offset: offset + recordHeaderSize, Length: header.length}
 }
 
-// Rotate starts a new segment unless the active one is empty, and returns the
-// active segment. Replaying from it delivers exactly the entries appended later.
-func (l *Log) Rotate() uint32 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.rotateLocked()
-	segment, _ := splitPosition(l.tail.endPosition)
-	return segment
-}
-
+// rotateLocked starts a new segment unless the active one is empty.
 func (l *Log) rotateLocked() {
 	if segment, offset := splitPosition(l.tail.endPosition); offset > segmentHeaderSize {
 		l.appendLocked(recordHeader{recordType: recordEnd}, nil)
@@ -263,15 +253,6 @@ func (l *Log) Read(location Location, buffer []byte) ([]byte, error) {
 	}
 	return buffer, nil
 }
-
-// GetDurablePosition returns the position through which the log is durable: the
-// segment in the high 32 bits and the offset in the low 32. It never decreases,
-// even across restarts.
-func (l *Log) GetDurablePosition() uint64 { return l.durablePosition.Load() }
-
-// GetRecoveredPosition returns the end of the log that Open found, or zero for
-// a new log. It is below an earlier durable position only if the disk lost data.
-func (l *Log) GetRecoveredPosition() uint64 { return l.recoveredPosition }
 
 // GetPendingBytes returns the amount of appended data that is not yet durable.
 func (l *Log) GetPendingBytes() int64 { return l.pendingBytes.Load() }

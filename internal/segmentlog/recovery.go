@@ -29,10 +29,6 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	l.firstNewSegment = image.id + 1
-	l.recoveredPosition = makePosition(image.id, uint32(tail))
-	if header, isValid := image.parseHeader(tail); isValid && header.recordType == recordEnd {
-		l.recoveredPosition += recordHeaderSize
-	}
 
 	file, err := l.options.FS.OpenReadWrite(segments.getPath(image.id), vfs.WriteCategoryUnspecified)
 	if err != nil {

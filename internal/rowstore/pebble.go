@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,12 +16,7 @@ import (
 
 // openPebble opens the database with settings for point reads and small writes
 // at the lowest CPU cost; journal/row-store.md has the measurements.
-func openPebble(options Options) (*pebble.DB, error) {
-	var reportOnce sync.Once
-	reportFatal := func(err error) {
-		// Pebble holds its mutex here, and OnFatal may close the store.
-		reportOnce.Do(func() { go options.OnFatal(fmt.Errorf("row store %s: %w", options.Directory, err)) })
-	}
+func openPebble(options Options, reportFatal func(error)) (*pebble.DB, error) {
 	pebbleOptions := &pebble.Options{
 		FS:                          writeAheadFS{FS: options.FS, log: options.Log},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -50,6 +45,9 @@ func openPebble(options Options) (*pebble.DB, error) {
 // flushCategory is the write category of the files that a memtable flush creates.
 const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 
+// flushRetryDelay slows Pebble, which repeats a failed flush without a pause until it is closed.
+const flushRetryDelay = 100 * time.Millisecond
+
 // writeAheadFS enforces the write-ahead rule: a memtable reaches the disk only
 // after the log bytes that its rows refer to or derive from.
 type writeAheadFS struct {
@@ -60,6 +58,7 @@ type writeAheadFS struct {
 func (f writeAheadFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory {
 		if err := f.log.WaitDurable(); err != nil {
+			time.Sleep(flushRetryDelay)
 			return nil, err
 		}
 	}

@@ -104,8 +104,8 @@ type Store struct {
 	victims        atomic.Pointer[segmentSet] // The segments being emptied, or nil.
 	fetchBody      atomic.Pointer[BodyFetcher]
 
-	lifetime context.Context // Canceled by Close.
-	cancel   context.CancelFunc
+	lifetime context.Context // Ends with Close or a fatal error.
+	cancel   context.CancelCauseFunc
 	workers  sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -122,14 +122,24 @@ func Open(options Options) (*Store, error) {
 	if err := segmentlog.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create row store directory: %w", err)
 	}
-	database, err := openPebble(options)
+	lifetime, cancel := context.WithCancelCause(context.Background())
+	var reportOnce sync.Once
+	database, err := openPebble(options, func(err error) {
+		err = fmt.Errorf("row store %s: %w", options.Directory, err)
+		cancel(err)
+		// Pebble holds its mutex here, and OnFatal may close the store.
+		reportOnce.Do(func() { go options.OnFatal(err) })
+	})
 	if err != nil {
+		cancel(err)
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}
 	s := &Store{
 		options:  options,
 		log:      options.Log,
 		database: database,
+		lifetime: lifetime,
+		cancel:   cancel,
 		hashSeed: maphash.MakeSeed(),
 		cache:    newRowCache(options.MemoryBytes / rowCacheMemoryDivisor),
 		tables:   map[uint32]*Table{},
@@ -139,7 +149,6 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open row store %s: %w", options.Directory, err), database.Close())
 	}
 	s.filters.Store(&keyFilters{})
-	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { (&compactor{store: s}).run(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
 	s.workers.Go(func() { s.maintainKeyFilter(s.lifetime) })
@@ -243,7 +252,7 @@ func (s *Store) Flush() error {
 	case <-flushed:
 		return nil
 	case <-s.lifetime.Done():
-		return ErrClosed
+		return context.Cause(s.lifetime)
 	}
 }
 
@@ -271,7 +280,7 @@ func (s *Store) GetStatistics() Statistics {
 // Close stops the background work and closes the database without flushing it.
 // All batches, iterators and exports must have been closed.
 func (s *Store) Close() error {
-	s.cancel()
+	s.cancel(ErrClosed)
 	s.workers.Wait()
 	for _, table := range s.getTables() {
 		table.state.Store(nil)

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/segmentlog"
@@ -246,6 +249,30 @@ func TestFlushMakesRowsAndMetadataDurable(t *testing.T) {
 	if value, _, err := r.store.GetMetadata("name"); err != nil || string(value) != "value" {
 		t.Errorf("GetMetadata = %q, %v", value, err)
 	}
+}
+
+func TestFlushReturnsAfterFailedFsync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if strings.HasSuffix(operation.Path, ".sst") && operation.Kind == errorfs.OpFileSyncData && isFailing.Load() {
+				time.Sleep(time.Millisecond) // Pebble retries without a pause, which would stop virtual time.
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		fatal := make(chan error, 1)
+		onFatal := func(err error) { fatal <- err }
+		log, err := segmentlog.Open(segmentlog.Options{FS: fs, Directory: "/log", OnFatal: onFatal})
+		requireNoError(t, err)
+		store, err := Open(Options{FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
+		requireNoError(t, err)
+		isFailing.Store(true)
+		if err := store.Flush(); !errors.Is(err, errorfs.ErrInjected) || !errors.Is(<-fatal, errorfs.ErrInjected) {
+			t.Errorf("Flush = %v; expected the injected error from it and from OnFatal", err)
+		}
+		requireNoError(t, errors.Join(store.Close(), log.Close()))
+	})
 }
 
 func TestRowsNeverReachDiskBeforeTheirBodies(t *testing.T) {

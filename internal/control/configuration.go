@@ -89,6 +89,9 @@ type Cluster struct {
 	Departing map[topology.ShardID][]topology.NodeID `json:"departing,omitempty"`
 }
 
+// DefaultMinDrainRate is the initial and the lowest Settings.MinDrainRate. It guarantees that a drain ends.
+const DefaultMinDrainRate = 1000
+
 // Settings holds the options that an operator can change at run time.
 type Settings struct {
 	// AutomaticFailover promotes a healthy standby when the primary stops serving.
@@ -96,6 +99,9 @@ type Settings struct {
 	// RepairDelay is how long a node is unreachable before its replicas and its
 	// control vote are moved to other nodes.
 	RepairDelay time.Duration `json:"repair_delay"`
+	// MinDrainRate is the rate, in small objects per second and node, below which
+	// a drain is not paced, whatever it does to the latency of users.
+	MinDrainRate int `json:"min_drain_rate"`
 }
 
 func (c *Configuration) checkFormat() error {

@@ -56,6 +56,7 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 		Settings: Settings{
 			AutomaticFailover: !options.DisableAutomaticFailover,
 			RepairDelay:       cmp.Or(options.RepairDelay, DefaultRepairDelay),
+			MinDrainRate:      DefaultMinDrainRate,
 		},
 	}
 	if err := c.addNodes(options.Nodes); err != nil {

@@ -171,6 +171,7 @@ func (f FinishVoterChange) apply(c *Configuration, _ time.Time) error {
 type ChangeSettings struct {
 	AutomaticFailover *bool
 	RepairDelay       *time.Duration
+	MinDrainRate      *int
 }
 
 func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
@@ -182,6 +183,12 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 			return newInvalidError("repair delay %v is below the minimum of %v", *s.RepairDelay, minRepairDelay)
 		}
 		c.Settings.RepairDelay = *s.RepairDelay
+	}
+	if s.MinDrainRate != nil {
+		if *s.MinDrainRate < DefaultMinDrainRate {
+			return newInvalidError("minimum drain rate %d is below %d", *s.MinDrainRate, DefaultMinDrainRate)
+		}
+		c.Settings.MinDrainRate = *s.MinDrainRate
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
 )
 
 // The pacer's unit of cost is the merge of one small object.
@@ -15,8 +17,6 @@ const (
 // Rates are in units of cost per second and node. journal/pacing.md has the
 // measurements behind these constants.
 const (
-	// minRate guarantees that a drain ends.
-	minRate = 1000
 	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
 	referenceRate = 8000
 	// The tolerated delay is the larger of these.
@@ -49,6 +49,7 @@ type pacer struct {
 
 	mutex     sync.Mutex
 	rate      float64
+	minRate   float64
 	nextStart time.Time // When the work admitted so far has been paid for.
 	lastWrite time.Time
 
@@ -60,14 +61,22 @@ type pacer struct {
 	writeCount, latencySum float64
 }
 
-func newPacer() *pacer { return &pacer{firstWaiter: make(chan struct{}, 1), rate: minRate} }
+func newPacer() *pacer {
+	return &pacer{firstWaiter: make(chan struct{}, 1), rate: control.DefaultMinDrainRate, minRate: control.DefaultMinDrainRate}
+}
+
+func (p *pacer) setMinRate(rate int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.minRate = float64(max(rate, control.DefaultMinDrainRate))
+}
 
 func (p *pacer) observeLatency(latency time.Duration) {
 	now, seconds := time.Now(), latency.Seconds()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now.Sub(p.lastWrite) > idleTimeout {
-		p.rate, p.intervalStart = minRate, now
+		p.rate, p.intervalStart = p.minRate, now
 	}
 	p.lastWrite = now
 	if p.baseline > 0 {
@@ -98,7 +107,7 @@ func (p *pacer) endIntervalLocked(now time.Time, mean float64) {
 	if p.nextStart.Before(now) { // The rate is not in use, so nothing shows that a higher one is safe.
 		target = min(target, max(p.rate, referenceRate/2))
 	}
-	p.rate = max(minRate, min(max(target, p.rate*maxDecrease), p.rate*maxIncrease))
+	p.rate = max(p.minRate, min(max(target, p.rate*maxDecrease), p.rate*maxIncrease))
 }
 
 // getRate returns the current limit, or 0 if no user is writing and there is none.

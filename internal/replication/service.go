@@ -111,6 +111,7 @@ func (s *Service) run() {
 	defer ticker.Stop()
 	for {
 		s.reconcileWorkers()
+		s.pacer.setMinRate(s.options.GetConfiguration().Settings.MinDrainRate)
 		select {
 		case <-s.context.Done():
 			return

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,7 +28,7 @@ const (
 	absentVoterTicks = 5
 	// floorTimeoutTicks is how long an intact replica withholds its vote for an
 	// entry that only an absent voter has.
-	floorTimeoutTicks = 20
+	floorTimeoutTicks = int(time.Minute / tickInterval)
 )
 
 // probe asks a peer for its state, and tells a leader what the sender's disk holds.
@@ -43,6 +44,7 @@ type probeReply struct {
 	appliedIndex uint64
 	voters       []topology.NodeID
 	isConfirmed  bool
+	isLeader     bool
 	// isSenderBehind means that the probe's sender lost entries that it had
 	// acknowledged to this leader. Such a reply carries nothing else.
 	isSenderBehind bool
@@ -145,7 +147,7 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 			}
 		}
 		reply.appliedIndex, reply.voters = r.applied.entry.Index, r.applied.membership.voters
-		reply.isConfirmed = r.confirmation.isConfirmed
+		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed, r.leader != nil
 	}
 	r.loop.outbox.getFrame(r.group.id, from).writeProbeReply(r.group.id, reply)
 }
@@ -231,6 +233,7 @@ type replySummary struct {
 	peerCount      int
 	replyCount     int
 	confirmedCount int
+	hasLeader      bool
 	term           uint64
 	last           EntryID
 }
@@ -251,6 +254,7 @@ func (r *replica) summarizeReplies() replySummary {
 		if reply.isConfirmed {
 			summary.confirmedCount++
 		}
+		summary.hasLeader = summary.hasLeader || reply.isLeader
 		summary.term = max(summary.term, reply.term)
 		if summary.last.isBefore(reply.last) {
 			summary.last = reply.last
@@ -298,6 +302,9 @@ func (r *replica) confirm(summary replySummary, isBehind bool) {
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	r.raiseTerm(summary.term)
+	if summary.replyCount == summary.peerCount && !summary.hasLeader {
+		r.heartbeat.votesSuspendedUntil = 0 // No replica holds a read lease.
+	}
 	if isBehind {
 		r.beginRecovery(summary.last)
 	}

@@ -67,11 +67,16 @@ func TestUndetectedRollbackLosesNothing(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
 		disk := c.copyDisk(node1)
-		commitWithoutNode2(c)
+		c.Partition([]topology.NodeID{node0}, []topology.NodeID{node2})
+		c.write(10)
 		c.crash(node0, node1)
 		c.nodes[node1].disk = disk
-		c.assignment.Replicas = []topology.NodeID{node2, node1, node0} // node2 campaigns first.
-		c.start(threeNodes...)
+		c.assignment.Replicas = []topology.NodeID{node2, node1, node0} // node0 does not campaign at its start.
+		c.start(node0, node1)
+		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
+		c.isolate(node0)
+		c.expectNoLeader() // node2, which lacks the writes, campaigns.
+		c.Heal()
 		c.verify(threeNodes...)
 	})
 }

@@ -37,6 +37,8 @@ type Group struct {
 	stateMachine StateMachine
 	workers      workerSet // The applier and the snapshot import.
 	status       atomic.Pointer[Status]
+	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
+	readLeaseExpiry atomic.Int64
 
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
@@ -98,10 +100,16 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 }
 
 // ReadIndex calls done with nil once the state machine reflects every command
-// that was committed before the call. It fails with ErrNotLeader or ErrOverloaded.
+// that any leader had applied before the call. That is at once under a read lease,
+// and otherwise after a quorum has confirmed the leader. It fails with ErrNotLeader
+// or ErrOverloaded.
 //
 // done runs exactly once, possibly before ReadIndex returns, and must not block.
 func (g *Group) ReadIndex(done func(error)) {
+	if g.hasReadLease() {
+		done(nil)
+		return
+	}
 	shouldWake, err := g.enqueueRead(done)
 	if err != nil {
 		done(err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/segmentlog"
@@ -46,11 +47,12 @@ type Options struct {
 
 // Host runs the replicas of one node. It is safe for concurrent use.
 type Host struct {
-	options  Options
-	ctx      context.Context // Ends the host's goroutines.
-	cancel   context.CancelFunc
-	workers  workerSet
-	failOnce sync.Once
+	options   Options
+	startTime time.Time
+	ctx       context.Context // Ends the host's goroutines.
+	cancel    context.CancelFunc
+	workers   workerSet
+	failOnce  sync.Once
 
 	loop     *loop
 	exports  exportRegistry
@@ -72,7 +74,7 @@ type Host struct {
 func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	host := &Host{options: options, marks: Marks{}}
+	host := &Host{options: options, startTime: time.Now(), marks: Marks{}}
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Store)

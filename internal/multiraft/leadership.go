@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -27,8 +29,9 @@ type leadership struct {
 	lastIndex uint64
 	followers map[topology.NodeID]*follower
 
-	readSequence uint64
-	readBatches  []readBatch
+	isReadLeaseRevoked bool
+	readSequence       uint64
+	readBatches        []readBatch
 
 	commitSamples    [2]uint64 // The older first.
 	nextChangeTick   int       // The earliest tick for the next membership change.
@@ -41,7 +44,8 @@ type follower struct {
 	progress       tracker.Progress // Raft's, as of refreshProgress.
 	appliedIndex   uint64
 	isDiskFull     bool
-	heartbeatTick  int // When the last heartbeat response arrived.
+	heartbeatTick  int           // When the last heartbeat response arrived.
+	leaseExpiry    time.Duration // The read lease that its last response supports.
 	lastAppendTick int
 	backfillCount  int // Appends queued in the backfiller.
 }
@@ -86,6 +90,7 @@ func (r *replica) endLeadership() {
 	if ended == nil {
 		return
 	}
+	r.revokeReadLease()
 	r.leader = nil
 	r.announceLeadership()
 	r.group.setAccepting(false)

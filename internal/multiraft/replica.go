@@ -59,6 +59,7 @@ type replica struct {
 	// applier, in log order. They outlive a leadership by a few ticks.
 	proposed []proposedEntry
 
+	heartbeat    receivedHeartbeat
 	confirmation confirmation
 	snapshot     snapshotImport
 }
@@ -90,6 +91,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 		confirmation: newConfirmation(stored.log.getLast()),
 	}
 	r.applier = newApplier(r)
+	r.suspendVotes()
 	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {
 		return nil, err
 	}
@@ -154,15 +156,18 @@ func (r *replica) raiseTerm(term uint64) {
 
 func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
 	message.From, message.To = uint64(from), uint64(r.self)
-	if !r.admitMessage(from, message) {
+	if !r.admitMessage(from, message) || r.isBlockedByReadLease(message) {
 		return
 	}
-	if message.Type == raftpb.MsgSnap {
+	switch {
+	case message.Type == raftpb.MsgSnap:
 		r.startSnapshotImport(from)
 		return
-	}
-	if message.Type == raftpb.MsgHeartbeatResp && r.leader != nil {
+	case message.Type == raftpb.MsgHeartbeat:
+		r.recordHeartbeat(message)
+	case message.Type == raftpb.MsgHeartbeatResp && r.leader != nil:
 		r.leader.getFollower(from).recordHeartbeatResponse(message, r.loop.tick)
+		r.renewReadLease(from, message)
 	}
 	r.step(message)
 }
@@ -211,7 +216,7 @@ func (r *replica) tickFollower() {
 func (r *replica) campaignIfPreferred() {
 	isPreferred := len(r.desiredVoters) > 0 && r.desiredVoters[0] == r.self
 	if isPreferred && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
-		r.step(&raftpb.Message{Type: raftpb.MsgHup})
+		_ = r.node.Campaign() // Raft has no error for a campaign.
 	}
 }
 
@@ -342,6 +347,7 @@ func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChange,
 	}
 	r.deliverResponses(responses)
 	if len(changes) > 0 {
+		r.group.readLeaseExpiry.Store(0) // The next response renews it from the new voters.
 		r.logger.Info("membership changed", "voters", applied.membership.voters, "learners", applied.membership.learners)
 		r.publishStatus()
 	}
@@ -358,7 +364,12 @@ func (r *replica) send(message *raftpb.Message) {
 		if !r.canCampaign() {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		r.revokeReadLease()
+	case raftpb.MsgHeartbeat:
+		r.stampHeartbeat(message)
 	case raftpb.MsgHeartbeatResp:
+		r.stampHeartbeatResponse(message)
 		annotateHeartbeatResponse(message, r.getAdvertisedIndex(), r.group.host.options.Log.IsFull())
 	}
 	r.loop.outbox.getFrame(r.group.id, to).writeMessage(r.group.id, message)

@@ -28,6 +28,18 @@ func TestConcurrentProposalsShareEntries(t *testing.T) {
 	})
 }
 
+func TestPreferredLeaderIsElectedBeforeAnyTimeout(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(threeNodes...)
+		c.start(threeNodes...)
+		time.Sleep((shardElectionTicks - 1) * tickInterval)
+		if leader := c.findLeader(); leader != node0 {
+			t.Errorf("the leader is %q, expected %v", leader, node0)
+		}
+	})
+}
+
 func TestFollowerRefusesRequests(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		follower := c.getGroup(node1)
@@ -55,6 +67,7 @@ func TestIsolatedLeaderCompletesNoRequest(t *testing.T) {
 		c.write(5)
 		c.isolate(node0)
 		outcome := c.proposeAsync(c.getGroup(node0), 100)
+		time.Sleep(readLeaseDuration)
 		if err := c.read(c.getGroup(node0)); !errors.Is(err, ErrNotLeader) {
 			t.Errorf("read: got %v, expected ErrNotLeader", err)
 		}
@@ -154,6 +167,7 @@ func TestDamagedBodyIsRepairedFromAnotherReplica(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.write(200)
 		c.verify(threeNodes...)
+		time.Sleep(time.Minute) // A checkpoint moves the replay past the first body.
 		row, _, err := c.getGroup(node1).table.Get(getItemKey(0))
 		c.check(err)
 		c.crash(node1)

@@ -193,7 +193,17 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
+			c.logStatuses()
 			c.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func (c *testCluster) logStatuses() {
+	c.t.Logf("assignment: %+v", c.assignment)
+	for _, id := range allNodes {
+		if group := c.getGroup(id); group != nil {
+			c.t.Logf("%v: %+v", id, group.GetStatus())
 		}
 	}
 }

@@ -40,7 +40,7 @@ type probe struct {
 type probeReply struct {
 	nonce        uint64
 	term         uint64
-	last         EntryID // The last entry, or the vote floor if that is later.
+	last         EntryID // The last entry, or the recovery target.
 	appliedIndex uint64
 	voters       []topology.NodeID
 	isConfirmed  bool
@@ -118,16 +118,18 @@ func (r *replica) sendProbe(to topology.NodeID) {
 	r.loop.outbox.getFrame(r.group.id, to).writeProbe(r.group.id, probe{nonce: r.confirmation.nonce, last: r.log.getLast()})
 }
 
-// sendProbes probes every possible member until the confirmation, and afterwards those that have not replied.
+// sendProbes probes every possible member until the confirmation and while the vote floor
+// may be preventing an election, and otherwise those that have not replied.
 func (r *replica) sendProbes() {
 	c := &r.confirmation
 	peers := slices.Concat(r.applied.membership.voters, r.desiredVoters)
-	if !c.isConfirmed {
+	needsRefresh := !c.isConfirmed || r.leaderID == 0 && r.log.getLast().isBefore(c.voteFloor)
+	if needsRefresh {
 		peers = append(peers, r.findLatestVoters()...)
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
-		if _, hasReplied := c.replies[peer]; peer != r.self && (!hasReplied || !c.isConfirmed) {
+		if _, hasReplied := c.replies[peer]; peer != r.self && (!hasReplied || needsRefresh) {
 			r.sendProbe(peer)
 		}
 	}
@@ -141,10 +143,8 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		r.restartTermWithout(from)
 	} else {
 		reply.term, reply.last = status.Term, r.log.getLast()
-		for _, floor := range [...]EntryID{r.confirmation.voteFloor, r.state.recoveryTarget} {
-			if reply.last.isBefore(floor) {
-				reply.last = floor
-			}
+		if r.isRecovering() {
+			reply.last = r.state.recoveryTarget
 		}
 		reply.appliedIndex, reply.voters = r.applied.entry.Index, r.applied.membership.voters
 		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed, r.leader != nil
@@ -193,8 +193,13 @@ func (r *replica) handleProbeReply(from topology.NodeID, reply probeReply) {
 	case reply.isSenderBehind:
 		c.isBehind = true
 	default:
+		hasShrunk := reply.last.isBefore(c.replies[from].last)
 		c.replies[from] = reply
 		r.confirmIfPossible()
+		// The floor's entry may have been uncommitted and on one voter only, which has since lost it.
+		if last := r.summarizeReplies().last; hasShrunk && last.isBefore(c.voteFloor) {
+			c.voteFloor = last
+		}
 	}
 }
 

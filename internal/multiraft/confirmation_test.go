@@ -81,6 +81,28 @@ func TestUndetectedRollbackLosesNothing(t *testing.T) {
 	})
 }
 
+func TestLossOfUncommittedEntryLiftsVoteFloor(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node1, node2)
+		if <-c.proposeAsync(c.getGroup(node0), 100) == nil {
+			t.Fatal("a proposal succeeded without a quorum")
+		}
+		c.crash(node0)
+		c.assignment.Replicas = []topology.NodeID{node1, node2, node0} // node0 does not campaign at its start.
+		c.start(threeNodes...)
+		c.waitUntil("node1 and node2 are confirmed", func() bool {
+			return !c.getGroup(node1).GetStatus().Recovering && !c.getGroup(node2).GetStatus().Recovering
+		})
+		c.restartWithDisk(node0, vfs.NewCrashableMem())
+		time.Sleep(5 * time.Second)
+		if c.findLeader() == 0 {
+			t.Error("no leader was elected")
+		}
+		c.verify(threeNodes...)
+	})
+}
+
 func TestGroupReturnsOneNodeShortOnceMarksArrive(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.write(10)

@@ -62,10 +62,12 @@ func TestRestartedFollowerHonorsReadLease(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
 		c.Partition([]topology.NodeID{node0}, []topology.NodeID{node2})
-		time.Sleep(3 * time.Second) // node2 is now willing to vote.
+		// node2 becomes willing to vote, and node1 restarts between two heartbeats.
+		time.Sleep(3*time.Second + tickInterval/3)
 		leader := waitForReadLease(c)
 		c.crash(node1)
 		c.assignment.Replicas = []topology.NodeID{node1, node0, node2} // node1 campaigns at its start.
+		c.SetDelay(node2, node1, 15*time.Millisecond) // The election outlasts one poll of waitUntil.
 		c.start(node1)
 		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
 		c.isolate(node0)

@@ -103,9 +103,7 @@ func TestFollowerBehindTheRetainedLogInstallsSnapshot(t *testing.T) {
 		time.Sleep(10 * time.Minute) // Longer than retainedCheckpoints.
 		c.start(node2)
 		c.verify(threeNodes...)
-		if count := c.getHost(node2).GetStatistics().SnapshotsInstalled; count != 1 {
-			t.Errorf("installed %d snapshots, expected 1", count)
-		}
+		c.waitUntil("node2 has installed one snapshot", func() bool { return c.getHost(node2).GetStatistics().SnapshotsInstalled == 1 })
 		c.crash(node2)
 		c.start(node2)
 		c.verify(threeNodes...)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -100,11 +101,6 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 		patch
 		packagePath, testName, expectedOutput string
 	}{
-		"no fsync": {patch{
-			"internal/segmentlog/writer.go",
-			"err := w.file.SyncData();",
-			"err := error(nil);",
-		}, "./internal/simulation", "TestSeededFaults", "violations in"},
 		"a retry applies twice": {patch{
 			"internal/shard/write.go",
 			"session.findResult(w.Request.Sequence); found",
@@ -124,6 +120,23 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 			t.Logf("%.600s", output)
 		})
 	}
+}
+
+// TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one
+// seed in eight has one; in others the replicas detect their loss and refuse to vote.
+func TestSimulationCatchesMissingFsync(t *testing.T) {
+	const batchSize, lastSeed = 12, 72
+	defect := patch{"internal/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
+	var output []byte
+	for seed := 1; seed <= lastSeed; seed += batchSize {
+		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/simulation",
+			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(batchSize))
+		if _, violations, found := strings.Cut(string(output), "violations in"); found {
+			t.Logf("seeds from %d have violations in%.600s", seed, violations)
+			return
+		}
+	}
+	t.Fatalf("%d seeds found no violation; the last batch printed:\n%.4000s", lastSeed, output)
 }
 
 // runGo runs a subcommand of the go tool on the patched sources.

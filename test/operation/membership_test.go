@@ -88,14 +88,22 @@ func TestPrimarySurvivesTheWitnessAfterALongOutage(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)
 	cluster.RunCommand("settings", "--repair-delay", "5s")
-	voter := topology.NewNodeID(b, 0)
+	// The votes return to whichever nodes of b boot first.
+	countVotersInB := func() (count int) {
+		for _, member := range runJSONCommand[[]member](cluster, "node", "list") {
+			if member.IsVoter && member.ID.GetSite() == b {
+				count++
+			}
+		}
+		return count
+	}
 	cluster.StopCluster(b)
-	cluster.WaitUntil("the votes have left b", func() bool { return !getMember(cluster, voter).IsVoter })
+	cluster.WaitUntil("the votes have left b", func() bool { return countVotersInB() == 0 })
 	cluster.StopCluster(witness)
 	cluster.RunCommand("user", "create", "ann")
 
 	cluster.BootCluster(b)
-	cluster.WaitUntil("the votes have returned", func() bool { return getMember(cluster, voter).IsVoter })
+	cluster.WaitUntil("the votes have returned", func() bool { return countVotersInB() == 2 })
 	load.finish()
 	load.expectNoFailure(t)
 	cluster.CheckHistory(load.Driver)

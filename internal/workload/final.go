@@ -70,10 +70,11 @@ func (d *Driver) readFinalKey(ctx context.Context, key uint32, registers object.
 }
 
 // ExecuteUntilAnswered repeats request, as a new operation on the next node, until it gets an answer.
+// A final read must be answered by its own cluster, which forwards requests just after a switchover.
 func (d *Driver) ExecuteUntilAnswered(ctx context.Context, request Request) (history.Operation, error) {
 	for attempt := 1; ctx.Err() == nil; attempt++ {
 		operation := d.Execute(request)
-		if operation.Outcome.IsAnswer() {
+		if operation.Outcome.IsAnswer() && (!request.IsFinal || operation.Cluster == request.Cluster) {
 			return operation, nil
 		}
 		if attempt == maxAttemptCount {

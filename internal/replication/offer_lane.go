@@ -18,8 +18,11 @@ const (
 	roundInterval = 100 * time.Millisecond
 	// batchLength limits how long one batch delays a user's write at the receiver.
 	batchLength = 128
+	// maxBatchBodySize ends a batch early. Users' writes queue behind its bodies on
+	// the way to the followers (journal/separate-machines.md).
+	maxBatchBodySize = 96 << 10
 	// maxBatchesInFlight keeps a link with a long round trip full.
-	maxBatchesInFlight = 8
+	maxBatchesInFlight = 16
 	// maxAttachedBodySize is the largest body that travels with its first offer.
 	maxAttachedBodySize = 8 << 10
 	// acknowledgeInterval bounds the work that a new leader repeats.
@@ -94,19 +97,17 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 	// paced, so the backlog cannot grow. Only catching up beyond that is.
 	credit := int64(maxBatchesInFlight * batchLength)
 	for from < to {
-		end := min(from+batchLength, to)
+		batch, err := w.readBatch(from, min(from+batchLength, to))
+		if err != nil {
+			return err
+		}
 		_, _, tail := w.shard.GetDirtyRange()
-		credit, paidTail = credit+int64(tail-paidTail)-int64(end-from), tail
+		credit, paidTail = credit+int64(tail-paidTail)-int64(batch.end-from), tail
 		if credit < 0 {
 			if err := w.pacer.wait(ctx, float64(-credit)*costOfSending); err != nil {
 				return err
 			}
 			credit = 0
-		}
-
-		batch, err := w.readBatch(from, end)
-		if err != nil {
-			return err
 		}
 		select {
 		case batches <- batch:
@@ -114,13 +115,13 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 			return ctx.Err()
 		}
 		tasks.Go(func() error { return w.sendBatch(ctx, batch) })
-		from = end
+		from = batch.end
 	}
 	return nil
 }
 
-// readBatch reads the current record of each entry in [from, to). An object
-// that cannot be read is deferred, so that it blocks no other.
+// readBatch reads the current record of each entry in [from, to), or in a prefix
+// of that range. An object that cannot be read is deferred, so that it blocks no other.
 func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
 	entries, err := w.shard.ListDirty(from, to)
 	if err != nil {
@@ -128,9 +129,13 @@ func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
 	}
 	batch := &offerBatch{end: to, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(entries))}
 	batch.merge.Offers = make([]shard.Offer, 0, len(entries))
-	epoch := w.shard.GetEpoch()
+	epoch, bodySize := w.shard.GetEpoch(), 0
 	for index := range entries {
 		entry := &entries[index]
+		if bodySize >= maxBatchBodySize {
+			batch.end = entry.Position
+			break
+		}
 		record, body, err := w.shard.ReadObject(entry.Key, func(record *object.Record) bool {
 			return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
 		})
@@ -147,6 +152,7 @@ func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
 			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
 			if body != nil {
 				batch.bodies = append(batch.bodies, body)
+				bodySize += len(body)
 			}
 		}
 	}

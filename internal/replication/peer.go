@@ -37,6 +37,7 @@ func (w *worker) callPeer(ctx context.Context, lane transport.Lane, method trans
 func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.shard.GetEpoch(), w.shard.GetRevision()
+	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
 	reply, err := w.callPeer(ctx, lane, methodOffer, object.Version{}, append([][]byte{shard.EncodeCommand(merge)}, bodies...)...)
 	if err != nil {
 		return nil, err

@@ -853,10 +853,11 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint64(o, z.SenderIncarnation)
 	o = msgp.AppendBool(o, z.RestoreMissing)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0001 := range z.Offers {
@@ -885,8 +886,8 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -901,6 +902,11 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Revision")
+		return
+	}
+	z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SenderIncarnation")
 		return
 	}
 	z.RestoreMissing, bts, err = msgp.ReadBoolBytes(bts)
@@ -956,7 +962,7 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Merge) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Offers {
 		s += 1 + z.Offers[za0001].Key.Msgsize() + z.Offers[za0001].Record.Msgsize() + msgp.BoolSize
 	}

@@ -77,3 +77,17 @@ func TestCopyMarksEveryRecordAndWithholdsShippedVersion(t *testing.T) {
 		t.Errorf("status = %+v, expected a complete copy", status)
 	}
 }
+
+func TestOfferFromRetiredIncarnationIsNotMergedAfterTheCopyStarts(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterB)
+	replica.run(&MarkForCopy{PeerIncarnation: 2, IsLast: true})
+	record := object.Record{}
+	record.SetVersions(object.AllRegisters, object.Version{Epoch: 1, Sequence: 1})
+	for _, incarnation := range []uint64{1, 2} {
+		outcome := replica.run(&Merge{Epoch: 1, SenderIncarnation: incarnation, Offers: []Offer{{Key: testKey, Record: record}}}).([]Outcome)[0]
+		stored, _ := replica.read(testKey)
+		if isRetired := incarnation == 1; (stored == nil) != isRetired || (outcome == OutcomeNeedContent) != isRetired {
+			t.Errorf("offer from incarnation %d: outcome = %d with record %+v, expected a merge only from incarnation 2", incarnation, outcome, stored)
+		}
+	}
+}

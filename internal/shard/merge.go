@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/rowstore"
 )
@@ -10,8 +12,9 @@ import (
 // Merge merges records from the other cluster, each in one atomic step. Merged
 // changes are not marked dirty. Its result is one Outcome per offer.
 type Merge struct {
-	Epoch    object.Epoch // The sender's; it seals older epochs here too.
-	Revision uint64
+	Epoch             object.Epoch // The sender's; it seals older epochs here too.
+	Revision          uint64
+	SenderIncarnation uint64
 	// RestoreMissing accepts an offer for a missing record even if the offer is
 	// at or below the stable version. Only an operator's repair sets it.
 	RestoreMissing bool
@@ -79,6 +82,11 @@ func (s *Shard) JudgeOffer(merge *Merge, offer *Offer) (Verdict, error) {
 }
 
 func (m *Merge) apply(tx *transaction) (any, error) {
+	if m.SenderIncarnation < tx.state.Copy.PeerIncarnation {
+		// The sender was retired while the offers were in flight. The copy to its
+		// successor may have passed their keys, so that cluster would never get them.
+		return slices.Repeat([]Outcome{OutcomeNeedContent}, len(m.Offers)), nil
+	}
 	tx.state.observe(m.Epoch, m.Revision)
 	outcomes := make([]Outcome, len(m.Offers))
 	for index := range m.Offers {

@@ -37,7 +37,7 @@ func (f *fixture) mergeRecord(site topology.Site, name string, record object.Rec
 	key := object.Key{Bucket: configuration.Buckets[bucket].ID, Name: name}
 	address := shardrpc.Address{Cluster: site, Shard: topology.FindShard(key, configuration.ShardCount)}
 	router := shardrpc.NewRouter(peer, func() *control.Configuration { return configuration })
-	f.RequireNoError(router.Propose(f.NewContext(), address, &shard.Merge{RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))
+	f.RequireNoError(router.Propose(f.NewContext(), address, &shard.Merge{SenderIncarnation: 1, RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))
 }
 
 func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {

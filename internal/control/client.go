@@ -89,6 +89,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		return nil, fmt.Errorf("node %s: %w", c.self, ErrRetired)
 	}
 	options.Transport.SetNodes(known.Nodes)
+	options.Transport.SetRetiredNodes(known.Retired)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
 	c.onAdopt = c.install
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), changed: make(chan struct{})}))
@@ -110,7 +111,7 @@ func (c *Client) NewStateMachine() multiraft.StateMachine {
 // Start registers the node's handlers and starts to renew its lease.
 func (c *Client) Start(replicas LocalReplicas) {
 	c.replicas = replicas
-	transport.HandleJSON(c.transport, methodExchange, transport.AccessAll, c.handleExchange)
+	transport.HandleJSON(c.transport, methodExchange, transport.AccessAll|transport.AccessRetired, c.handleExchange)
 	transport.HandleJSON(c.transport, methodSealNode, transport.AccessNodes, c.handleSealNode)
 	transport.HandleJSON(c.transport, methodReportShards, transport.AccessAll, c.handleReportShards)
 	ctx, stop := context.WithCancel(context.Background())
@@ -182,14 +183,17 @@ func (c *Client) adoptApplied(ctx context.Context) {
 	}
 }
 
-func (c *Client) handleExchange(_ context.Context, _ topology.NodeID, request exchangeMessage) (exchangeMessage, error) {
+func (c *Client) handleExchange(_ context.Context, from topology.NodeID, request exchangeMessage) (exchangeMessage, error) {
+	if c.GetConfiguration().IsRetired(from) {
+		request.Configuration = nil
+	}
 	if err := c.Adopt(request.Configuration); err != nil {
 		return exchangeMessage{}, err
 	}
 	configuration := c.GetConfiguration()
 	response := exchangeMessage{Revision: configuration.Revision}
 	if configuration.Revision > request.Revision {
-		response.Configuration = configuration
+		response.Configuration = configuration.redactFor(from)
 	}
 	return response, nil
 }

@@ -163,3 +163,14 @@ func (c *Configuration) clone() (*Configuration, error) {
 
 // IsRetired reports whether node was removed from the deployment.
 func (c *Configuration) IsRetired(node topology.NodeID) bool { return slices.Contains(c.Retired, node) }
+
+// redactFor returns c as node may see it. A retired node needs it to learn that
+// it must stop, but gets no access key.
+func (c *Configuration) redactFor(node topology.NodeID) *Configuration {
+	if !c.IsRetired(node) {
+		return c
+	}
+	redacted := *c
+	redacted.AccessKeys = map[string]*AccessKey{}
+	return &redacted
+}

@@ -68,6 +68,7 @@ func (r *Remote) Adopt(configuration *Configuration) error {
 		return err
 	}
 	r.transport.SetNodes(configuration.Nodes)
+	r.transport.SetRetiredNodes(configuration.Retired)
 	if r.onAdopt != nil {
 		return r.onAdopt(configuration)
 	}

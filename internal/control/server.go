@@ -32,7 +32,7 @@ type ReceivedReport struct {
 // NewServer registers the handlers of the control leader.
 func NewServer(client *Client, host *multiraft.Host) *Server {
 	s := &Server{client: client, host: host, reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
-	transport.HandleJSON(client.transport, methodRead, transport.AccessAll, s.handleRead)
+	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
 	return s
 }
@@ -68,7 +68,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	if err != nil {
 		return readResponse{}, err
 	}
-	if request.Report != nil {
+	if request.Report != nil && !getState(group).configuration.IsRetired(from) {
 		s.recordRenewal(from, request, getState(group).marks[from])
 	}
 	if awaitCallback(ctx, group.ReadIndex) != nil {
@@ -80,7 +80,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	case response.Revision < request.Revision:
 		return readResponse{}, errNotLeader // A forced failover has replaced this group.
 	case response.Revision > request.Revision:
-		response.Configuration = state.configuration
+		response.Configuration = state.configuration.redactFor(from)
 	}
 	if request.Marks == nil {
 		response.StoredMarks = state.marks[from]

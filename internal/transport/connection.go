@@ -29,6 +29,8 @@ type connection struct {
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.
 	isAwaitingBytes atomic.Bool
+	// unsentReplyBytes counts the bytes that an acceptor has queued or is writing.
+	unsentReplyBytes atomic.Int64
 
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
@@ -87,10 +89,19 @@ func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 }
 
 func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
+	previousSize := len(c.queue)
 	c.queue = appendFrame(c.transport.buffers.grow(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
+	c.addUnsentBytes(len(c.queue) - previousSize)
 	c.hasSent = true
 	c.transport.counters.framesSent.Add(1)
 	c.queueFilled.Signal()
+}
+
+func (c *connection) addUnsentBytes(size int) {
+	if c.link == nil {
+		c.unsentReplyBytes.Add(int64(size))
+		c.transport.unsentReplyBytes.Add(int64(size))
+	}
 }
 
 // serve runs the writer and the reader of a completed handshake until either fails.
@@ -124,7 +135,9 @@ func (c *connection) writeFrames(s *session) error {
 		c.queueDrained.Signal()
 		c.mutex.Unlock()
 
-		if err := s.write(batch); err != nil {
+		err := s.write(batch)
+		c.addUnsentBytes(-len(batch))
+		if err != nil {
 			return err
 		}
 		batch = c.transport.buffers.recycle(batch)
@@ -190,6 +203,7 @@ func (c *connection) discardQueueLocked(cause error) (failCalls func()) {
 	if c.link != nil {
 		cause = fmt.Errorf("connection to %s: %w", c.link.node.ID, cause)
 	}
+	c.addUnsentBytes(-len(c.queue))
 	c.queue, c.refusal = nil, newNotSentError(cause)
 	calls, writtenCallID, refusal := c.calls.removeAll(), c.writtenCallID, c.refusal
 	return func() {

@@ -17,7 +17,16 @@ type Access uint8
 const (
 	AccessNodes Access = 1 << iota
 	AccessOperator
+	// AccessRetired admits the nodes given to SetRetiredNodes, whose certificates
+	// stay valid. AccessAll does not include them.
+	AccessRetired
 	AccessAll = AccessNodes | AccessOperator
+)
+
+// The limits of Request.TryReply.
+const (
+	maxUnsentReplyBytes = 64 << 20
+	maxSmallReplySize   = 65 << 10 // A body of 64 KiB with its record.
 )
 
 // Handler serves a request. It runs on the connection's reader, or on the
@@ -62,6 +71,8 @@ func (t *Transport) dispatch(method Method, request *Request) {
 	required := AccessNodes
 	if request.From == Operator {
 		required = AccessOperator
+	} else if (*t.retiredNodes.Load())[request.From] {
+		required = AccessRetired
 	}
 	switch {
 	case !found:
@@ -81,6 +92,19 @@ func (r *Request) Reply(parts ...[]byte) {
 		return
 	}
 	r.answer(frameReply, parts...)
+}
+
+// TryReply is Reply for a payload that the caller can ask for again. It answers
+// nothing and reports false if the payload is large and the node's unsent replies
+// exceed maxUnsentReplyBytes. A connection without unsent replies is exempt, so
+// that slow peers cannot starve the others.
+func (r *Request) TryReply(parts ...[]byte) bool {
+	if c := r.connection; c != nil && getPayloadSize(parts) > maxSmallReplySize &&
+		c.unsentReplyBytes.Load() > 0 && r.transport.unsentReplyBytes.Load() > maxUnsentReplyBytes {
+		return false
+	}
+	r.Reply(parts...)
+	return true
 }
 
 // ReplyError answers a call with an error, which the caller receives as an *Error.

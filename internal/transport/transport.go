@@ -91,9 +91,12 @@ type Transport struct {
 	buffers   bufferPool
 	local     callTable // Calls to Options.Self.
 
+	unsentReplyBytes atomic.Int64 // The sum over all connections.
+
 	// Copy-on-write maps: readers take no lock, writers hold mutex.
-	peers    atomic.Pointer[map[topology.NodeID]*peer]
-	handlers atomic.Pointer[map[Method]registration]
+	peers        atomic.Pointer[map[topology.NodeID]*peer]
+	handlers     atomic.Pointer[map[Method]registration]
+	retiredNodes atomic.Pointer[map[topology.NodeID]bool]
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -120,6 +123,7 @@ func New(options Options) (*Transport, error) {
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.handlers.Store(&map[Method]registration{})
 	t.SetNodes(options.Nodes)
+	t.SetRetiredNodes(nil)
 	t.registerRelay()
 	t.startGoroutine(t.runMonitor)
 	return t, nil
@@ -165,6 +169,16 @@ func (t *Transport) SetNodes(nodes []topology.Node) {
 		// Callbacks of the failed calls must not run under the caller's locks.
 		t.startGoroutine(removed.close)
 	}
+}
+
+// SetRetiredNodes replaces the set of nodes whose requests need AccessRetired.
+// It also applies to open connections and to relayed requests.
+func (t *Transport) SetRetiredNodes(ids []topology.NodeID) {
+	retired := make(map[topology.NodeID]bool, len(ids))
+	for _, id := range ids {
+		retired[id] = true
+	}
+	t.retiredNodes.Store(&retired)
 }
 
 // Close fails every call in progress, closes the listener and all connections,

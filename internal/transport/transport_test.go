@@ -238,3 +238,61 @@ func TestCloseFailsPendingCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestRetiredNodeIsRefused(t *testing.T) {
+	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
+		caller, server := startNode(network, a0), startNode(network, b0)
+		startNode(network, witness)
+		server.HandleWithAccess(methodUnderTest, transport.AccessRetired, func(request *transport.Request) { request.Reply() })
+		requireNoError(t, callEcho(caller, b0, transport.LaneRequest))
+		server.SetRetiredNodes([]topology.NodeID{a0})
+		requireErrorIs(t, callEcho(caller, b0, transport.LaneRequest), transport.ErrNotSent)
+
+		network.Partition([]topology.NodeID{a0}, []topology.NodeID{b0})
+		_ = callEcho(caller, b0, transport.LaneControl) // Makes the caller notice the partition.
+		time.Sleep(5 * time.Second)
+		_, err := caller.Call(t.Context(), b0, transport.LaneControl, methodUnderTest)
+		requireNoError(t, err)
+		requireErrorIs(t, callEcho(caller, b0, transport.LaneControl), transport.ErrNotSent)
+	})
+}
+
+func TestUnsentRepliesAreBounded(t *testing.T) {
+	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
+		const requestCount = 100
+		slow, other, server := startNode(network, a0), startNode(network, a1), startNode(network, b0)
+		requests := make(chan *transport.Request, requestCount)
+		server.Handle(methodUnderTest, func(request *transport.Request) { requests <- request })
+		receiveRequests := func(from *transport.Transport, count int) []*transport.Request {
+			received := make([]*transport.Request, count)
+			for index := range received {
+				from.CallAsync(b0, transport.LaneBulk, methodUnderTest, time.Minute, func([]byte, error) {})
+				received[index] = <-requests
+			}
+			return received
+		}
+		reply := make([]byte, 1<<20)
+		countReplies := func(pending []*transport.Request) (count int) {
+			for _, request := range pending {
+				if request.TryReply(reply) {
+					count++
+				}
+			}
+			return count
+		}
+
+		pending := receiveRequests(slow, requestCount)
+		network.Cut(b0, a0)
+		if count := countReplies(pending); count < 64 || count > 70 {
+			t.Errorf("queued %d replies of 1 MiB for a stalled peer, expected about 64", count)
+		}
+		if !pending[requestCount-1].TryReply([]byte("small")) || countReplies(receiveRequests(other, 1)) != 1 {
+			t.Error("a stalled peer blocked a small reply or another peer's reply")
+		}
+		network.Reset(a0, b0)
+		time.Sleep(time.Second)
+		if count := countReplies(receiveRequests(other, 32)); count != 32 {
+			t.Errorf("queued %d replies after the stalled connection ended, expected 32", count)
+		}
+	})
+}

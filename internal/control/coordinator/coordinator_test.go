@@ -309,3 +309,31 @@ func TestStartingNodeFindsTheNewGroupWithoutItsLeader(t *testing.T) {
 		expectRefusal(t, d.getNode(a, 0))
 	})
 }
+
+func TestRetiredNodeChangesNothingAndGetsNoSecret(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		id := topology.NewNodeID(b, testNodeCount-1)
+		d.stopNodes(id)
+		requireNoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{id}))
+		d.waitUntil("the node is retired", func(c *control.Configuration) bool { return c.IsRetired(id) })
+		key := control.GenerateAccessKey()
+		_, err := d.Submit(t.Context(), control.CreateUser{Name: "ann", Key: key})
+		requireNoError(t, err)
+
+		d.startNodes(id)
+		retired := d.getNode(b, testNodeCount-1)
+		time.Sleep(time.Second)
+		if known := retired.GetConfiguration(); !known.IsRetired(id) || known.AccessKeys[key.ID] != nil {
+			t.Errorf("node %s knows the retired nodes %v and %d access keys, expected itself and none", id, known.Retired, len(known.AccessKeys))
+		}
+		if _, err := retired.Submit(t.Context(), control.DeleteUser{Name: "ann"}); err == nil {
+			t.Error("the control group accepted a command from a retired node")
+		}
+		forced, err := retired.GetConfiguration().ForceFailover(b, d.describeNodes(listNodes(b, testNodeCount-1)...))
+		requireNoError(t, err)
+		retired.Exchange(t.Context(), listNodes(a, 1), forced)
+		if generation := d.getNode(a, 0).GetConfiguration().GetGeneration(); generation != 0 {
+			t.Errorf("node a0 adopted generation %d from a retired node", generation)
+		}
+	})
+}

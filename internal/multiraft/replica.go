@@ -125,6 +125,11 @@ func (r *replica) newRaftConfig() *raft.Config {
 func (r *replica) start() {
 	r.ctx, r.cancel = context.WithCancel(r.group.host.ctx)
 	r.group.workers.start(r.applier.run)
+	if len(r.log.entries) == 0 {
+		// The replay may have discarded entries that a snapshot replaced. The next
+		// replay must not join them to the entries that follow.
+		r.loop.records.writeReset(r)
+	}
 	r.saveState()
 	r.sendProbes()
 }

@@ -52,7 +52,12 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	w.mutex.Lock()
 	w.peerShipped = object.MaxVersion(w.peerShipped, received.Shipped)
 	w.mutex.Unlock()
-	return handler(w, ctx, payload)
+	reply, err := handler(w, ctx, payload)
+	if w.group.GetStatus().Term != w.term {
+		// The reply may rest on entries that the next leader has not applied yet.
+		return nil, multiraft.ErrNotLeader
+	}
+	return reply, err
 }
 
 // receiveOffers answers a batch of offers. Those that would change nothing are

@@ -43,8 +43,7 @@ func handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
-	request.Reply(EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record}), body)
-	return nil
+	return request.replyWithBody(EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record}), body)
 }
 
 func handleReadChunk(request Request) error {
@@ -58,8 +57,7 @@ func handleReadChunk(request Request) error {
 	if err != nil {
 		return err
 	}
-	request.Reply(binary.BigEndian.AppendUint32(nil, crc), chunk)
-	return nil
+	return request.replyWithBody(binary.BigEndian.AppendUint32(nil, crc), chunk)
 }
 
 func handleReadUpload(request Request) (err error) {

@@ -3,10 +3,9 @@ package shardrpc
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
-	"github.com/epochstore/epochstore/internal/multiraft"
-	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 )
@@ -17,9 +16,9 @@ type nodeListing struct {
 	call    *transport.Request
 	request listRequest
 
-	mutex  sync.Mutex // Guards the rest until every shard is resolved.
-	shards []*shard.Shard
-	reply  listReply
+	mutex sync.Mutex // Guards the rest until every shard is resolved.
+	reads []Request
+	reply listReply
 }
 
 // handleList confirms the leadership of each requested shard, and then merges
@@ -33,29 +32,30 @@ func (s *Server) handleList(call *transport.Request) {
 	for _, id := range listing.request.Shards {
 		group, leader := s.findLedGroup(id)
 		if group == nil {
-			listing.resolveShard(id, nil, leader)
+			listing.resolveShard(Request{ID: id}, leader)
 			continue
 		}
+		read := Request{ID: id, Group: group, Shard: getShard(group), readTerm: group.GetStatus().Term}
 		group.ReadIndex(func(err error) {
 			if err != nil {
-				listing.resolveShard(id, nil, group.GetStatus().Leader)
+				listing.resolveShard(Request{ID: id}, group.GetStatus().Leader)
 			} else {
-				listing.resolveShard(id, group, 0)
+				listing.resolveShard(read, 0)
 			}
 		})
 	}
 }
 
-// resolveShard adds group to the listing, or a redirect to leader if group is nil.
-func (l *nodeListing) resolveShard(id topology.ShardID, group *multiraft.Group, leader topology.NodeID) {
+// resolveShard adds read to the listing, or a redirect to leader if read.Group is nil.
+func (l *nodeListing) resolveShard(read Request, leader topology.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if group == nil {
-		l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: id, Leader: leader})
+	if read.Group == nil {
+		l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: leader})
 	} else {
-		l.shards = append(l.shards, getShard(group))
+		l.reads = append(l.reads, read)
 	}
-	if len(l.shards)+len(l.reply.Redirects) < len(l.request.Shards) {
+	if len(l.reads)+len(l.reply.Redirects) < len(l.request.Shards) {
 		return
 	}
 	if !l.server.bulkWorkers.submit(readTask{request: Request{call: l.call}, handler: l.sendPage}) {
@@ -65,14 +65,14 @@ func (l *nodeListing) resolveShard(id topology.ShardID, group *multiraft.Group, 
 
 func (l *nodeListing) sendPage(request Request) (err error) {
 	query := &l.request.Query
-	cursors := make([]cursor, 0, len(l.shards))
-	for _, replica := range l.shards {
-		opened, openError := openCursor(replica, query)
+	cursors := make([]cursor, 0, len(l.reads))
+	for _, read := range l.reads {
+		opened, openError := openCursor(read.Shard, query)
 		if err = openError; err != nil {
 			break
 		}
 		cursors = append(cursors, opened)
-		l.reply.Revision = max(l.reply.Revision, replica.GetRevision())
+		l.reply.Revision = max(l.reply.Revision, read.Shard.GetRevision())
 	}
 	if err == nil {
 		l.reply.Entries, l.reply.HasMore = mergeCursors(cursors, query)
@@ -80,8 +80,15 @@ func (l *nodeListing) sendPage(request Request) (err error) {
 	for _, opened := range cursors {
 		err = errors.Join(err, opened.close())
 	}
-	if err == nil {
-		request.Reply(EncodeMessage(&l.reply))
+	if err != nil {
+		return err
 	}
-	return err
+	if slices.ContainsFunc(l.reads, Request.hasOutlivedTerm) {
+		l.reply = listReply{Redirects: l.reply.Redirects}
+		for _, read := range l.reads {
+			l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: read.Group.GetStatus().Leader})
+		}
+	}
+	request.Reply(EncodeMessage(&l.reply))
+	return nil
 }

@@ -69,10 +69,35 @@ type Request struct {
 	Payload []byte // Owned by the handler.
 
 	call *transport.Request
+	// readTerm is the term in which a read was admitted, or zero for another request.
+	readTerm uint64
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
-func (r Request) Reply(parts ...[]byte) { r.call.Reply(parts...) }
+func (r Request) Reply(parts ...[]byte) {
+	if r.hasOutlivedTerm() {
+		r.ReplyError(multiraft.ErrNotLeader)
+		return
+	}
+	r.call.Reply(parts...)
+}
+
+// hasOutlivedTerm reports whether a read may have seen entries of a later leader.
+// That leader may not have applied them yet, and answers leased reads without them.
+func (r Request) hasOutlivedTerm() bool {
+	return r.readTerm != 0 && r.Group.GetStatus().Term != r.readTerm
+}
+
+// replyWithBody answers a read, unless too many replies await the network.
+func (r Request) replyWithBody(header, body []byte) error {
+	if r.hasOutlivedTerm() {
+		return multiraft.ErrNotLeader
+	}
+	if !r.call.TryReply(header, body) {
+		return ErrOverloaded
+	}
+	return nil
+}
 
 // ReplyError answers the request with an error. The Router acts on those of
 // Group.Propose and Group.ReadIndex, and returns any other to its caller as a
@@ -119,6 +144,7 @@ func (s *Server) HandleRead(method transport.Method, handler func(Request) error
 
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
 	s.Handle(method, func(request Request) {
+		request.readTerm = request.Group.GetStatus().Term
 		request.Group.ReadIndex(func(err error) {
 			if err != nil {
 				request.ReplyError(convertReadIndexError(err))

@@ -53,6 +53,7 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 // A fatal error ends the process.
 func runNode(ctx context.Context, options node.Options) error {
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
+	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	options.OnFatal = func(err error) {

@@ -27,12 +27,7 @@ import (
 // The test stores three copies, so the largest object, 5368709120 bytes, needs 16 GB of disk.
 var objectSize = flag.Int64("object-size", 1<<30, "bytes that TestLargeObjectNeedsBoundedMemory transfers")
 
-const (
-	maxNodeMemory = 512 << 20
-	// maxSaturatedMemory applies to a node whose budgets for clients are all
-	// spent. They total 384 MiB, and the garbage collector doubles live memory.
-	maxSaturatedMemory = 1 << 30
-)
+const maxNodeMemory = 512 << 20
 
 // readPeakMemory returns the highest resident set size that a node has had.
 func readPeakMemory(t *testing.T, cluster *testcluster.Cluster, id topology.NodeID) int {
@@ -47,17 +42,12 @@ func readPeakMemory(t *testing.T, cluster *testcluster.Cluster, id topology.Node
 	return kibibytes << 10
 }
 
-// checkPeakMemory applies gatewayLimit to a0, which serves the clients.
-func checkPeakMemory(t *testing.T, cluster *testcluster.Cluster, stage string, gatewayLimit int) {
+func checkPeakMemory(t *testing.T, cluster *testcluster.Cluster, stage string) {
 	t.Helper()
 	for _, id := range cluster.ListNodes(topology.ClusterA) {
-		limit := maxNodeMemory
-		if id.GetIndex() == 0 {
-			limit = gatewayLimit
-		}
 		peak := readPeakMemory(t, cluster, id)
-		if t.Logf("%s: peak memory of %s is %d MiB", stage, id, peak>>20); peak > limit {
-			t.Errorf("%s: peak memory of %s exceeds %d MiB", stage, id, limit>>20)
+		if t.Logf("%s: peak memory of %s is %d MiB", stage, id, peak>>20); peak > maxNodeMemory {
+			t.Errorf("%s: peak memory of %s exceeds %d MiB", stage, id, maxNodeMemory>>20)
 		}
 	}
 }
@@ -83,7 +73,7 @@ func TestLargeObjectNeedsBoundedMemory(t *testing.T) {
 			t.Fatalf("downloaded %d bytes with CRC %x and error %v, expected %d bytes with CRC %x", count, received.Sum32(), err, size, sent.Sum32())
 		}
 		t.Logf("%d MiB: upload took %v, download %v", size>>20, uploadDuration, time.Since(start)-uploadDuration)
-		checkPeakMemory(t, cluster, fmt.Sprintf("after %d MiB", size>>20), maxNodeMemory)
+		checkPeakMemory(t, cluster, fmt.Sprintf("after %d MiB", size>>20))
 	}
 }
 
@@ -121,5 +111,5 @@ func TestStalledClientsCannotExhaustNode(t *testing.T) {
 		return c.send("PUT", "copy", large).status == 200 && c.send("GET", "copy", "").body == large && c.send("GET", "inline", "").status == 200
 	})
 	c.expectNoObject("stalled")
-	checkPeakMemory(t, cluster, "after the stall", maxSaturatedMemory)
+	checkPeakMemory(t, cluster, "after the stall")
 }

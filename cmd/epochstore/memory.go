@@ -1,0 +1,41 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// targetRuntimeMemory leaves room within 512 MiB for the binary and for
+	// Pebble's allocations, which the Go runtime does not count.
+	targetRuntimeMemory = 416 << 20
+	// The limit stays 1/minHeadroomDivisor above the live heap, so that a node
+	// which needs more than the target does not collect continuously.
+	minHeadroomDivisor = 5
+)
+
+// limitRuntimeMemory keeps the garbage collector from doubling a large heap. It
+// sets the runtime's soft memory limit now and after every collection, unless the
+// operator has set GOMEMLIMIT.
+func limitRuntimeMemory() {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	liveBytes, overheadBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	for _, heapClass := range samples[2:] {
+		overheadBytes -= heapClass.Value.Uint64()
+	}
+	debug.SetMemoryLimit(int64(max(targetRuntimeMemory, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
+	// The next collection frees this object. It holds a pointer, so it shares no allocation.
+	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory() }, struct{}{})
+}

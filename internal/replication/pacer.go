@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,8 +27,11 @@ const (
 	controlInterval = 50 * time.Millisecond
 	// One interval changes the rate by at most these factors.
 	maxIncrease, maxDecrease = 1.15, 0.75
-	// recentWeight and baselineWeight are the weights of one interval in the two moving averages.
-	recentWeight, baselineWeight = 0.25, 0.02
+	// recentWeight is the weight of one interval in the recent latency.
+	recentWeight = 0.25
+	// The baseline is the median over this many intervals. An average would learn
+	// the disturbance that precedes a drain, when the old primary reconnects.
+	minBaselineIntervals, maxBaselineIntervals = 20, 400
 	// maxLatencyRatio caps each latency at a multiple of the baseline, so that a
 	// stall with another cause, such as an election, has a bounded effect.
 	maxLatencyRatio = 4
@@ -54,8 +58,8 @@ type pacer struct {
 	lastWrite time.Time
 
 	// Mean latencies in seconds.
-	recent, baseline      float64
-	baselineIntervalCount float64
+	recent, baseline float64
+	idleMeans        []float64 // Of the latest intervals without background work, oldest first.
 
 	intervalStart          time.Time
 	writeCount, latencySum float64
@@ -95,10 +99,9 @@ func (p *pacer) endIntervalLocked(now time.Time, mean float64) {
 		p.recent = mean
 	}
 	p.recent += recentWeight * (mean - p.recent)
-	// Latency below the baseline is not caused by background work either.
-	if isIdle := now.Sub(p.nextStart) > idleTimeout; isIdle || p.baseline == 0 || p.recent < p.baseline {
-		p.baselineIntervalCount++
-		p.baseline += max(baselineWeight, 1/p.baselineIntervalCount) * (mean - p.baseline)
+	if now.Sub(p.nextStart) > idleTimeout || len(p.idleMeans) < minBaselineIntervals {
+		p.idleMeans = append(p.idleMeans[max(0, len(p.idleMeans)+1-maxBaselineIntervals):], mean)
+		p.baseline = slices.Sorted(slices.Values(p.idleMeans))[len(p.idleMeans)/2]
 	}
 
 	tolerated := max(absoluteDelay.Seconds(), relativeDelay*p.baseline)

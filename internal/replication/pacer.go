@@ -21,8 +21,8 @@ const (
 	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
 	referenceRate = 8000
 	// The tolerated delay is the larger of these.
-	absoluteDelay = 2 * time.Millisecond
-	relativeDelay = 0.1
+	absoluteDelay = 2500 * time.Microsecond
+	relativeDelay = 0.25
 
 	controlInterval = 50 * time.Millisecond
 	// One interval changes the rate by at most these factors.
@@ -45,7 +45,7 @@ const (
 //
 // It learns the mean latency of writes while there is no such work. While there
 // is, the excess over that baseline is the delay that the work causes, and the
-// rate falls with the square of the delay. A gateway writes to every shard, so
+// rate is inversely proportional to it. A gateway writes to every shard, so
 // all nodes see about the same delay, choose about the same rate, and finish
 // together without coordination.
 type pacer struct {
@@ -105,8 +105,7 @@ func (p *pacer) endIntervalLocked(now time.Time, mean float64) {
 	}
 
 	tolerated := max(absoluteDelay.Seconds(), relativeDelay*p.baseline)
-	ratio := tolerated / max(p.recent-p.baseline, tolerated/8)
-	target := referenceRate * ratio * ratio
+	target := referenceRate * tolerated / max(p.recent-p.baseline, tolerated/16)
 	if p.nextStart.Before(now) { // The rate is not in use, so nothing shows that a higher one is safe.
 		target = min(target, max(p.rate, referenceRate/2))
 	}

@@ -37,6 +37,9 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	w.mutex.Lock()
 	stable := object.MinVersion(shipped, w.peerShipped)
 	w.mutex.Unlock()
+	if stable.Epoch < w.shard.GetEpoch() {
+		return nil // An older epoch is draining, which is the better use of the CPU.
+	}
 	for commandCount := 0; ; commandCount++ {
 		if found, err := w.shard.HasCollectableTombstones(stable); err != nil || !found {
 			return err

@@ -11,6 +11,10 @@ const (
 	// filterKeysPerWord is the load at which about 3% of absent keys pass.
 	filterKeysPerWord  = 8
 	filterPollInterval = 10 * time.Second
+	// The build pauses after each run of keys. It starts with the node, and must
+	// leave the CPU to the replay of the log.
+	filterRunLength = 1024
+	filterRunPause  = 10 * time.Millisecond
 )
 
 var errFilterSaturated = errors.New("too many rows for the key filter")
@@ -81,9 +85,11 @@ func (s *Store) fillKeyFilter(ctx context.Context, filter *keyFilter, capacity i
 	for _, table := range s.getTables() {
 		table.NewBatch().Abort() // Waits for a batch that added keys only to the current filter.
 	}
+	rowCount := 0
 	err := scanRange(s.database, []byte{namespaceRows}, []byte{namespaceRows + 1}, func(fullKey, _ []byte) bool {
 		filter.add(s.hashKey(fullKey))
-		return filter.keyCount.Load() <= capacity && ctx.Err() == nil
+		rowCount++
+		return filter.keyCount.Load() <= capacity && (rowCount%filterRunLength != 0 || sleep(ctx, filterRunPause) == nil)
 	})
 	if filter.keyCount.Load() > capacity {
 		return errFilterSaturated

@@ -82,8 +82,8 @@ func newApplier(r *replica) *applier {
 	return &applier{replica: r, signal: make(chan struct{}, 1), applied: r.applied}
 }
 
-// enqueue adds task to the next batch. Unless isUrgent, the batch may wait for
-// the next tick: nobody waits for a follower, and large batches cost less.
+// enqueue adds task to the next batch. Unless isUrgent, the batch waits for
+// wakeIfQueued: nobody waits for a follower, and large batches cost less.
 func (a *applier) enqueue(task applyTask, isUrgent bool) {
 	a.mutex.Lock()
 	for index := range task.entries {
@@ -109,12 +109,15 @@ func concatenate[T any](head, tail []T) []T {
 	return append(head, tail...)
 }
 
-func (a *applier) wakeIfQueued() {
+// wakeIfQueued starts the queued batch and reports whether there is one.
+func (a *applier) wakeIfQueued() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.queue.entries) > 0 {
-		notify(a.signal)
+	if len(a.queue.entries) == 0 {
+		return false
 	}
+	notify(a.signal)
+	return true
 }
 
 func (a *applier) takeQueue() applyTask {

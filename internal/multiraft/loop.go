@@ -89,6 +89,9 @@ type loop struct {
 	needsSync      bool
 	onSynced       func()
 
+	followerCursor   int
+	nextFollowerWake time.Duration
+
 	storedMarks    Marks
 	hasStoredMarks bool
 
@@ -151,8 +154,26 @@ func (l *loop) runRound(isTick bool) {
 		l.requestedSyncs++
 		l.host.options.Log.Sync(l.onSynced)
 	}
+	l.wakeNextFollower()
 	l.reportRefusedFrames()
 	l.startCheckpointIfDue()
+}
+
+// wakeNextFollower starts the followers' batches in turn. Started together, they
+// would occupy every processor and delay the requests that the node is serving.
+func (l *loop) wakeNextFollower() {
+	const interval = 8 * time.Millisecond
+	now := l.host.getUptime()
+	if now < l.nextFollowerWake {
+		return
+	}
+	for range l.replicas {
+		l.followerCursor = (l.followerCursor + 1) % len(l.replicas)
+		if replica := l.replicas[l.followerCursor]; replica.leader == nil && replica.applier.wakeIfQueued() {
+			l.nextFollowerWake = now + interval
+			return
+		}
+	}
 }
 
 // requestSync returns the number of the sync that covers the records written so far.

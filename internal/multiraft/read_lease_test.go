@@ -67,7 +67,7 @@ func TestRestartedFollowerHonorsReadLease(t *testing.T) {
 		leader := waitForReadLease(c)
 		c.crash(node1)
 		c.assignment.Replicas = []topology.NodeID{node1, node0, node2} // node1 campaigns at its start.
-		c.SetDelay(node2, node1, 15*time.Millisecond) // The election outlasts one poll of waitUntil.
+		c.SetDelay(node2, node1, 15*time.Millisecond)                  // The election outlasts one poll of waitUntil.
 		c.start(node1)
 		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
 		c.isolate(node0)

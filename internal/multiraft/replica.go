@@ -179,8 +179,10 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
 
 func (r *replica) handleTick() {
 	r.log.evictThrough(r.evictableIndex)
+	if r.applied.entry.Index < r.evictableIndex {
+		r.applier.wakeIfQueued() // Rounds were too rare for wakeNextFollower to reach it.
+	}
 	r.evictableIndex = r.applyingIndex
-	r.applier.wakeIfQueued()
 	if r.state.isStale || r.snapshot.isInstalling {
 		return
 	}

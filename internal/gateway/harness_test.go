@@ -33,7 +33,7 @@ const (
 	testBucketName = "photos"
 )
 
-var gatewayNode = topology.NewNodeID(topology.ClusterA, 3)
+var gatewayNode, peerGatewayNode = topology.NewNodeID(topology.ClusterA, 3), topology.NewNodeID(topology.ClusterB, 3)
 
 // harness runs a Gateway against real shards on three nodes per cluster, with a
 // scripted control client and no replication.
@@ -64,7 +64,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 			}
 			configuration.Clusters[site], nodes = cluster, append(nodes, cluster.Placement[0]...)
 		}
-		h := &harness{t: t, ctx: t.Context(), network: transporttest.NewNetwork(t, append(nodes, gatewayNode)...)}
+		h := &harness{t: t, ctx: t.Context(), network: transporttest.NewNetwork(t, append(nodes, gatewayNode, peerGatewayNode)...)}
 		h.control = &scriptedControl{latest: configuration, known: configuration}
 		for _, node := range nodes {
 			h.startNode(node, configuration.Clusters[node.GetSite()].Placement)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -108,6 +109,8 @@ func TestBodyIsRestagedAfterChangeOfPrimary(t *testing.T) {
 		if result := requireValue(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})); result.Version.Epoch != 2 {
 			t.Fatalf("write has version %v, expected epoch 2", result.Version)
 		}
+		// A forwarded read waits for replication, which the harness lacks, so a node of b reads.
+		h.router = shardrpc.NewRouter(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
 		h.requireRange("key", data, 0, len(data))
 	})
 }

@@ -87,5 +87,13 @@ func (s *Shard) Publish() { s.published.Store(s.state.clone()) }
 // GetEpoch returns the highest epoch that the shard has logged.
 func (s *Shard) GetEpoch() object.Epoch { return s.published.Load().Version.Epoch }
 
+// ReadVersion returns the shard's version from its table. Unlike Status.Version,
+// it is at or above every version that an earlier read has seen.
+func (s *Shard) ReadVersion() (object.Version, error) {
+	var stored state
+	_, err := getValue(s.table.Load(), stateKey, &stored)
+	return stored.Version, err
+}
+
 // GetRevision returns the highest catalog revision that any command has carried.
 func (s *Shard) GetRevision() uint64 { return s.published.Load().Revision }

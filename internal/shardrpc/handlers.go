@@ -34,7 +34,7 @@ func (s *Server) handleProposeUpload(request Request) {
 	handlePropose(request)
 }
 
-func handleReadObject(request Request) error {
+func (s *Server) handleReadObject(request Request) error {
 	var input objectRequest
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode object request: %w", err)
@@ -43,7 +43,12 @@ func handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record}), body)
+	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record})
+	if record == nil || !s.isForwarded(request.From) {
+		return request.replyWithBody(header, body)
+	}
+	observed := []shardVersion{{request.Shard, record.GetLatestVersion()}}
+	return s.replyOnceShipped(request, observed, func() error { return request.replyWithBody(header, body) })
 }
 
 func handleReadChunk(request Request) error {

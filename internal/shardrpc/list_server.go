@@ -89,6 +89,18 @@ func (l *nodeListing) sendPage(request Request) (err error) {
 			l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: read.Group.GetStatus().Leader})
 		}
 	}
-	request.Reply(EncodeMessage(&l.reply))
-	return nil
+	var observed []shardVersion
+	if l.server.isForwarded(l.call.From) {
+		for _, read := range l.reads {
+			version, err := read.Shard.ReadVersion()
+			if err != nil {
+				return err
+			}
+			observed = append(observed, shardVersion{read.Shard, version})
+		}
+	}
+	return l.server.replyOnceShipped(request, observed, func() error {
+		request.Reply(EncodeMessage(&l.reply))
+		return nil
+	})
 }

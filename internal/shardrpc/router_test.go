@@ -47,9 +47,13 @@ func startScriptedShard(t *testing.T, leader topology.NodeID, serve func(node to
 			}
 		})
 	}
-	configuration := &control.Configuration{ShardCount: 1, Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: {Placement: [][]topology.NodeID{replicas}}}}
-	s.router = NewRouter(s.network.StartTransport(routerNode), func() *control.Configuration { return configuration })
+	s.router = newTestRouter(s.network.StartTransport(routerNode))
 	return s
+}
+
+func newTestRouter(endpoint *transport.Transport) *Router {
+	configuration := &control.Configuration{ShardCount: 1, Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: {Placement: [][]topology.NodeID{replicas}}}}
+	return NewRouter(endpoint, func() *control.Configuration { return configuration })
 }
 
 func (s *scriptedShard) call(t *testing.T) (string, error) {

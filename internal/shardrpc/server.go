@@ -47,7 +47,7 @@ func NewServer(options ServerOptions) *Server {
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.Handle(methodPropose, handlePropose)
 	s.Handle(methodProposeUpload, s.handleProposeUpload)
-	s.HandleRead(methodReadObject, handleReadObject)
+	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
 	s.transport.Handle(methodList, s.handleList)

@@ -20,6 +20,7 @@ func addLoadFlags(command *cobra.Command, load *bench.Load) {
 	flags := command.Flags()
 	flags.IntVar(&load.WriteRate, "rate", load.WriteRate, "foreground writes per second; one read comes with every three")
 	flags.IntVar(&load.HotKeyCount, "hot-keys", load.HotKeyCount, "size of the preloaded hot set")
+	flags.IntVar(&load.FillerCount, "filler-objects", 0, "additional preloaded 64-byte objects that only enlarge the index and are not checked")
 	flags.IntVar(&load.BodySize, "body-size", load.BodySize, "size of each body in `bytes`")
 	flags.BoolVar(&load.HasRealSizes, "real-sizes", false, "draw body sizes with a mean of 150 KB: log-normal photos and some videos")
 	flags.IntVar(&load.Concurrency, "concurrency", bench.ScaleByCores(2048), "clients per generator while preloading, building a backlog and checking")

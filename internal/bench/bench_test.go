@@ -45,7 +45,7 @@ func TestBenchmarksWithTwoGenerators(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer deployment.Close()
-	load := Load{WriteRate: 200, HotKeyCount: 500, ColdKeyCount: 100, BodySize: 1 << 10, Concurrency: 16}
+	load := Load{WriteRate: 200, HotKeyCount: 500, ColdKeyCount: 100, FillerCount: 100, BodySize: 1 << 10, Concurrency: 16}
 
 	t.Run("failback", func(t *testing.T) {
 		result, err := RunFailback(t.Context(), deployment, FailbackOptions{Load: load, BacklogChangeCount: 2000, BaselineDuration: time.Second}, io.Discard)

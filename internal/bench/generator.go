@@ -36,9 +36,10 @@ type Generator struct {
 	ctx    context.Context // Ends with the coordinator's connection.
 	target Target
 
-	assignment Assignment
-	driver     *workload.Driver
-	mix        *workload.Mix
+	assignment   Assignment
+	driver       *workload.Driver
+	fillerDriver *workload.Driver
+	mix          *workload.Mix
 	// backlogStart and backlogEnd delimit the backlog in the history.
 	backlogStart, backlogEnd int
 	urgentChanges            []history.Operation
@@ -64,7 +65,7 @@ func (g *Generator) Configure(assignment Assignment, _ *None) (err error) {
 	g.assignment = assignment
 	g.mix = workload.NewMix(workload.MixOptions{Partition: partition, HotKeyCount: load.HotKeyCount, FirstNewKey: g.getFirstProbeKey() + lagProbeCount, Seed: load.Seed})
 	lastColdWrite := history.Value(g.countColdKeys())
-	g.driver, err = workload.NewDriver(workload.Options{
+	options := workload.Options{
 		Endpoints:  g.target.Endpoints,
 		Client:     g.target.Client,
 		Bucket:     assignment.Bucket,
@@ -75,7 +76,14 @@ func (g *Generator) Configure(assignment Assignment, _ *None) (err error) {
 			}
 			return load.getBodySize(write)
 		},
-	})
+	}
+	if g.driver, err = workload.NewDriver(options); err != nil {
+		return err
+	}
+	getKeyName := options.GetKeyName
+	options.GetKeyName = func(key uint32) string { return getKeyName(key) + ".xmp" }
+	options.GetBodySize = func(history.Value) int { return coldBodySize }
+	g.fillerDriver, err = workload.NewDriver(options)
 	return err
 }
 
@@ -84,17 +92,23 @@ func (g *Generator) CreateBucket(primary topology.Site, _ *None) error {
 	return g.driver.CreateBucket(primary)
 }
 
-// Preload uploads the cold and the hot keys.
+// Preload uploads the filler objects, the cold keys and the hot keys.
 func (g *Generator) Preload(primary topology.Site, _ *None) error {
-	upload := func(request workload.Request) error {
-		request.Cluster = primary
-		_, err := g.driver.ExecuteUntilAnswered(g.ctx, request)
+	defer g.fillerDriver.CloseIdleConnections()
+	upload := func(driver *workload.Driver, keys func() (workload.Request, bool)) error {
+		return g.runClosedLoop(keys, func(request workload.Request) error {
+			request.Cluster = primary
+			_, err := driver.ExecuteUntilAnswered(g.ctx, request)
+			return err
+		})
+	}
+	if err := upload(g.fillerDriver, workload.EnumerateKeys(0, g.assignment.Partition.GetShare(g.assignment.Load.FillerCount))); err != nil {
 		return err
 	}
-	if err := g.runClosedLoop(g.enumerateColdKeys(), upload); err != nil {
+	if err := upload(g.driver, g.enumerateColdKeys()); err != nil {
 		return err
 	}
-	return g.runClosedLoop(workload.EnumerateKeys(0, g.countHotKeys()), upload)
+	return upload(g.driver, workload.EnumerateKeys(0, g.countHotKeys()))
 }
 
 // BacklogRequest is the argument of BuildBacklog.
@@ -139,7 +153,7 @@ func (g *Generator) BuildBacklog(backlog BacklogRequest, _ *None) error {
 
 // CountOperations returns the number of requests that have finished.
 func (g *Generator) CountOperations(_ None, count *int) error {
-	*count = g.driver.GetHistory().Len()
+	*count = g.driver.GetHistory().Len() + g.fillerDriver.GetHistory().Len()
 	return nil
 }
 

@@ -18,7 +18,7 @@ const (
 	maxBodySize = 64 << 20
 	// maxKeyCount keeps key numbers within 32 bits.
 	maxKeyCount = 1 << 29
-	// coldBodySize is the size of the objects that only the metadata backlog changes.
+	// coldBodySize is the size of the objects that only the metadata backlog changes, and of filler objects.
 	coldBodySize = 64
 )
 
@@ -40,7 +40,9 @@ type Load struct {
 	HotKeyCount int `json:"hot_keys"`
 	// ColdKeyCount is the number of preloaded small objects outside the hot set.
 	// A backlog ends with one delete or ACL change of each.
-	ColdKeyCount int  `json:"metadata_backlog"`
+	ColdKeyCount int `json:"metadata_backlog"`
+	// FillerCount is the number of preloaded small objects that nothing reads, changes or checks. They only enlarge the index.
+	FillerCount  int  `json:"filler_objects"`
 	BodySize     int  `json:"body_size"`
 	HasRealSizes bool `json:"real_sizes"` // Replaces BodySize.
 	// Concurrency is the number of clients of each generator in the untimed steps: preload, backlog and final reads.
@@ -60,6 +62,7 @@ func (l Load) validate() error {
 		checkRange("the write rate", l.WriteRate, 1, 10_000_000),
 		checkRange("the hot key count", l.HotKeyCount, MinHotKeyCount, maxKeyCount),
 		checkRange("the metadata backlog", l.ColdKeyCount, 0, maxKeyCount),
+		checkRange("the filler object count", l.FillerCount, 0, maxKeyCount),
 		checkRange("the body size", l.BodySize, workload.MinBodySize, maxBodySize),
 		checkRange("the concurrency", l.Concurrency, 1, 1<<14),
 	)

@@ -79,7 +79,7 @@ func (r *run) preload(ctx context.Context, load Load) error {
 	if err := r.generators[:1].runStep(ctx, "CreateBucket", r.primary); err != nil {
 		return err
 	}
-	r.printProgress("Uploading %s objects to the primary, %v, which replicates them to %v.", formatCount(load.HotKeyCount+load.ColdKeyCount), r.primary, r.primary.GetPeer())
+	r.printProgress("Uploading %s objects to the primary, %v, which replicates them to %v.", formatCount(load.HotKeyCount+load.ColdKeyCount+load.FillerCount), r.primary, r.primary.GetPeer())
 	if _, r.preloadRate, err = runLongStep[None](ctx, r, "Preload", r.primary); err != nil {
 		return err
 	}

@@ -45,3 +45,10 @@ Counting live bytes per segment on every write needs the old row of every Set an
 a wrong count would delete data. Compaction scans the rows instead, only after the log has grown by a quarter, so the cost per byte
 written is constant and the write path pays one atomic load. The one hazard is a batch that moves a body to a key that the scan has
 passed. Such batches record the key, and `TestCompactionFindsBodyMovedBehindItsScan` stages that race.
+
+## When to compact
+
+The first rule emptied every segment that was half dead, at 32 MiB/s or more. With 1 KiB bodies a segment is nearly half dead when
+it is written, because records and edits are dead weight once applied. In a failback at T1's size per node (2 x 10 nodes, 2 million
+changes), the two nodes that were sampled each copied about 30 MB within seconds of the drain's end, on a disk that was mostly free.
+The threshold now follows free space. Its effect on latency was not measured.

@@ -26,16 +26,20 @@ const (
 	idleCycleInterval = time.Minute
 	idleDutyDivisor   = 50
 
-	// A segment is emptied if at most this share of it is live.
-	maxLiveShare         = 0.5
-	maxLiveShareWhenFull = 0.9
+	// A segment is emptied if at most this share of it is live. Copying costs
+	// CPU and disk bandwidth, so the share rises only as free space runs out.
+	maxLiveShareWhenSpacious = 0.25
+	maxLiveShare             = 0.5
+	maxLiveShareWhenFull     = 0.9
+	// A disk is spacious while its free space is this multiple of the log's size.
+	spaciousFactor = 4
 
 	// One cycle relocates at most this many segments' worth of live bytes while
 	// the disk is full, because the copies must fit in the reserve.
 	maxRelocatedSegmentsWhenFull = 2
 	relocationBatchBytes         = 1 << 20
 	relocationBatchRowCount      = 128
-	minRelocationBytesPerSecond  = 32 << 20
+	minRelocationBytesPerSecond  = 4 << 20
 )
 
 type segmentSet map[uint32]struct{}
@@ -109,11 +113,11 @@ func (c *compactor) isCycleDue() bool {
 
 func (c *compactor) runCycle(ctx context.Context) error {
 	s := c.store
-	// Relocation must outpace the writes that create its work.
-	writtenBytes := s.log.GetStatistics().WrittenBytes
-	writeRate := float64(writtenBytes-c.lastWrittenBytes) / time.Since(c.lastStart).Seconds()
-	c.limiter.SetLimit(rate.Limit(max(minRelocationBytesPerSecond, writeRate)))
-	c.lastStart, c.lastWrittenBytes = time.Now(), writtenBytes
+	// Relocation keeps up with the writes at the live share of their rate; it runs at twice that.
+	log := s.log.GetStatistics()
+	writeRate := float64(log.WrittenBytes-c.lastWrittenBytes) / time.Since(c.lastStart).Seconds()
+	c.limiter.SetLimit(rate.Limit(max(minRelocationBytesPerSecond, 2*getMaxLiveShare(log)*writeRate)))
+	c.lastStart, c.lastWrittenBytes = time.Now(), log.WrittenBytes
 	c.lastFloor, c.lastMutationCount = s.retentionFloor.Load(), s.counters.mutations.Load()
 
 	victims, err := c.selectVictims(ctx, c.lastFloor)
@@ -142,6 +146,17 @@ func (c *compactor) runCycle(ctx context.Context) error {
 	defer s.mutex.Unlock()
 	c.blockingExports = slices.Collect(maps.Keys(s.exports))
 	return nil
+}
+
+func getMaxLiveShare(log segmentlog.Statistics) float64 {
+	switch {
+	case log.IsFull:
+		return maxLiveShareWhenFull
+	case log.AvailableBytes >= spaciousFactor*log.SizeBytes:
+		return maxLiveShareWhenSpacious
+	default:
+		return maxLiveShare
+	}
 }
 
 // selectVictims returns the segments below floor that are worth emptying. Its
@@ -174,14 +189,13 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 	}
 	slices.SortFunc(segments, func(a, b segmentlog.Segment) int { return cmp.Compare(getLiveShare(a), getLiveShare(b)) })
 	log := s.log.GetStatistics()
-	minBudget := maxRelocatedSegmentsWhenFull * uint64(s.log.GetSegmentSize())
-	shareLimit, budget := maxLiveShare, max(minBudget, log.AvailableBytes/2)
-	if log.IsFull {
-		shareLimit, budget = maxLiveShareWhenFull, minBudget
+	budget := maxRelocatedSegmentsWhenFull * uint64(s.log.GetSegmentSize())
+	if !log.IsFull {
+		budget = max(budget, log.AvailableBytes/2)
 	}
 	victims := segmentSet{}
 	for _, segment := range segments {
-		if getLiveShare(segment) > shareLimit || liveBytes[segment.ID] > budget {
+		if getLiveShare(segment) > getMaxLiveShare(log) || liveBytes[segment.ID] > budget {
 			break
 		}
 		budget -= liveBytes[segment.ID]
@@ -263,6 +277,9 @@ func (c *compactor) relocateBodies(ctx context.Context, table *Table, references
 			if err := s.log.WaitDurable(); err != nil {
 				return err
 			}
+		}
+		if s.log.IsFull() {
+			continue // Uploads wait for this cycle.
 		}
 		if err := c.limiter.WaitN(ctx, min(size, relocationBatchBytes)); err != nil {
 			return err

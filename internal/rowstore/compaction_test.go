@@ -66,6 +66,33 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 	})
 }
 
+func TestCompactionCopiesMoreAsSpaceRunsOut(t *testing.T) {
+	for _, test := range []struct {
+		availableBytes  uint64
+		deadBytesPerRow int
+		isCompacted     bool
+	}{
+		{1 << 30, 5000, true}, {1 << 30, 2000, false},
+		{100_000, 2000, true}, {100_000, 500, false},
+		{1000, 500, true}, {1000, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t)
+			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: test.availableBytes, TotalBytes: 1 << 20})
+			rows := makeRows(0, 60, "v1")
+			for key, value := range rows {
+				r.putRows(map[string]string{key: value})
+				r.log.AppendBody(make([]byte, test.deadBytesPerRow))
+			}
+			r.compact()
+			r.requireRows(rows)
+			if relocatedBytes := r.store.GetStatistics().RelocatedBytes; (relocatedBytes > 0) != test.isCompacted {
+				t.Errorf("%+v: relocated %d bytes", test, relocatedBytes)
+			}
+		})
+	}
+}
+
 func TestReadFollowsRelocation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReplica(t)

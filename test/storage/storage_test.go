@@ -131,8 +131,8 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 }
 
 func TestReadSurvivesCompaction(t *testing.T) {
-	// Each chunk shares its segment with more dead bytes than it has live ones.
-	const bodySize, segmentSize = 20 << 20, 4 << 20
+	// The last chunk shares its segment only with dead bytes.
+	const bodySize, segmentSize, fillerCount = 20 << 20, 6 << 20, 10
 	f := startFixture(t, segmentSize)
 	body, filler := makeBody(1, bodySize), makeBody(2, 1<<20)
 	upload, uploader := io.Pipe()
@@ -142,9 +142,12 @@ func TestReadSurvivesCompaction(t *testing.T) {
 		_, err := f.client.PutObject(t.Context(), bucket, "video", upload, int64(len(body)), options)
 		uploaded <- errors.Join(err, upload.Close())
 	}()
-	for chunk := range slices.Chunk(body, len(filler)) {
+	for chunk := range slices.Chunk(body, bodySize-len(filler)) {
 		_, err := uploader.Write(chunk)
-		f.RequireNoError(errors.Join(err, f.putObject("filler", filler), f.putObject("filler", filler)))
+		f.RequireNoError(err)
+		for range fillerCount {
+			f.RequireNoError(f.putObject("filler", filler))
+		}
 	}
 	f.RequireNoError(errors.Join(uploader.Close(), <-uploaded))
 

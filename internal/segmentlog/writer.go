@@ -162,7 +162,9 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 	}
 	w.segment, w.allocatedSize = segment, 0
 	file, err := w.log.segments.create(segment, header)
-	w.file = file
+	if err == nil {
+		w.file = enableDirectWrites(file)
+	}
 	return err
 }
 

@@ -162,9 +162,7 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 	}
 	w.segment, w.allocatedSize = segment, 0
 	file, err := w.log.segments.create(segment, header)
-	if err == nil {
-		w.file = enableDirectWrites(file)
-	}
+	w.file = file
 	return err
 }
 

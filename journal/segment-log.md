@@ -39,8 +39,21 @@ buffered appends took 5.37 and 4.31 cores, buffered with fallocate 3.32, and O_D
 
 The interval is min(5 ms, 4 x the average commit duration), and space is preallocated in sixteenths of a segment.
 
-Writes go through the page cache. O_DIRECT saves 0.6 to 1.4 cores against it at 750 MB/s, but every body older than the log's own
-16 MiB then comes from the disk, and a drain reads its whole backlog while the same disk syncs the foreground's writes.
+Writes go through the page cache. In the stand-alone program O_DIRECT saves 0.6 to 1.4 cores at 750 MB/s, but every body older than
+the log's own 16 MiB then comes from the disk, and a drain reads its whole backlog while the same disk syncs the foreground's writes.
+Commit f2a2108 has the O_DIRECT writer. Both ran end to end on 2 x 10 nodes and 20 cores, alternately, while other work loaded the
+machine's remaining cores and the disk:
+
+| | Page cache | O_DIRECT |
+|---|---|---|
+| `bench steady`, 20,000 writes/s: server CPU per write, µs | 511, 515, 534 | 610, 601, 566 |
+| The same runs: write p99, ms | 134, 140, 39 | 35, 35, 55 |
+| `bench failback`, 800,000 changes, 10,000 writes/s: drain, s | 11.7 | 10.6, 11.1 |
+| The same runs: write p99 during the drain, ms | 65 | 248, 205 |
+
+The runs are few and noisy, and the two slow page-cache runs make the CPU figures hard to compare, because a starved node batches
+more. They show no CPU gain for O_DIRECT and a much worse tail in the drain, which is the main job. The steady-state tail deserves
+a repeat on a quiet machine.
 
 Overwriting written blocks halves the latency, but only for a log that recycles segments. A growing store would have to write
 every segment twice, so it was not built.

@@ -76,6 +76,7 @@ the standby cut, and reads it back. One run, on the same VM:
   client reached 1,903 MiB. The gateway charged a body to its budget only after it had arrived, so replies queued in the shard's
   leader without limit. Limiting inline bodies in flight to 16 MiB brought that node to 674 MiB, and limiting chunks too to 323 MiB.
 - **The gateway of those clients peaks at about 790 MiB.** The test first demanded 512 MiB there. That figure belongs to a normal
-  load: the budgets for clients total 384 MiB, and the collector doubles live memory. The test now allows that node 1 GiB.
+  load: the budgets for clients total 384 MiB, and the collector doubles live memory. The test was changed to allow 1 GiB, which was
+  wrong: the [audit](audit.md) restored 512 MiB and fixed the node.
 - **Reading before a self-copy cannot work on hot keys.** The response needs the ETag, and a read followed by a conditional edit would
   lose nearly every race at a thousand writes a second to one key. The shard now returns the ETag of an edit. This was reasoned, not measured.

@@ -1,0 +1,84 @@
+# Audit of the promises
+
+This audit was run by a model that wrote none of the code under review. It read the safety-critical packages, and checked a
+running deployment with a recorder and checker of its own, which share no code with `internal/history` and are not part of this
+repository.
+
+## Method
+
+Forty-eight clients send signed HTTP requests, without retries, to `epochstore dev up`. Half follow the primary, and half stay
+on one cluster whatever its role. They upload (inline, chunked, multipart, conditional), delete, edit tags, ACLs and headers, read
+and list, over 12 hot keys, 600 warm keys and a stream of new ones. Each write stores its own ID, so a read identifies its source.
+
+A run has 13 scenarios in a seeded order: failover with a backlog; two failovers with both backlogs in flight, a capped link and
+clocks 30 s apart; an isolated primary; a paused primary; automatic failover; forced failover; switchovers; a killed, paused, wiped,
+rolled-back or corrupted node; and every process killed at once. After the drain, every key is read on both clusters.
+
+| Promise | Check |
+|---|---|
+| P1, no acknowledged write is lost | Each register of the final state is at or above every acknowledged write to it. An absent key needs a later delete. |
+| P2, applied or superseded | The same, each value belongs to the write with its version, and the clusters agree. |
+| P3, one primary | Nothing is acknowledged or read as `primary` after a later epoch of the other cluster has acknowledged a write. Version, epoch and cluster agree. |
+| P4, primary reads | At or above every earlier write of that cluster, and of both once `x-epochstore-undrained` is false. Versions follow real time. |
+| P4, no regression | Reads and listings never fall below an earlier one, by serving cluster and by endpoint. |
+| F1, F2, F3 | The scenarios above, with backlogs of thousands of changes, not 20 million. |
+| 4xx and 503 have no effect | No read returns the value of a refused write. |
+| An unknown outcome applies at most once | Each write is seen at one version only. |
+| Never wrong bytes | Every downloaded body is compared in full. |
+| Old, empty and corrupt disks; automatic and forced failover; switchover | All of the above under those scenarios. Operator commands and `verify` must succeed. |
+| A removed node is refused; a rebuild copies everything | Code review and the tests of findings 3 and 4. |
+| Bucket deletion, key revocation, membership changes, compaction | Code review only. |
+
+Not checked: the time limits in `docs/operations.md`, clock rates, and power loss (SIGKILL keeps unsynced writes).
+
+## Results
+
+| Commit | Nodes | Requests | Acknowledged writes | While undrained | Conflicts across a failover | F2 races | Unknown outcomes | Violations |
+|---|---|---|---|---|---|---|---|---|
+| dd74e32 | 2 x 3 | 424,827 | 64,740 | 23,128 | 4,949 | 197 | 51,780 | 0 |
+| 5492b0f | 2 x 3 | 364,974 | 58,210 | 22,023 | 4,728 | 183 | 253 | 0 |
+| 5492b0f | 2 x 5 | 334,055 | 51,584 | 17,410 | 4,144 | 185 | 240 | 0 |
+
+The first run was weaker: it counted refused connections as unknown outcomes, and lacked the rule by endpoint.
+
+The checker can fail. Every passing run also detects eight mutations of its own record. A planted lease that never expires gave
+9,233 violations. A planted merge that lets content replace newer tags was missed at first, probably because the new primary's
+edits reached the old one before it offered its own. With 200 ms on the link during the drain it was caught, but on one key only,
+so the workload is weak against that kind of defect.
+
+## Findings
+
+All are fixed. Only the first showed in recorded traffic. Findings 2 to 5 came from reading, and each has a test that failed before its fix.
+
+1. **Reads of the old primary's endpoints regressed after a switchover.** Its nodes forwarded reads for 3 s and then returned to
+   their own, lagging shards: 32 violations in three switchovers at f12ca63, and none after the fix. A check by
+   `x-epochstore-cluster` cannot see this. A forwarded read now waits until its result is shipped. Holding reads when forwarding
+   ends was rejected, because it needs evidence from every node. The price is one replication lag for forwarded reads of
+   just-written keys. With 2 x 4 nodes, 5,000 writes/s and 40 ms, read p99 after the switchover went from 245 to 406 ms and the
+   longest request from 545 to 881 ms, with no failure. That is one run each on a busy machine, and the second was slower before
+   the switchover too.
+2. **A read lease let a read regress.** A read that was delayed past its leader's term could see an entry that the next leader had
+   not applied, and that leader's leased read then missed it. Reads and listings that outlive their term are now repeated. Answers
+   to offers got the same check, without a test.
+3. **A removed node kept its rights.** It could submit control commands, make members adopt its configuration, and read access keys
+   created after its removal. The transport now refuses it, also through the witness, except for the two calls that tell it to stop.
+4. **A retired cluster's offer could merge behind the copy to its successor,** because the incarnation was checked before the pacer's
+   wait. Merged changes are not dirty, so the clusters would have differed for good. The shard now checks when it applies the offer.
+5. **Two crashes could drop acknowledged Raft entries from one replica.** After a crash in a snapshot install, the replaced entries
+   were discarded only in memory, and the next replay discarded their successors with them. A replica now logs that reset.
+6. **Stalled clients took a node past 512 MiB,** and the test's limit had been raised to 1 GiB. The limit is restored. Shard leaders
+   also refuse large replies once 64 MiB are unsent; before, only each gateway had a bound.
+
+   | Change, one run each | Peak of the clients' node |
+   |---|---|
+   | None | 852 MiB |
+   | Client budgets lowered by 96 MiB | 615 MiB |
+   | A soft memory limit that follows the live heap (kept) | 410 MiB |
+   | Both | 368 MiB |
+
+   Lower budgets would refuse more transfers, and are not needed. A fixed limit would make a node that needs more collect continuously.
+   The CPU cost on a node with a large heap was not measured.
+
+A switchover with a round trip of 120 ms and continuous uploads did not start within 20 s, because the lag stayed above 400 ms. It
+changed nothing and said so; `docs/operations.md` now mentions it. No defect was found in merging, the dirty list, tombstone
+collection, epoch leases, the row cache, the key filter, compaction or import.

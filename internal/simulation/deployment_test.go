@@ -31,7 +31,7 @@ const (
 	// recoveryTimeout bounds every wait for the deployment to recover.
 	recoveryTimeout    = time.Minute
 	pollInterval       = 250 * time.Millisecond
-	defaultSyncLatency = 4 * time.Millisecond
+	defaultDiskLatency = 4 * time.Millisecond
 	shortRepairDelay   = 5 * time.Second
 	localDelay         = 200 * time.Microsecond
 )
@@ -116,7 +116,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	}
 	for _, member := range d.config.Nodes {
 		m := &machine{deployment: d, id: member.Name, tls: issueCertificate(member.Name.String()), disk: vfs.NewCrashableMem()}
-		m.syncLatency.Store(int64(defaultSyncLatency))
+		m.diskLatency.Store(int64(defaultDiskLatency))
 		d.machines = append(d.machines, m)
 	}
 	d.setLinkDelay(shape.linkDelay)

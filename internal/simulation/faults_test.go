@@ -125,6 +125,7 @@ func (i *injector) loseNodes() {
 	for _, m := range machines {
 		m.start()
 	}
+	i.interruptRecovery(machines[0])
 }
 
 func (i *injector) shutDownNode() {
@@ -146,10 +147,19 @@ func (i *injector) crashCluster() {
 	i.restart(i.listMachines(site))
 }
 
-// crashAtFileOperation cuts the power between two steps of a flush, a
+func (i *injector) crashAtFileOperation() { i.interruptFileOperations(i.drawMachines(1)[0]) }
+
+// interruptRecovery crashes a node that has just started up to three times, while
+// it replays its log or copies a snapshot.
+func (i *injector) interruptRecovery(m *machine) {
+	for range i.random.IntN(6) - 2 {
+		i.interruptFileOperations(m)
+	}
+}
+
+// interruptFileOperations cuts the power between two steps of a flush, a
 // checkpoint, a segment change or a configuration write.
-func (i *injector) crashAtFileOperation() {
-	m := i.drawMachines(1)[0]
+func (i *injector) interruptFileOperations(m *machine) {
 	p, keptPercent := m.process, i.drawKeptPercent()
 	var remaining atomic.Int32
 	remaining.Store(1 + i.random.Int32N(30))
@@ -245,10 +255,7 @@ func (i *injector) damageDisk(m *machine, description string, damage func()) {
 		i.logEvent("%s the disk of %s", description, m.id)
 		damage()
 		m.start()
-		if i.random.IntN(2) == 0 {
-			i.sleepUpTo(2 * time.Second >> i.random.IntN(6))
-			i.restart([]*machine{m})
-		}
+		i.interruptRecovery(m)
 		err = i.waitUntilReplicated()
 	}
 	if err != nil {
@@ -300,12 +307,12 @@ func (i *injector) slowLink() {
 func (i *injector) slowDisks() {
 	for _, m := range i.drawMachines(3) {
 		latency := drawDuration(i.random, 0, 2*time.Second>>i.random.IntN(5))
-		i.logEvent("delay the fsyncs of %s by up to %v", m.id, latency)
-		m.syncLatency.Store(int64(latency))
+		i.logEvent("delay the disk of %s by up to %v", m.id, latency)
+		m.diskLatency.Store(int64(latency))
 	}
 	i.idle()
 	for _, m := range i.machines {
-		m.syncLatency.Store(int64(defaultSyncLatency))
+		m.diskLatency.Store(int64(defaultDiskLatency))
 	}
 }
 

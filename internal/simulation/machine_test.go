@@ -33,7 +33,7 @@ type machine struct {
 	disk       *vfs.MemFS
 	process    *process // Nil while stopped.
 
-	syncLatency atomic.Int64 // The longest fsync of the log, in nanoseconds.
+	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
 	clockOffset atomic.Int64
 }
 
@@ -127,12 +127,18 @@ func isLogSync(operation errorfs.Op) bool {
 	return operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, node.LogDirectory)
 }
 
-// interceptFileOperation delays only the log's fsyncs. Others run under mutexes,
-// and virtual time cannot advance while a goroutine waits for a mutex.
+// isDelayed selects the operations that take virtual time. Others run under
+// mutexes, and virtual time cannot advance while a goroutine waits for a mutex.
+func isDelayed(operation errorfs.Op) bool {
+	isLogRead := operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, node.LogDirectory)
+	isTableSync := operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".sst")
+	return isLogSync(operation) || isLogRead || isTableSync
+}
+
 func (p *process) interceptFileOperation(operation errorfs.Op) error {
-	if isLogSync(operation) {
+	if isDelayed(operation) {
 		select {
-		case <-time.After(rand.N(1 + time.Duration(p.machine.syncLatency.Load()))):
+		case <-time.After(rand.N(1 + time.Duration(p.machine.diskLatency.Load()))):
 		case <-p.crashed:
 		}
 	}

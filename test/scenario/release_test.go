@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// The two installations run in turn, because each demo sizes itself to the machine.
+// The demo sizes itself to GOMAXPROCS, which is limited here to leave cores to the other tests.
 func TestDemoRunsFromArchiveAndFromClone(t *testing.T) {
 	s := newShell(t)
 	version := s.runLine(`platform=$(go env GOOS)/$(go env GOARCH)
@@ -20,7 +20,7 @@ func TestDemoRunsFromArchiveAndFromClone(t *testing.T) {
 	if !strings.HasSuffix(version, "epochstore version 9.9.9\n") {
 		t.Errorf("the output of the installation does not end with its version:\n%s", version)
 	}
-	t.Log(s.runLine(`cd "$D/archive"; ./epochstore demo`))
+	t.Log(s.runLine(`cd "$D/archive"; GOMAXPROCS=4 ./epochstore demo`))
 
-	t.Log(s.runLine(`git clone --quiet ../.. "$D/clone"; cd "$D/clone"; go run ./cmd/epochstore demo`))
+	t.Log(s.runLine(`git clone --quiet ../.. "$D/clone"; cd "$D/clone"; GOMAXPROCS=4 go run ./cmd/epochstore demo`))
 }

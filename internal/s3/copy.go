@@ -149,6 +149,10 @@ func (r *request) copyRange(stored *gateway.Object, selected byteRange, algorith
 	if err != nil {
 		return s3error.New(s3error.InvalidRequest, "The copy source has %d bytes; the limit is %d. Use a multipart copy.", selected.length, gateway.MaxBodySize)
 	}
+	if content := &stored.Record.Content; content.Upload == nil && selected.length == content.Size {
+		// MD5 is the slowest step of a copy, and the source's bytes are verified by their CRCs.
+		reader.md5, reader.digests.MD5 = nil, content.MD5
+	}
 	source, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
 	if err != nil {
 		return err

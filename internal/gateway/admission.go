@@ -95,7 +95,7 @@ func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighte
 	return nil
 }
 
-// buffer holds an uploaded body or chunk.
+// buffer holds a body or a chunk.
 type buffer struct {
 	data   []byte
 	budget *semaphore.Weighted // That data is charged to.
@@ -144,5 +144,17 @@ func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buff
 
 func (a *admission) freeBuffer(freed *buffer) {
 	freed.budget.Release(int64(len(freed.data)))
-	a.pools[findSizeClass(len(freed.data))].Put(freed)
+	a.recycleBuffer(freed)
+}
+
+// borrowBuffer returns a buffer for size bytes that the caller has already charged to a budget.
+func (a *admission) borrowBuffer(size int64) *buffer {
+	return a.getPooledBuffer(findSizeClass(int(size)), nil)
+}
+
+// recycleBuffer returns a buffer, which may be nil, to its pool and releases no budget.
+func (a *admission) recycleBuffer(recycled *buffer) {
+	if recycled != nil {
+		a.pools[findSizeClass(len(recycled.data))].Put(recycled)
+	}
 }

@@ -35,6 +35,7 @@ type Options struct {
 	Node    topology.NodeID
 	Control Control
 	Router  *shardrpc.Router
+	Server  *shardrpc.Server // Supplies bodies from this node's replicas; nil if it has none.
 	Now     func() time.Time // The wall clock, for Last-Modified.
 	// ObserveWriteLatency, if not nil, receives the shard round trip of each small write.
 	ObserveWriteLatency func(time.Duration)
@@ -52,6 +53,7 @@ type Statistics struct {
 type Gateway struct {
 	control    Control
 	router     *shardrpc.Router
+	server     *shardrpc.Server
 	now        func() time.Time
 	shardCount int
 	sequencers []sequencer // By shard.
@@ -66,6 +68,7 @@ func New(options Options) *Gateway {
 	g := &Gateway{
 		control:    options.Control,
 		router:     options.Router,
+		server:     options.Server,
 		now:        options.Now,
 		shardCount: options.Control.GetConfiguration().ShardCount,
 		admission:  newAdmission(),

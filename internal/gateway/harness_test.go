@@ -45,6 +45,13 @@ type harness struct {
 	control    *scriptedControl
 	bucket     Bucket
 	isDiskFull atomic.Bool
+	nodes      map[topology.NodeID]testNode
+}
+
+type testNode struct {
+	transport *transport.Transport
+	host      *multiraft.Host
+	server    *shardrpc.Server
 }
 
 func runHarness(t *testing.T, test func(*harness)) {
@@ -64,7 +71,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 			}
 			configuration.Clusters[site], nodes = cluster, append(nodes, cluster.Placement[0]...)
 		}
-		h := &harness{t: t, ctx: t.Context(), network: transporttest.NewNetwork(t, append(nodes, gatewayNode, peerGatewayNode)...)}
+		h := &harness{t: t, ctx: t.Context(), nodes: map[topology.NodeID]testNode{}, network: transporttest.NewNetwork(t, append(nodes, gatewayNode, peerGatewayNode)...)}
 		h.control = &scriptedControl{latest: configuration, known: configuration}
 		for _, node := range nodes {
 			h.startNode(node, configuration.Clusters[node.GetSite()].Placement)
@@ -93,6 +100,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, IsDiskFull: h.isDiskFull.Load})
+	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
 	var assignments []multiraft.Assignment
 	for id, replicas := range placement {
 		assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(id), Replicas: replicas, InitialReplicas: replicas})

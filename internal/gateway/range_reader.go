@@ -4,10 +4,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shardrpc"
 )
+
+// leaderReadInterval is how often a reader takes a chunk from the leader although
+// a local replica has it. The leader keeps a replaced blob only while it sees reads.
+const leaderReadInterval = time.Second
 
 // rangeReader reads a range of a body that is stored as blobs. It owns memory
 // for one chunk, and reads further ahead only while the budget has room.
@@ -18,6 +23,8 @@ type rangeReader struct {
 	address shardrpc.Address
 	anchor  object.BlobID
 
+	lastLeaderRead time.Time
+
 	parts     []object.Part // From the one that holds the next byte to request.
 	offset    int64         // Of that byte in parts[0].
 	remaining int64         // Bytes not yet requested.
@@ -25,12 +32,14 @@ type rangeReader struct {
 	fetches    []chan fetchedChunk // In flight, in order.
 	extraCount int                 // Chunks reserved in the pipeline budget.
 	unread     []byte
+	buffer     *buffer // Holds unread if it came from a local replica.
 	err        error
 }
 
 type fetchedChunk struct {
-	data []byte
-	err  error
+	data   []byte
+	buffer *buffer
+	err    error
 }
 
 // openRangeReader waits for the first chunk, so that the likeliest failures are
@@ -39,7 +48,7 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 	if err := g.admission.reserveMemory(ctx, g.admission.downloads, object.ChunkSize, memoryTimeout); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, lastLeaderRead: time.Now()}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fill(); err != nil {
 		_ = r.Close()
@@ -76,6 +85,7 @@ func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
 func (r *rangeReader) Close() error {
 	if r.cancel != nil {
 		r.cancel()
+		r.gateway.admission.recycleBuffer(r.buffer)
 		r.gateway.admission.downloads.Release(object.ChunkSize)
 		r.gateway.admission.pipelines.Release(int64(r.extraCount) * object.ChunkSize)
 		*r = rangeReader{err: io.ErrClosedPipe}
@@ -88,6 +98,8 @@ func (r *rangeReader) fill() error {
 	if len(r.unread) > 0 || r.err != nil {
 		return r.err
 	}
+	r.gateway.admission.recycleBuffer(r.buffer)
+	r.buffer = nil
 	for r.remaining > 0 && len(r.fetches) < maxChunksInFlight {
 		if len(r.fetches) > r.extraCount {
 			if !r.gateway.admission.pipelines.TryAcquire(object.ChunkSize) {
@@ -102,7 +114,7 @@ func (r *rangeReader) fill() error {
 		return r.err
 	}
 	fetched := <-r.fetches[0]
-	r.fetches, r.unread, r.err = r.fetches[1:], fetched.data, fetched.err
+	r.fetches, r.unread, r.buffer, r.err = r.fetches[1:], fetched.data, fetched.buffer, fetched.err
 	return r.err
 }
 
@@ -116,16 +128,32 @@ func (r *rangeReader) startFetch() {
 	length := min(size-start, r.remaining)
 	r.offset, r.remaining = r.offset+length, r.remaining-length
 
+	triesLocalReplica := time.Since(r.lastLeaderRead) < leaderReadInterval
+	if !triesLocalReplica {
+		r.lastLeaderRead = time.Now()
+	}
 	result := make(chan fetchedChunk, 1)
 	r.fetches = append(r.fetches, result)
 	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
-		switch chunk, err := g.readChunk(ctx, address, request); {
-		case err != nil:
-			result <- fetchedChunk{err: err}
-		case int64(len(chunk)) != size:
-			result <- fetchedChunk{err: fmt.Errorf("chunk %d of blob %x has %d bytes, expected %d", request.Index, request.Blob, len(chunk), size)}
+		switch chunk := g.fetchChunk(ctx, address, request, triesLocalReplica); {
+		case chunk.err != nil:
+			result <- fetchedChunk{err: chunk.err}
+		case int64(len(chunk.data)) != size:
+			result <- fetchedChunk{err: fmt.Errorf("chunk %d of blob %x has %d bytes, expected %d", request.Index, request.Blob, len(chunk.data), size)}
 		default:
-			result <- fetchedChunk{data: chunk[start : start+length]}
+			result <- fetchedChunk{data: chunk.data[start : start+length], buffer: chunk.buffer}
 		}
 	}(r.ctx, r.gateway, r.address)
+}
+
+func (g *Gateway) fetchChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest, triesLocalReplica bool) fetchedChunk {
+	if triesLocalReplica && g.server.HasLocalReplica(address.Shard) {
+		borrowed := g.admission.borrowBuffer(object.ChunkSize)
+		if data, found := g.server.ReadLocalChunk(address, request, borrowed.data); found {
+			return fetchedChunk{data: data, buffer: borrowed}
+		}
+		g.admission.recycleBuffer(borrowed)
+	}
+	data, err := g.readChunk(ctx, address, request)
+	return fetchedChunk{data: data, err: err}
 }

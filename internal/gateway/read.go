@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -20,6 +18,7 @@ type Object struct {
 	gateway *Gateway
 	address shardrpc.Address
 	inline  []byte
+	buffer  *buffer // Holds inline if it came from a local replica.
 }
 
 // GetSmallBody returns the whole body if it is small enough to be held outside
@@ -29,7 +28,8 @@ func (o *Object) GetSmallBody() (body []byte, isSmall bool) {
 }
 
 // OpenRange returns a reader of length bytes from offset, which must lie
-// within the body. It reads ahead, and the caller must close it.
+// within the body. It reads ahead, and the caller must close it. An Object
+// can be opened only once.
 func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCloser, error) {
 	content := &o.Record.Content
 	switch {
@@ -39,26 +39,30 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 		return io.NopCloser(bytes.NewReader(nil)), nil
 	case content.IsInline():
 		// The body is in memory already, so waiting for the budget would bound nothing.
-		budget := o.gateway.admission.downloads
-		if !budget.TryAcquire(content.Size) {
+		if !o.gateway.admission.downloads.TryAcquire(content.Size) {
 			return nil, o.gateway.admission.refuseRequest()
 		}
-		return &inlineReader{Reader: bytes.NewReader(o.inline[offset : offset+length]), budget: budget, size: content.Size}, nil
+		reader := &inlineReader{Reader: bytes.NewReader(o.inline[offset : offset+length]), admission: o.gateway.admission, buffer: o.buffer, size: content.Size}
+		o.inline, o.buffer = nil, nil
+		return reader, nil
 	}
 	return o.gateway.openRangeReader(ctx, o.address, content.Parts, offset, length)
 }
 
-// inlineReader charges an inline body to a budget until it is closed.
+// inlineReader charges an inline body to the download budget until it is closed.
 type inlineReader struct {
 	*bytes.Reader
-	budget *semaphore.Weighted
-	size   int64
+	admission *admission
+	buffer    *buffer
+	size      int64
 }
 
 // Close implements io.Closer.
 func (r *inlineReader) Close() error {
-	r.budget.Release(r.size)
-	r.size = 0
+	r.Reset(nil)
+	r.admission.downloads.Release(r.size)
+	r.admission.recycleBuffer(r.buffer)
+	r.size, r.buffer = 0, nil
 	return nil
 }
 
@@ -70,10 +74,13 @@ func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (o
 
 // GetObject is HeadObject with access to the body. The size of an inline body
 // is unknown until it arrives, so a large one is requested only within
-// fetchBudget. If that has no room, a second read fetches it.
+// fetchBudget. If that has no room, a second read fetches it. A node that stores
+// the shard asks the leader only for the record of a large body.
 func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*Object, error) {
 	fetches, reservedSize := g.admission.inlineFetches, int64(0)
-	if fetches.TryAcquire(object.ChunkSize) {
+	key := bucket.makeKey(name)
+	hasLocalReplica := g.server.HasLocalReplica(topology.FindShard(key, g.shardCount))
+	if !hasLocalReplica && fetches.TryAcquire(object.ChunkSize) {
 		reservedSize = object.ChunkSize
 	}
 	for isRepeated := false; ; isRepeated = true {
@@ -94,7 +101,23 @@ func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*O
 		if err := g.admission.reserveMemory(ctx, fetches, reservedSize, fetchTimeout); err != nil {
 			return nil, err
 		}
+		if hasLocalReplica && found.readLocalBody(key) {
+			fetches.Release(reservedSize)
+			return &found, nil
+		}
 	}
+}
+
+// readLocalBody reports whether this node's replica supplied the inline body.
+func (o *Object) readLocalBody(key object.Key) (found bool) {
+	borrowed := o.gateway.admission.borrowBuffer(o.Record.Content.Size)
+	body, found := o.gateway.server.ReadLocalBody(o.address, key, &o.Record.Content, borrowed.data)
+	if found {
+		o.inline, o.buffer = body, borrowed
+	} else {
+		o.gateway.admission.recycleBuffer(borrowed)
+	}
+	return found
 }
 
 // readObject returns the record, with its inline body if that has at most maxBodySize bytes.

@@ -212,6 +212,7 @@ func (n *Node) startDataPath() error {
 		Node:                n.options.ID,
 		Control:             n.control,
 		Router:              router,
+		Server:              server,
 		Now:                 n.options.Now,
 		ObserveWriteLatency: service.ObserveWriteLatency,
 	})

@@ -120,7 +120,11 @@ func (s *Shard) ReadChunk(anchor, blob object.BlobID, index uint32, buffer []byt
 	}
 	s.readAnchors[anchor] = struct{}{}
 	s.readMutex.Unlock()
+	return s.ReadStoredChunk(blob, index, buffer)
+}
 
+// ReadStoredChunk is ReadChunk without recording the read for ListUnreferencedBlobs.
+func (s *Shard) ReadStoredChunk(blob object.BlobID, index uint32, buffer []byte) (chunk []byte, crc uint32, err error) {
 	table, chunkKey := s.table.Load(), makeChunkKey(blob, index)
 	row, found, err := table.Get(chunkKey)
 	if found {

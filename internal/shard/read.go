@@ -20,6 +20,11 @@ func (s *Shard) GetRecord(key object.Key) (*object.Record, error) {
 // visible record for which needsBody returns true. Record and body belong to
 // the same write.
 func (s *Shard) ReadObject(key object.Key, needsBody func(*object.Record) bool) (*object.Record, []byte, error) {
+	return s.ReadObjectInto(key, nil, needsBody)
+}
+
+// ReadObjectInto is ReadObject that returns the body in buffer if its capacity suffices.
+func (s *Shard) ReadObjectInto(key object.Key, buffer []byte, needsBody func(*object.Record) bool) (*object.Record, []byte, error) {
 	table := s.table.Load()
 	for {
 		row, err := loadRecord(table, key)
@@ -29,7 +34,7 @@ func (s *Shard) ReadObject(key object.Key, needsBody func(*object.Record) bool) 
 		if row.body == (rowstore.Body{}) || !needsBody(&row.Record) {
 			return &row.Record, nil, nil
 		}
-		body, err := table.ReadBody(row.rowKey, row.body, nil)
+		body, err := table.ReadBody(row.rowKey, row.body, buffer)
 		if !errors.Is(err, rowstore.ErrBodyReplaced) {
 			return &row.Record, body, err
 		}

@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -9,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// chunkBuffers holds the buffers that chunks are read into. A reply copies its payload.
+// chunkBuffers holds the buffers that chunks and inline bodies are read into. A reply copies its payload.
 var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
 
 // handlePropose commits the encoded shard.Command in the payload.
@@ -39,7 +40,9 @@ func (s *Server) handleReadObject(request Request) error {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode object request: %w", err)
 	}
-	record, body, err := request.Shard.ReadObject(input.Key, func(record *object.Record) bool { return record.Content.Size <= input.MaxBodySize })
+	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	defer chunkBuffers.Put(buffer)
+	record, body, err := request.Shard.ReadObjectInto(input.Key, buffer[:], func(record *object.Record) bool { return record.Content.Size <= input.MaxBodySize })
 	if err != nil {
 		return err
 	}
@@ -47,6 +50,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if record == nil || !s.isForwarded(request.From) {
 		return request.replyWithBody(header, body)
 	}
+	body = bytes.Clone(body) // The reply may outlive buffer.
 	observed := []shardVersion{{request.Shard, record.GetLatestVersion()}}
 	return s.replyOnceShipped(request, observed, func() error { return request.replyWithBody(header, body) })
 }

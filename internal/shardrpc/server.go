@@ -3,6 +3,7 @@ package shardrpc
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -33,6 +34,9 @@ type Server struct {
 	isDiskFull  func() bool
 	readWorkers *workerPool
 	bulkWorkers *workerPool
+
+	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
+	isClosed       bool
 }
 
 // NewServer registers the handlers of this package.
@@ -56,6 +60,9 @@ func NewServer(options ServerOptions) *Server {
 
 // Close waits for the reads that are running. The store must still be open.
 func (s *Server) Close() {
+	s.localReadMutex.Lock()
+	s.isClosed = true
+	s.localReadMutex.Unlock()
 	s.readWorkers.close()
 	s.bulkWorkers.close()
 }

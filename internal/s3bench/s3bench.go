@@ -103,6 +103,11 @@ func Run(ctx context.Context, options Options, progress io.Writer) (results []Re
 	if err := clients[0].send(&s3client.Request{Method: http.MethodPut}); err != nil {
 		return nil, fmt.Errorf("create bucket %s: %w", bucket, err)
 	}
+	// Some stores allocate a bucket's storage at its first write, which should not be timed.
+	clients[0].size = workload.MinBodySize
+	if err := errors.Join(clients[0].putObject(0), clients[0].deleteObject(0)); err != nil {
+		return nil, fmt.Errorf("first write to bucket %s: %w", bucket, err)
+	}
 	for _, size := range options.Sizes {
 		_, _ = fmt.Fprintf(progress, "Timing objects of %s in bucket %s.\n", humanize.IBytes(uint64(size)), bucket)
 		maxObjectCount := int(max(1, options.MaxByteCount/size))

@@ -69,11 +69,11 @@ All are fixed. Only the first showed in recorded traffic. Findings 2 to 5 came f
 6. **Stalled clients took a node past 512 MiB,** and the test's limit had been raised to 1 GiB. The limit is restored. Shard leaders
    also refuse large replies once 64 MiB are unsent; before, only each gateway had a bound.
 
-   | Change, one run each | Peak of the clients' node |
+   | Change | Peak of the clients' node |
    |---|---|
    | None | 852 MiB |
    | Client budgets lowered by 96 MiB | 615 MiB |
-   | A soft memory limit that follows the live heap (kept) | 410 MiB |
+   | A soft memory limit that follows the live heap (kept) | 410 MiB; 400 MiB in a second run |
    | Both | 368 MiB |
 
    Lower budgets would refuse more transfers, and are not needed. A fixed limit would make a node that needs more collect continuously.

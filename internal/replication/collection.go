@@ -11,10 +11,11 @@ import (
 
 const (
 	tombstoneInterval = time.Second
-	// costOfCollection is the paced cost of one CollectTombstones command.
-	costOfCollection = 256
 	// unpacedCollections is the number of commands per interval that keep up with users' deletes.
-	unpacedCollections = 4
+	unpacedCollections = 2
+	// collectionSpread is the number of intervals over which the tombstones of a
+	// drain are collected, so that they do not slow the shards that still drain.
+	collectionSpread = 30
 
 	blobInterval = 10 * time.Second
 	// releasedBlobTimeout is how long a read of replaced content may pause.
@@ -40,12 +41,12 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	if stable.Epoch < w.shard.GetEpoch() {
 		return nil // An older epoch is draining, which is the better use of the CPU.
 	}
-	for commandCount := 0; ; commandCount++ {
+	for commandCount := range unpacedCollections + w.shard.GetTombstoneCount()/collectionSpread/shard.MaxTombstonesPerCommand {
 		if found, err := w.shard.HasCollectableTombstones(stable); err != nil || !found {
 			return err
 		}
 		if commandCount >= unpacedCollections {
-			if err := w.pacer.wait(ctx, costOfCollection); err != nil {
+			if err := w.pacer.wait(ctx, shard.MaxTombstonesPerCommand); err != nil {
 				return err
 			}
 		}
@@ -53,6 +54,7 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
 }
 
 // blobCollector drops unreferenced blobs that nobody stages or reads. It

@@ -40,7 +40,7 @@ func (s *Shard) GetStatus() (Status, error) {
 		Stable:          state.Stable,
 		DeferredObjects: int64(state.DeferredCount),
 		Accounts:        state.Accounts,
-		Tombstones:      int64(state.Tombstones.Tail - state.Tombstones.Head),
+		Tombstones:      int64(s.GetTombstoneCount()),
 		PeerIncarnation: state.Copy.PeerIncarnation,
 	}
 	for _, account := range state.Accounts {

@@ -6,8 +6,8 @@ import (
 
 //msgp:tuple tombstoneEntry CollectTombstones
 
-// maxTombstonesPerCommand limits how long one collection delays a user's write.
-const maxTombstonesPerCommand = 256
+// MaxTombstonesPerCommand limits how long one collection delays a user's write.
+const MaxTombstonesPerCommand = 256
 
 // tombstoneEntry schedules a record for collection. Every change that leaves a
 // tombstone adds an entry, so an outdated entry can simply be discarded.
@@ -30,7 +30,7 @@ type CollectTombstones struct {
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.Stable = object.MaxVersion(state.Stable, c.Stable)
-	head, end := state.Tombstones.Head, min(state.Tombstones.Tail, state.Tombstones.Head+maxTombstonesPerCommand)
+	head, end := state.Tombstones.Head, min(state.Tombstones.Tail, state.Tombstones.Head+MaxTombstonesPerCommand)
 	for ; head < end; head++ {
 		var entry tombstoneEntry
 		if err := tx.getPosition(prefixTombstone, head, &entry); err != nil {
@@ -49,6 +49,12 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	}
 	tx.advanceQueue(&state.Tombstones, prefixTombstone, head)
 	return nil, nil
+}
+
+// GetTombstoneCount returns an upper bound on the number of tombstones.
+func (s *Shard) GetTombstoneCount() uint64 {
+	tombstones := s.published.Load().Tombstones
+	return tombstones.Tail - tombstones.Head
 }
 
 // HasCollectableTombstones reports whether CollectTombstones would make

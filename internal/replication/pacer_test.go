@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+)
+
+const testBaseline = 8 * time.Millisecond
+
+// writeFor reports one write each millisecond, with the latency that getLatency returns.
+func writeFor(p *pacer, duration time.Duration, getLatency func() time.Duration) {
+	for range duration / time.Millisecond {
+		p.observeLatency(getLatency())
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// measureDrainRate returns the work per second that p admits once it has settled.
+func measureDrainRate(p *pacer, getLatency func() time.Duration) float64 {
+	const batchCost, duration = 100, 5 * time.Second
+	ctx, cancel := context.WithCancel(context.Background())
+	var drain sync.WaitGroup
+	var admitted float64
+	settledAt := time.Now().Add(duration)
+	drain.Go(func() {
+		for p.wait(ctx, batchCost) == nil {
+			if time.Now().After(settledAt) {
+				admitted += batchCost
+			}
+		}
+	})
+	writeFor(p, 2*duration, getLatency)
+	cancel()
+	drain.Wait()
+	return admitted / duration.Seconds()
+}
+
+func TestPacerFollowsAddedDelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		getDelay func(rate float64) time.Duration
+		expected float64
+	}{
+		"the tolerated delay":       {func(float64) time.Duration { return absoluteDelay }, referenceRate},
+		"twice the tolerated delay": {func(float64) time.Duration { return 2 * absoluteDelay }, referenceRate / 2},
+		"a delay that grows with the rate": {
+			func(rate float64) time.Duration {
+				return time.Duration(rate / (4 * referenceRate) * float64(absoluteDelay))
+			}, 2 * referenceRate,
+		},
+		"overload, at the floor": {func(float64) time.Duration { return time.Second }, control.DefaultMinDrainRate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p := newPacer()
+				writeFor(p, 5*time.Second, func() time.Duration { return testBaseline })
+				// The old primary's return must not raise the baseline.
+				writeFor(p, 2*time.Second, func() time.Duration { return 10 * testBaseline })
+				actual := measureDrainRate(p, func() time.Duration { return testBaseline + test.getDelay(p.getRate()) })
+				if actual < 0.9*test.expected || actual > 1.1*test.expected {
+					t.Errorf("rate = %.0f, expected %.0f within 10%%", actual, test.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestPacerDelaysNothingWithoutWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer()
+		writeFor(p, time.Second, func() time.Duration { return testBaseline })
+		time.Sleep(2 * idleTimeout)
+		start := time.Now()
+		for range 10 {
+			if err := p.wait(t.Context(), referenceRate); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if elapsed := time.Since(start); elapsed != 0 {
+			t.Errorf("waited %v, expected no delay", elapsed)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -226,10 +227,8 @@ func callShard[Output, Input any](ctx context.Context, c *Client, address shardA
 
 // pollSnapshot takes a snapshot after pollInterval.
 func (c *Client) pollSnapshot(ctx context.Context) (*snapshot, error) {
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-time.After(pollInterval):
-		return c.takeSnapshot(ctx)
+	if err := wait.Sleep(ctx, pollInterval); err != nil {
+		return nil, err
 	}
+	return c.takeSnapshot(ctx)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 	"github.com/epochstore/epochstore/internal/workload"
 )
 
@@ -95,7 +96,7 @@ func (f *foreground) executeRequest(request workload.Request) history.Operation 
 }
 
 func (f *foreground) followPrimary(ctx context.Context) {
-	for node := 0; sleep(ctx, healthCheckInterval); node++ {
+	for node := 0; wait.Sleep(ctx, healthCheckInterval) == nil; node++ {
 		if standby := f.getPrimary().GetPeer(); f.driver.IsPrimary(standby, node) {
 			f.primary.Store(uint32(standby))
 		}
@@ -104,7 +105,7 @@ func (f *foreground) followPrimary(ctx context.Context) {
 
 // probeLag repeatedly measures the time from the acknowledgement of an upload until a read on the standby returns it.
 func (f *foreground) probeLag(ctx context.Context, key uint32) (samples []lagSample) {
-	for node := int(key); sleep(ctx, lagProbeInterval); node++ {
+	for node := int(key); wait.Sleep(ctx, lagProbeInterval) == nil; node++ {
 		write := f.executeRequest(workload.Request{Kind: history.Put, Key: key, Node: node})
 		if !write.IsAcknowledgedWrite() {
 			continue
@@ -123,7 +124,7 @@ func waitUntilVisible(ctx context.Context, driver *workload.Driver, write *histo
 		if read.Outcome == history.NotFound && !write.Kind.IsUpload() || read.Versions[history.ACLIndex] >= write.GetLatestVersion() {
 			return nil
 		}
-		if !sleep(ctx, interval) {
+		if wait.Sleep(ctx, interval) != nil {
 			return ctx.Err()
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/s3client"
@@ -172,14 +171,4 @@ func (g *Generator) enumerateColdKeys() func() (workload.Request, bool) {
 
 func (g *Generator) runClosedLoop(next func() (workload.Request, bool), execute func(workload.Request) error) error {
 	return workload.RunClosedLoop(g.ctx, g.assignment.Load.Concurrency, next, execute)
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func startMonitor(ctx context.Context, readSample func(context.Context) (sample,
 				m.samples = append(m.samples, current)
 			}
 			m.mutex.Unlock()
-			if !sleep(ctx, sampleInterval-time.Since(requestedAt)) || ctx.Err() != nil {
+			if wait.Sleep(ctx, sampleInterval-time.Since(requestedAt)) != nil {
 				return
 			}
 		}
@@ -111,7 +112,7 @@ func (m *monitor) waitForSample(ctx context.Context, isDone func(sample) bool) (
 				}
 			}
 		}
-		if !sleep(ctx, sampleInterval/10) {
+		if wait.Sleep(ctx, sampleInterval/10) != nil {
 			return sample{}, context.Cause(ctx)
 		}
 	}

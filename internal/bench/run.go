@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 	"github.com/epochstore/epochstore/internal/workload"
 )
 
@@ -149,7 +150,7 @@ func (r *run) startForeground(ctx context.Context, request ForegroundRequest, du
 	if err := r.generators.runStep(ctx, "StartForeground", request); err != nil {
 		return err
 	}
-	sleep(ctx, warmupDuration+duration)
+	_ = wait.Sleep(ctx, warmupDuration+duration)
 	return context.Cause(ctx)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/latency"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // Event is a fault or a command that interrupts a steady load.
@@ -120,13 +121,13 @@ func (s *steady) runLoad(ctx context.Context) (err error) {
 	s.eventAt = time.Now()
 	s.endedAt = s.eventAt
 	if options.Event != NoEvent {
-		sleep(ctx, eventLeadTime)
+		_ = wait.Sleep(ctx, eventLeadTime)
 		s.eventAt = time.Now()
 		if err := s.applyEvent(ctx); err != nil {
 			return err
 		}
 		s.endedAt = s.eventAt.Add(options.Duration)
-		sleep(ctx, time.Until(s.endedAt))
+		_ = wait.Sleep(ctx, time.Until(s.endedAt))
 	}
 	return s.generators.runStep(ctx, "StopForeground", None{})
 }

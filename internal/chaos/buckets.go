@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 func (l *load) raceBucketDeletions(ctx context.Context, random *rand.Rand) {
 	site := topology.ClusterA
 	drawClient := func() *s3client.Client { return l.clients[site][random.IntN(len(l.clients[site]))] }
-	for index := 0; sleep(ctx, bucketRaceInterval) == nil; index++ {
+	for index := 0; wait.Sleep(ctx, bucketRaceInterval) == nil; index++ {
 		bucket := fmt.Sprint("raced-", index)
 		if sendRequest(drawClient(), http.MethodPut, bucket, "") != nil {
 			site = site.GetPeer()

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -175,7 +176,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || sleep(ctx, pollInterval) != nil {
+		if time.Now().After(deadline) || wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("no recovery within %v: %w", recoveryTimeout, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // pastLease exceeds a lease together with the margin of a failover.
@@ -26,7 +27,7 @@ func (i *injection) drawDuration(low, high time.Duration) time.Duration {
 	return low + time.Duration(i.random.Int64N(int64(high-low)+1))
 }
 
-func (i *injection) sleep(duration time.Duration) { _ = sleep(i.ctx, duration) }
+func (i *injection) sleep(duration time.Duration) { _ = wait.Sleep(i.ctx, duration) }
 
 func (i *injection) sleepBetween(low, high time.Duration) { i.sleep(i.drawDuration(low, high)) }
 
@@ -92,13 +93,4 @@ func (i *injection) changeEpoch(command string, to topology.Site) {
 	ctx, cancel := context.WithTimeout(i.ctx, commandTimeout)
 	defer cancel()
 	_ = i.runCommand(ctx, command, "--to", to.String())
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

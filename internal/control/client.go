@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // ErrRetired stops a node that was removed from the deployment. Its data stays on disk.
@@ -101,7 +102,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 func (c *Client) NewStateMachine() multiraft.StateMachine {
 	machine := &stateMachine{onPublish: func(configuration *Configuration) {
 		if c.applied.Swap(configuration) != configuration {
-			signal(c.onApplied)
+			wait.Notify(c.onApplied)
 		}
 	}}
 	machine.published.Store(new(machineState))
@@ -161,7 +162,7 @@ func (c *Client) install(configuration *Configuration) error {
 	}
 	if configuration.Epoch != previous.Epoch {
 		c.options.Logger.Info("epoch activated", "epoch", configuration.Epoch, "primary", configuration.GetPrimary())
-		signal(c.renewNow)
+		wait.Notify(c.renewNow)
 	}
 	for _, listener := range c.listeners {
 		listener(configuration)
@@ -207,12 +208,4 @@ func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoc
 
 func (c *Client) getReport() NodeReport {
 	return NodeReport{IsLeased: c.GetRole().Role == RolePrimary, Shards: c.replicas.ListLedShards()}
-}
-
-// signal wakes the receiver of a channel with capacity 1 without blocking.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // A forced failover cannot know what the replaced control group committed after
@@ -100,7 +101,7 @@ func (c *Client) saveLostBuckets(next *Configuration) error {
 	if len(lost.Buckets) == 0 {
 		return nil
 	}
-	defer signal(c.recoverNow)
+	defer wait.Notify(c.recoverNow)
 	return c.files.save(recoveryFileName, lost)
 }
 
@@ -116,7 +117,7 @@ func (c *Client) recoverLostBuckets(ctx context.Context) {
 		}
 		if err != nil {
 			c.options.Logger.Warn("buckets of the replaced control group not recovered yet", "error", err)
-			Sleep(ctx, time.Second)
+			_ = wait.Sleep(ctx, time.Second)
 			continue
 		}
 		select {

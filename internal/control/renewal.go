@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (c *Client) extendLease(revision uint64, sentAt time.Time) {
 			state.leaseEpoch, state.expiresAt = state.configuration.Epoch, sentAt.Add(LeaseDuration)
 			state.waitUntil = state.expiresAt.Add(lapseTimeout)
 		} else if state.isEligible {
-			signal(c.renewNow)
+			wait.Notify(c.renewNow)
 		}
 	})
 }
@@ -75,7 +76,7 @@ func (c *Client) handleSealNode(ctx context.Context, _ topology.NodeID, configur
 		return struct{}{}, err
 	}
 	for c.writesInFlight.Load() > 0 && c.GetConfiguration().Epoch == configuration.Epoch {
-		if !Sleep(ctx, time.Millisecond) {
+		if wait.Sleep(ctx, time.Millisecond) != nil {
 			return struct{}{}, ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // pollInterval is the pause between PollShards' requests to one node.
@@ -96,7 +97,7 @@ func (r *Remote) PollShards(ctx context.Context, cluster topology.Site, sealEpoc
 					case <-ctx.Done():
 					}
 				}
-				Sleep(ctx, pollInterval)
+				_ = wait.Sleep(ctx, pollInterval)
 			}
 		})
 	}
@@ -110,15 +111,5 @@ func (r *Remote) PollShards(ctx context.Context, cluster topology.Site, sealEpoc
 		case <-ctx.Done():
 			return reports, false
 		}
-	}
-}
-
-// Sleep waits for duration and reports whether it elapsed before ctx ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

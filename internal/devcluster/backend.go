@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -48,10 +49,8 @@ func (e *endpoint) addBackend(node config.Node) {
 	e.tasks.Go(func() {
 		for {
 			e.probeBackend(added)
-			select {
-			case <-e.ctx.Done():
+			if wait.Sleep(e.ctx, probeInterval) != nil {
 				return
-			case <-time.After(probeInterval):
 			}
 		}
 	})

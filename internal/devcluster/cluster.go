@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/faultinject"
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // DefaultNodeCount is the default of Options.NodeCount.
@@ -230,10 +231,8 @@ func (c *Cluster) waitUntil(ctx context.Context, description string, condition f
 		if err := c.findCrashes(startedAt); err != nil || isMet {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s (logs are in %s): %w", description, c.getPath(logDirectory), ctx.Err())
-		case <-time.After(pollInterval):
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("wait until %s (logs are in %s): %w", description, c.getPath(logDirectory), err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // applyWakeBytes is the amount of entry data after which the applier and the
@@ -97,7 +98,7 @@ func (a *applier) enqueue(task applyTask, isUrgent bool) {
 	a.queue.hasSuccessor = a.queue.hasSuccessor || task.hasSuccessor
 	a.mutex.Unlock()
 	if isUrgent {
-		notify(a.signal)
+		wait.Notify(a.signal)
 	}
 }
 
@@ -116,7 +117,7 @@ func (a *applier) wakeIfQueued() bool {
 	if len(a.queue.entries) == 0 {
 		return false
 	}
-	notify(a.signal)
+	wait.Notify(a.signal)
 	return true
 }
 

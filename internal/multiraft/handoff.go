@@ -3,7 +3,8 @@ package multiraft
 import (
 	"context"
 	"slices"
-	"time"
+
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // HandOffLeadership prepares the host for Close, so that its groups need no election. It transfers
@@ -12,10 +13,8 @@ import (
 func (h *Host) HandOffLeadership(ctx context.Context) error {
 	h.isHandingOff.Store(true)
 	for slices.ContainsFunc(h.ListGroups(), func(group *Group) bool { return group.GetStatus().IsLeader }) {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(tickInterval):
+		if err := wait.Sleep(ctx, tickInterval); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // tickInterval is the heartbeat interval and the unit of every Raft timeout.
@@ -27,15 +28,7 @@ type inbox struct {
 	tasks  []func()
 }
 
-func (i *inbox) wake() { notify(i.signal) }
-
-// notify makes signal, a channel of capacity 1, ready to receive.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
+func (i *inbox) wake() { wait.Notify(i.signal) }
 
 // post runs task on the Raft loop. Tasks run in order.
 func (i *inbox) post(task func()) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -32,10 +34,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 
 func (n *Node) finishRequests(ctx context.Context) {
 	n.s3.AnnounceShutdown()
-	select {
-	case <-ctx.Done():
-	case <-time.After(loadBalancerDelay):
-	}
+	_ = wait.Sleep(ctx, loadBalancerDelay)
 	if err := n.s3.Shutdown(ctx); err != nil {
 		n.options.Logger.Warn("requests in progress were aborted", "error", err)
 	}

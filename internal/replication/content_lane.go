@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -74,7 +75,7 @@ func (w *worker) shipDeferred(ctx context.Context, priority shard.Priority, entr
 			return
 		}
 		<-slots
-		if err = sleep(ctx, backoff); err == nil {
+		if err = wait.Sleep(ctx, backoff); err == nil {
 			err = acquire(ctx, slots)
 		}
 		<-w.retrySlots
@@ -91,7 +92,7 @@ func (w *worker) settleDeferred(ctx context.Context, settled shard.SettledEntry)
 	w.settledBuffer = append(w.settledBuffer, settled)
 	isFirst := len(w.settledBuffer) == 1
 	w.mutex.Unlock()
-	if !isFirst || sleep(ctx, settleDelay) != nil {
+	if !isFirst || wait.Sleep(ctx, settleDelay) != nil {
 		return
 	}
 
@@ -100,7 +101,7 @@ func (w *worker) settleDeferred(ctx context.Context, settled shard.SettledEntry)
 	w.settledBuffer = nil
 	w.mutex.Unlock()
 	for w.commit(ctx, command) != nil {
-		if sleep(ctx, retryDelay) != nil {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -55,7 +56,7 @@ func (w *worker) runOfferLane(ctx context.Context) {
 		} else if isCopying {
 			delay = 0
 		}
-		if sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -186,7 +187,7 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batche
 			return err
 		}
 		for _, deferred := range command.Deferred {
-			signal(w.deferredWake[deferred.Priority])
+			wait.Notify(w.deferredWake[deferred.Priority])
 		}
 		command, lastCommit = &shard.Acknowledge{From: batch.end}, time.Now()
 	}

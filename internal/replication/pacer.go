@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // The pacer's unit of cost is the merge of one small object.
@@ -137,5 +138,5 @@ func (p *pacer) wait(ctx context.Context, cost float64) error {
 	delay := max(p.nextStart.Sub(now), 0)
 	p.nextStart = now.Add(delay + time.Duration(cost/p.rate*float64(time.Second)))
 	p.mutex.Unlock()
-	return sleep(ctx, delay)
+	return wait.Sleep(ctx, delay)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (w *worker) waitForPeer(ctx context.Context) error {
 	isPeerDown := w.isPeerDown
 	w.mutex.Unlock()
 	for isPeerDown && w.sendHeartbeat(ctx) != nil {
-		if err := sleep(ctx, retryDelay); err != nil {
+		if err := wait.Sleep(ctx, retryDelay); err != nil {
 			return err
 		}
 	}

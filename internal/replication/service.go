@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // Options configures a Service.
@@ -83,7 +84,7 @@ func (s *Service) Close() {
 }
 
 // NotifyLeadershipChange makes the workers follow the node's leaderships. It does not block.
-func (s *Service) NotifyLeadershipChange() { signal(s.wake) }
+func (s *Service) NotifyLeadershipChange() { wait.Notify(s.wake) }
 
 // ObserveWriteLatency reports the latency of a user's small write through this
 // node, from which the node paces a drain.

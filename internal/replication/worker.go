@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *Service) startWorker(group *multiraft.Group, term uint64, identity head
 func (w *worker) run(ctx context.Context) {
 	// The previous leader's acknowledgements must be applied before any list is read.
 	for w.waitForReadIndex(ctx) != nil {
-		if sleep(ctx, retryDelay) != nil {
+		if wait.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 	}
@@ -87,7 +88,7 @@ func (w *worker) repeat(ctx context.Context, interval time.Duration, description
 		if err := task(ctx); err != nil && ctx.Err() == nil {
 			w.logger.Debug("background task failed", "task", description, "error", err)
 		}
-		if sleep(ctx, interval) != nil {
+		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
@@ -130,23 +131,6 @@ func await(ctx context.Context, start func(done func(any, error))) (any, error) 
 		return c.result, c.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// signal wakes the receiver of a channel with a capacity of one.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -76,7 +77,7 @@ type compactor struct {
 func (c *compactor) run(ctx context.Context) {
 	c.limiter = rate.NewLimiter(minRelocationBytesPerSecond, relocationBatchBytes)
 	c.lastStart = time.Now()
-	for sleep(ctx, compactionPollInterval) == nil {
+	for wait.Sleep(ctx, compactionPollInterval) == nil {
 		if err := c.step(ctx); err != nil && ctx.Err() == nil {
 			c.store.options.Logger.Error("log compaction failed", "error", err)
 		}
@@ -308,14 +309,4 @@ func (c *compactor) removeEmptied() error {
 		s.counters.removedSegments.Add(1)
 	}
 	return nil
-}
-
-// sleep waits for duration or until ctx ends.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

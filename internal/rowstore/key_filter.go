@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -73,7 +75,7 @@ func (s *Store) maintainKeyFilter(ctx context.Context) {
 		}
 		s.filters.Store(&keyFilters{current: filter})
 		for limit := filter.keyCount.Load() + capacity/2; filter.keyCount.Load() < limit; {
-			if sleep(ctx, filterPollInterval) != nil {
+			if wait.Sleep(ctx, filterPollInterval) != nil {
 				return
 			}
 		}
@@ -89,7 +91,7 @@ func (s *Store) fillKeyFilter(ctx context.Context, filter *keyFilter, capacity i
 	err := scanRange(s.database, []byte{namespaceRows}, []byte{namespaceRows + 1}, func(fullKey, _ []byte) bool {
 		filter.add(s.hashKey(fullKey))
 		rowCount++
-		return filter.keyCount.Load() <= capacity && (rowCount%filterRunLength != 0 || sleep(ctx, filterRunPause) == nil)
+		return filter.keyCount.Load() <= capacity && (rowCount%filterRunLength != 0 || wait.Sleep(ctx, filterRunPause) == nil)
 	})
 	if filter.keyCount.Load() > capacity {
 		return errFilterSaturated

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 // runScrub reads and verifies every body, pass after pass. Scanning the rows
 // also makes Pebble verify its blocks.
 func (s *Store) runScrub(ctx context.Context) {
-	for sleep(ctx, s.options.ScrubInterval) == nil {
+	for wait.Sleep(ctx, s.options.ScrubInterval) == nil {
 		if err := s.runScrubPass(ctx); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("scrub failed", "error", err)
 		}
@@ -67,7 +69,7 @@ func (t *Table) scrubBodies(ctx context.Context, references []bodyReference) err
 		s.counters.scrubbedBytes.Add(uint64(reference.body.Location.Length))
 		costBytes += max(int(reference.body.Location.Length), minScrubCostBytes)
 		if costBytes >= scrubBurstBytes || index == len(references)-1 {
-			if err := sleep(ctx, time.Duration(costBytes)*time.Second/time.Duration(s.options.ScrubBytesPerSecond)); err != nil {
+			if err := wait.Sleep(ctx, time.Duration(costBytes)*time.Second/time.Duration(s.options.ScrubBytesPerSecond)); err != nil {
 				return err
 			}
 			costBytes = 0

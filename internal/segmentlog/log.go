@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -164,7 +166,7 @@ func (l *Log) appendRecord(header recordHeader, parts [][]byte) Location {
 	l.mutex.Unlock()
 
 	if l.pendingBytes.Load() >= writeBehindBytes {
-		l.notifyWriter()
+		wait.Notify(l.wakeWriter)
 	}
 	return location
 }
@@ -207,7 +209,7 @@ func (l *Log) Sync(done func()) {
 	isFirst := len(l.callbacks) == 1
 	l.mutex.Unlock()
 	if isFirst {
-		l.notifyWriter()
+		wait.Notify(l.wakeWriter)
 	}
 }
 
@@ -221,13 +223,6 @@ func (l *Log) WaitDurable() error {
 		return nil
 	case <-l.writerStopped:
 		return errors.Join(ErrClosed, l.writerError)
-	}
-}
-
-func (l *Log) notifyWriter() {
-	select {
-	case l.wakeWriter <- struct{}{}:
-	default:
 	}
 }
 
@@ -308,7 +303,7 @@ func (l *Log) Close() error {
 	wasClosing := l.isClosing
 	l.isClosing = true
 	l.mutex.Unlock()
-	l.notifyWriter()
+	wait.Notify(l.wakeWriter)
 	<-l.writerStopped
 	if wasClosing {
 		return nil

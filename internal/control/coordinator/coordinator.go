@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -109,7 +110,7 @@ func (c *Coordinator) startPeriodic(ctx context.Context, interval time.Duration,
 				case <-changed:
 				case <-ctx.Done():
 				}
-			} else if control.Sleep(ctx, interval) {
+			} else if wait.Sleep(ctx, interval) == nil {
 				if v := c.getLeaderView(); v != nil {
 					task(v)
 				}

@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 	"github.com/epochstore/epochstore/internal/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -82,7 +83,7 @@ func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
 	t.Cleanup(func() { requireNoError(t, operatorTransport.Close()) })
 	d.Operator = operator.New(operatorTransport, options.Nodes)
 	go func() {
-		for control.Sleep(t.Context(), 5*time.Millisecond) {
+		for wait.Sleep(t.Context(), 5*time.Millisecond) == nil {
 			d.checkLeases()
 		}
 	}()
@@ -146,7 +147,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	ctx, stopLogging := context.WithCancel(t.Context())
 	var logging sync.WaitGroup
 	logging.Go(func() {
-		for control.Sleep(ctx, planInterval) {
+		for wait.Sleep(ctx, planInterval) == nil {
 			localReplicas{host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
 		}
 	})
@@ -239,7 +240,7 @@ func (d *deployment) watchWrites(site topology.Site) func() time.Duration {
 			continue
 		}
 		writers.Go(func() {
-			for control.Sleep(ctx, 3*time.Millisecond) {
+			for wait.Sleep(ctx, 3*time.Millisecond) == nil {
 				start := time.Now()
 				epoch, err := node.AcquireWrite(d.t.Context())
 				if err == nil {

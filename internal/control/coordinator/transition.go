@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // leadershipPollInterval is how often a voter checks whether it has become the
@@ -50,7 +51,7 @@ func (c *Coordinator) prepareTransition(ctx context.Context, observed observatio
 	isSwitchover := observed.configuration.IsSwitchingOver()
 	leasesExpireAt := observed.pendingSince.Add(control.LeaseExpiry)
 	isSealed := isSwitchover && c.sealNodes(ctx, observed, leasesExpireAt)
-	if !isSealed && !control.Sleep(ctx, time.Until(leasesExpireAt)) {
+	if !isSealed && wait.Sleep(ctx, time.Until(leasesExpireAt)) != nil {
 		return nil
 	}
 	if !isSwitchover {
@@ -75,7 +76,7 @@ func (c *Coordinator) sealNodes(ctx context.Context, observed observation, deadl
 	}
 	sealed := control.CallNodes(holders, func(node topology.NodeID) error { return c.client.SealNode(ctx, node, configuration) })
 	// A retired node cannot be asked, so its lease has to expire.
-	return len(sealed) == len(holders) && control.Sleep(ctx, time.Until(observed.retiredSince.Add(control.LeaseExpiry)))
+	return len(sealed) == len(holders) && wait.Sleep(ctx, time.Until(observed.retiredSince.Add(control.LeaseExpiry))) == nil
 }
 
 // drainShards seals the primary's shards, waits until they have shipped through

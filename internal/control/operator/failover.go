@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -103,7 +104,8 @@ func (o *Operator) waitForLeases(ctx context.Context, nodes []topology.NodeID) b
 	leased := control.CallNodes(nodes, func(node topology.NodeID) error {
 		for {
 			report, err := o.GetReport(ctx, node, 0)
-			if control.Sleep(ctx, pollInterval); err != nil || report.IsLeased {
+			_ = wait.Sleep(ctx, pollInterval)
+			if err != nil || report.IsLeased {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // ChangeNodes adds running nodes and starts to remove others. The coordinator
@@ -32,7 +33,7 @@ func (o *Operator) checkRunning(ctx context.Context, nodes []topology.Node) erro
 			if err == nil {
 				break
 			}
-			if !control.Sleep(ctx, pollInterval) {
+			if wait.Sleep(ctx, pollInterval) != nil {
 				return fmt.Errorf("node %s does not answer at %s; start it first: %w", node.ID, node.PeerAddress, err)
 			}
 		}

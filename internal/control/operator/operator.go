@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ func (o *Operator) WaitUntil(ctx context.Context, condition func(*control.Config
 		if err == nil && condition(configuration) {
 			return configuration, nil
 		}
-		if !control.Sleep(ctx, pollInterval) {
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}

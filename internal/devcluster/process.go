@@ -118,7 +118,8 @@ func (c *Cluster) launchNode(id topology.NodeID) (*process, error) {
 // chooseRuntimeSettings tunes the Go runtime for processCount processes on one machine. With the
 // default GOMAXPROCS, each process would spin idle threads on cores that the others need.
 func chooseRuntimeSettings(processCount int) []string {
-	threadCount := max(2, runtime.GOMAXPROCS(0)/processCount)
+	// The cores are divided among one cluster's nodes, because only the primary serves reads.
+	threadCount := max(2, runtime.GOMAXPROCS(0)/max(1, processCount/2))
 	return []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
 }
 

@@ -65,6 +65,7 @@ func checkMultipart(c client) {
 		video.completeWith(parts).expectStatus(200).expectTexts("ETag", etag)
 	}
 	c.send("GET", "?uploads", "").expectTexts("Key")
+	c.send("PUT", "copy", "", "x-amz-copy-source", c.bucket+"/video").expectTexts("ETag", computeETag(first+"2345"))
 
 	c.cluster.WaitUntilDrained()
 	for _, cluster := range topology.Clusters {

@@ -172,3 +172,16 @@ func TestSecondWipeDuringRecoveryKeepsTheLeader(t *testing.T) {
 		c.verify(threeNodes...)
 	})
 }
+
+func TestLaggingReplicaCampaignsFirstAfterUndetectedRollback(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		disk := c.copyDisk(node1)
+		commitWithoutNode2(c)
+		c.crash(node0, node1)
+		c.nodes[node1].disk = disk
+		c.assignment.Replicas = []topology.NodeID{node2, node1, node0}
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
+	})
+}

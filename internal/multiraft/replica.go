@@ -59,6 +59,7 @@ type replica struct {
 	// applier, in log order. They outlive a leadership by a few ticks.
 	proposed []proposedEntry
 
+	campaign     campaign
 	heartbeat    receivedHeartbeat
 	confirmation confirmation
 	snapshot     snapshotImport
@@ -161,7 +162,7 @@ func (r *replica) raiseTerm(term uint64) {
 
 func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
 	message.From, message.To = uint64(from), uint64(r.self)
-	if !r.admitMessage(from, message) || r.isBlockedByReadLease(message) {
+	if !r.admitMessage(from, message) || r.isBlockedByReadLease(message) || r.breakElectionTie(from, message) {
 		return
 	}
 	switch {
@@ -371,6 +372,7 @@ func (r *replica) send(message *raftpb.Message) {
 		if !r.canCampaign() {
 			return
 		}
+		r.recordCampaign(message)
 	case raftpb.MsgTimeoutNow:
 		r.revokeReadLease()
 	case raftpb.MsgHeartbeat:

@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// tieTicks is how many ticks after the start of a campaign another one counts as concurrent.
+const tieTicks = 1
+
+// campaign is a replica's latest pre-vote round.
+//
+// Two replicas with equal logs that campaign at once grant each other's pre-votes, then
+// split the real vote, which costs another election timeout. To prevent that, the lower
+// node ID wins such a tie. The rule only drops or repeats pre-votes, so it cannot affect safety.
+type campaign struct {
+	tick       int
+	term       uint64
+	lastEntry  EntryID
+	hasYielded bool
+}
+
+func (r *replica) recordCampaign(request *raftpb.Message) {
+	r.campaign = campaign{tick: r.loop.tick, term: request.Term, lastEntry: EntryID{request.LogTerm, request.Index}}
+}
+
+// breakElectionTie reports whether message must be dropped: a tied pre-vote request from a
+// higher node ID, or a grant for a campaign that has yielded to a lower one.
+func (r *replica) breakElectionTie(from topology.NodeID, message *raftpb.Message) bool {
+	c := &r.campaign
+	if message.Term != c.term {
+		return false
+	}
+	switch message.Type {
+	case raftpb.MsgPreVote:
+		isTied := r.loop.tick-c.tick <= tieTicks && c.lastEntry == EntryID{message.LogTerm, message.Index}
+		if !isTied || r.node.BasicStatus().RaftState != raft.StatePreCandidate {
+			return false
+		}
+		if c.hasYielded = c.hasYielded || from < r.self; c.hasYielded {
+			return false
+		}
+		// The sender ignored the first request if it still expected its leader then.
+		_ = r.node.Campaign() // Raft has no error for a campaign.
+		return true
+	case raftpb.MsgPreVoteResp:
+		return c.hasYielded && !message.Reject
+	default:
+		return false
+	}
+}

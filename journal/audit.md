@@ -21,7 +21,7 @@ rolled-back or corrupted node; and every process killed at once. After the drain
 | P3, one primary | Nothing is acknowledged or read as `primary` after a later epoch of the other cluster has acknowledged a write. Version, epoch and cluster agree. |
 | P4, primary reads | At or above every earlier write of that cluster, and of both once `x-epochstore-undrained` is false. Versions follow real time. |
 | P4, no regression | Reads and listings never fall below an earlier one, by serving cluster and by endpoint. |
-| F1, F2, F3 | The scenarios above, with backlogs of thousands of changes, not 20 million. |
+| A drain under load, a delete that races an upload, two failovers with skewed clocks | The scenarios above, with backlogs of thousands of changes, not 20 million. |
 | 4xx and 503 have no effect | No read returns the value of a refused write. |
 | An unknown outcome applies at most once | Each write is seen at one version only. |
 | Never wrong bytes | Every downloaded body is compared in full. |
@@ -33,7 +33,7 @@ Not checked: the time limits in `docs/operations.md`, clock rates, and power los
 
 ## Results
 
-| Commit | Nodes | Requests | Acknowledged writes | While undrained | Conflicts across a failover | F2 races | Unknown outcomes | Violations |
+| Commit | Nodes | Requests | Acknowledged writes | While undrained | Conflicts across a failover | Delete and upload races | Unknown outcomes | Violations |
 |---|---|---|---|---|---|---|---|---|
 | dd74e32 | 2 x 3 | 424,827 | 64,740 | 23,128 | 4,949 | 197 | 51,780 | 0 |
 | 5492b0f | 2 x 3 | 364,974 | 58,210 | 22,023 | 4,728 | 183 | 253 | 0 |

@@ -9,7 +9,7 @@ four messages each, nearly one round per read.
 
 ## Method
 
-`bench steady` and `bench failback` with 2 x 10 nodes, 15,000 writes a second and 1 KiB bodies on 16 cores, which is T1's density.
+`bench steady` and `bench failback` with 2 x 10 nodes, 15,000 writes a second and 1 KiB bodies on 16 cores, the density of the one-machine failback benchmark.
 Other work ran on the machine's remaining cores and on the same disk. Identical runs ranged from 575 to 669 µs a write over half
 an hour, so only adjacent runs are compared. A figure is from one run unless several are listed.
 

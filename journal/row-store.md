@@ -49,6 +49,6 @@ passed. Such batches record the key, and `TestCompactionFindsBodyMovedBehindItsS
 ## When to compact
 
 The first rule emptied every segment that was half dead, at 32 MiB/s or more. With 1 KiB bodies a segment is nearly half dead when
-it is written, because records and edits are dead weight once applied. In a failback at T1's size per node (2 x 10 nodes, 2 million
+it is written, because records and edits are dead weight once applied. In a failback at the one-machine benchmark's size per node (2 x 10 nodes, 2 million
 changes), the two nodes that were sampled each copied about 30 MB within seconds of the drain's end, on a disk that was mostly free.
 The threshold now follows free space. Its effect on latency was not measured.

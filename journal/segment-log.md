@@ -2,7 +2,7 @@
 
 ## Problem
 
-Forty logs share one disk in the one-machine targets. T5 needs about 750 MB/s from them, and an fsync costs 100 to 300 µs of CPU.
+Forty logs share one disk in the one-machine benchmarks. The steady load needs about 750 MB/s from them, and an fsync costs 100 to 300 µs of CPU.
 The questions were how to write (page cache or O_DIRECT, with or without preallocation) and how often to sync.
 
 ## Measurement

@@ -66,8 +66,8 @@ func (s *leaseState) holdsLease(now time.Time) bool {
 	return s.leaseEpoch == s.configuration.Epoch && now.Before(s.expiresAt)
 }
 
-// admits reports whether a new request runs under the lease.
-func (s *leaseState) admits(now time.Time) bool { return s.isEligible && s.holdsLease(now) }
+// admitsRequest reports whether a new request runs under the lease.
+func (s *leaseState) admitsRequest(now time.Time) bool { return s.isEligible && s.holdsLease(now) }
 
 // expectsLease reports whether a request that is not admitted should wait.
 func (s *leaseState) expectsLease(now time.Time) bool {
@@ -78,7 +78,7 @@ func (s *leaseState) getRole(now time.Time) RoleStatus {
 	c := s.configuration
 	status := RoleStatus{Role: RoleStandby, Cluster: s.site, Primary: c.GetPrimary(), Epoch: c.Epoch, Undrained: c.HasUndrainedEpoch()}
 	switch {
-	case s.admits(now):
+	case s.admitsRequest(now):
 		status.Role, status.Cluster = RolePrimary, status.Primary
 	case s.site == status.Primary:
 		status.Role = RoleFenced
@@ -148,7 +148,7 @@ func (c *Client) IsPrimary() bool {
 	case state.configuration.Forwarding && !isOwner:
 		return state.hasData && now.Sub(state.epochSeenAt) < ForwardingPeriod/2
 	}
-	return state.admits(now)
+	return state.admitsRequest(now)
 }
 
 // AcquireWrite admits a write, or returns ErrNotPrimary. It waits out a short
@@ -159,7 +159,7 @@ func (c *Client) AcquireWrite(ctx context.Context) (object.Epoch, error) {
 		// Counting first makes a seal either wait for this write or be seen by it.
 		c.writesInFlight.Add(1)
 		state, now := c.lease.Load(), time.Now()
-		if state.admits(now) {
+		if state.admitsRequest(now) {
 			return state.leaseEpoch, nil
 		}
 		c.writesInFlight.Add(-1)
@@ -196,7 +196,7 @@ func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
 		if !state.hasData {
 			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", ErrNotPrimary)
 		}
-		if state.admits(now) || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
+		if state.admitsRequest(now) || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
 			return state.getRole(now), nil
 		}
 	}

@@ -82,7 +82,7 @@ func (c *keyChecker) attributeRead(read *Operation) {
 		}
 		source := &c.commits[position]
 		if source.isRevealed {
-			source.reveal(read, index)
+			source.recordObservation(read, index)
 		}
 		if !source.registers.Has(register) || source.isDelete() || !source.isRevealed && source.operation.Start > read.End ||
 			read.Observed.Has(register) && read.Values[index] != source.values[index] {
@@ -92,8 +92,8 @@ func (c *keyChecker) attributeRead(read *Operation) {
 	}
 }
 
-// reveal records what read shows about an unacknowledged commit in the register at index.
-func (c *commit) reveal(read *Operation, index int) {
+// recordObservation records what read shows about an unacknowledged commit in the register at index.
+func (c *commit) recordObservation(read *Operation, index int) {
 	register := object.Registers(1) << index
 	c.registers |= register
 	if index == ContentIndex {

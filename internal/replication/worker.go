@@ -74,16 +74,16 @@ func (w *worker) run(ctx context.Context) {
 	for priority := range shard.Priority(shard.PriorityCount) {
 		tasks.Go(func() { w.runContentLane(ctx, priority) })
 	}
-	tasks.Go(func() { w.repeat(ctx, heartbeatInterval, "report the shipped version", w.sendHeartbeat) })
-	tasks.Go(func() { w.repeat(ctx, epochInterval, "log the current epoch", w.logEpoch) })
-	tasks.Go(func() { w.repeat(ctx, tombstoneInterval, "collect tombstones", w.collectTombstones) })
+	tasks.Go(func() { w.runPeriodically(ctx, heartbeatInterval, "report the shipped version", w.sendHeartbeat) })
+	tasks.Go(func() { w.runPeriodically(ctx, epochInterval, "log the current epoch", w.logEpoch) })
+	tasks.Go(func() { w.runPeriodically(ctx, tombstoneInterval, "collect tombstones", w.collectTombstones) })
 	blobs := blobCollector{worker: w}
-	tasks.Go(func() { w.repeat(ctx, blobInterval, "drop unreferenced blobs", blobs.dropIdleBlobs) })
-	tasks.Go(func() { w.repeat(ctx, uploadInterval, "expire multipart uploads", w.expireUploads) })
+	tasks.Go(func() { w.runPeriodically(ctx, blobInterval, "drop unreferenced blobs", blobs.dropIdleBlobs) })
+	tasks.Go(func() { w.runPeriodically(ctx, uploadInterval, "expire multipart uploads", w.expireUploads) })
 }
 
-// repeat runs task, with interval between runs, until ctx is canceled.
-func (w *worker) repeat(ctx context.Context, interval time.Duration, description string, task func(context.Context) error) {
+// runPeriodically runs task, with interval between runs, until ctx is canceled.
+func (w *worker) runPeriodically(ctx context.Context, interval time.Duration, description string, task func(context.Context) error) {
 	for {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
 			w.logger.Debug("background task failed", "task", description, "error", err)
@@ -103,13 +103,13 @@ func (w *worker) logEpoch(ctx context.Context) error {
 }
 
 func (w *worker) waitForReadIndex(ctx context.Context) error {
-	_, err := await(ctx, func(done func(any, error)) { w.group.ReadIndex(func(err error) { done(nil, err) }) })
+	_, err := awaitCallback(ctx, func(done func(any, error)) { w.group.ReadIndex(func(err error) { done(nil, err) }) })
 	return err
 }
 
 // propose commits an encoded command and returns its result.
 func (w *worker) propose(ctx context.Context, data []byte) (any, error) {
-	return await(ctx, func(done func(any, error)) { w.group.Propose(data, done) })
+	return awaitCallback(ctx, func(done func(any, error)) { w.group.Propose(data, done) })
 }
 
 // commit commits a command that has no result.
@@ -118,8 +118,8 @@ func (w *worker) commit(ctx context.Context, command shard.Command) error {
 	return err
 }
 
-// await starts an operation and waits for its callback.
-func await(ctx context.Context, start func(done func(any, error))) (any, error) {
+// awaitCallback starts an operation and waits for its callback.
+func awaitCallback(ctx context.Context, start func(done func(any, error))) (any, error) {
 	type completion struct {
 		result any
 		err    error

@@ -43,8 +43,8 @@ func listTracks() [][]fault {
 			(*injector).cutClusterLink, (*injector).cutClusterLink, (*injector).isolateSite, (*injector).isolateNodes,
 			(*injector).cutRandomRoutes, (*injector).resetConnections, (*injector).slowLink,
 		},
-		{(*injector).failOver, (*injector).failOver, (*injector).switchOver, (*injector).idle},
-		{(*injector).slowDisks, (*injector).jumpClock, (*injector).idle},
+		{(*injector).failOver, (*injector).failOver, (*injector).switchOver, (*injector).sleepRandomly},
+		{(*injector).slowDisks, (*injector).jumpClock, (*injector).sleepRandomly},
 	}
 }
 
@@ -73,7 +73,7 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 
 func (i *injector) sleepUpTo(duration time.Duration) { time.Sleep(drawDuration(i.random, 0, duration)) }
 
-func (i *injector) idle() { i.sleepUpTo(pastLease) }
+func (i *injector) sleepRandomly() { i.sleepUpTo(pastLease) }
 
 func (i *injector) drawMachines(maxCount int) []*machine {
 	machines := slices.Clone(i.machines)
@@ -213,7 +213,7 @@ func (m *machine) setDiskFull(isFull bool) {
 func (i *injector) fillDisk() {
 	m := i.drawMachines(1)[0]
 	m.setDiskFull(true)
-	i.idle()
+	i.sleepRandomly()
 	m.setDiskFull(false)
 }
 
@@ -284,7 +284,7 @@ func (i *injector) isolateNodes() {
 func (i *injector) cutRandomRoutes() {
 	share := i.random.Float64() / 2
 	defer i.cutRoutes(func(route) bool { return i.random.Float64() < share })()
-	i.idle()
+	i.sleepRandomly()
 }
 
 // resetConnections loses the requests and replies that are in flight.
@@ -300,7 +300,7 @@ func (i *injector) slowLink() {
 	delay := drawDuration(i.random, 0, 500*time.Millisecond)
 	i.logEvent("delay the links by %v", delay)
 	i.setLinkDelay(delay)
-	i.idle()
+	i.sleepRandomly()
 	i.setLinkDelay(i.shape.linkDelay)
 }
 
@@ -310,7 +310,7 @@ func (i *injector) slowDisks() {
 		i.logEvent("delay the disk of %s by up to %v", m.id, latency)
 		m.diskLatency.Store(int64(latency))
 	}
-	i.idle()
+	i.sleepRandomly()
 	for _, m := range i.machines {
 		m.diskLatency.Store(int64(defaultDiskLatency))
 	}
@@ -332,7 +332,7 @@ func (i *injector) failOver() {
 	i.logEvent("fail over to %s", target)
 	_, err := i.operator.Failover(ctx, target)
 	i.logEvent("the failover returned %v", err) // Another fault may make it fail.
-	i.idle()
+	i.sleepRandomly()
 }
 
 func (i *injector) switchOver() {

@@ -28,7 +28,7 @@ func (f *fixture) uploadVideos(site topology.Site, expected map[string]objectSta
 	}
 }
 
-// F3: a, b and a again are primary while their clocks are 30 s apart and both backlogs are partly drained.
+// Here a, b and a again are primary while their clocks are 30 s apart and both backlogs are partly drained.
 func TestTwoFailoversWithSkewedClocks(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{-30 * time.Second, 30 * time.Second} {

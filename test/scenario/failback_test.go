@@ -72,7 +72,7 @@ func runInBackground(t *testing.T, step func() error) (stop func() error) {
 	return stop
 }
 
-// F1, scaled down: the old primary's backlog drains while users write the same hot keys.
+// The old primary's backlog drains while users write the same hot keys.
 func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 	runInBothOrders(t, func(t *testing.T, isDrainFirst bool) {
 		f := startFixture(t)

@@ -17,7 +17,7 @@ func listRaces() []race {
 	first, second, third := uploadObject("first"), uploadObject("second"), uploadObject("third")
 	public, private := setACL("public-read"), setACL("private")
 	return []race{
-		// F2: b, or both clusters, have no record of the key.
+		// Cluster b, or both clusters, have no record of the key.
 		{"upload, then delete without record", nil, []change{second}, []change{deleteObject}, objectState{}},
 		{"delete without record, then upload", nil, []change{deleteObject}, []change{third}, objectState{body: "third"}},
 		{"upload and delete, then upload", nil, []change{second, deleteObject}, []change{third}, objectState{body: "third"}},
@@ -50,7 +50,7 @@ func (f *fixture) restoreClusterA() {
 	f.BootCluster(clusterA)
 }
 
-// F2: the result of each race is the same in both orders, and equals a replay in version order.
+// The result of each race is the same in both orders, and equals a replay in version order.
 func TestRacesResolveInVersionOrder(t *testing.T) {
 	runInBothOrders(t, func(t *testing.T, isDrainFirst bool) {
 		f := startFixture(t)

@@ -1,0 +1,2 @@
+// Package protocol tests the S3 protocol on running processes.
+package protocol

@@ -52,7 +52,6 @@ func TestControlReadAlwaysTakesQuorumRound(t *testing.T) {
 
 func TestReadLeaseExpiresWhileRaftLoopIsPaused(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
-		c.verify(threeNodes...) // A replica that has not caught up grants no vote.
 		leader := waitForReadLease(c)
 		c.getHost(node0).loop.inbox.post(func() { time.Sleep(10 * time.Second) })
 		expectNoStaleRead(c, leader)

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // MaxBucketCount limits the buckets of a deployment. Every node holds all of them in memory.
@@ -25,6 +27,19 @@ type Bucket struct {
 	// DeletionRevision is the CatalogRevision at which Deleting was set: the
 	// revision of the shards' fence.
 	DeletionRevision uint64 `json:"deletion_revision,omitempty"`
+}
+
+// DeletionRange holds the lowest and the highest DeletionRevision of a set of
+// deleted buckets. Its zero value is the empty set.
+type DeletionRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// MayPrecede reports whether bucket, which is nil for a name that is not in use,
+// may have replaced a bucket of the set.
+func (d DeletionRange) MayPrecede(bucket *Bucket) bool {
+	return d.Last != 0 && (bucket == nil || uint64(bucket.ID) > d.First)
 }
 
 // CORSRule is one rule of a bucket's CORS configuration.
@@ -72,9 +87,16 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *Bucket) (*Buck
 }
 
 // FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
-// returns ErrConflict if the mark has been removed since.
-func (c *Client) FinishBucketDeletion(ctx context.Context, marked *Bucket) error {
-	_, err := c.Submit(ctx, deleteBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision})
+// returns ErrConflict if the mark has been removed since. unfenced is the cluster
+// in which some shard may lack the fence, or zero.
+func (c *Client) FinishBucketDeletion(ctx context.Context, marked *Bucket, unfenced topology.Site) error {
+	_, err := c.Submit(ctx, deleteBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision, Unfenced: unfenced})
+	return err
+}
+
+// RecordDeletionFence records that every shard of cluster has logged the catalog revision.
+func (c *Client) RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error {
+	_, err := c.Submit(ctx, recordDeletionFence{Cluster: cluster, Revision: revision})
 	return err
 }
 
@@ -203,6 +225,7 @@ func (c *Configuration) unmarkBuckets() {
 type deleteBucket struct {
 	Bucket           BucketReference
 	DeletionRevision uint64
+	Unfenced         topology.Site `json:",omitempty"`
 }
 
 func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
@@ -215,5 +238,22 @@ func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
 	}
 	delete(c.Buckets, bucket.Name)
 	c.CatalogRevision++
+	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
+		unfenced := &cluster.UnfencedDeletions
+		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)
+		unfenced.Last = max(unfenced.Last, d.DeletionRevision)
+	}
+	return nil
+}
+
+type recordDeletionFence struct {
+	Cluster  topology.Site
+	Revision uint64
+}
+
+func (r recordDeletionFence) apply(c *Configuration, _ time.Time) error {
+	if cluster := c.Clusters[r.Cluster]; cluster != nil && cluster.UnfencedDeletions.Last <= r.Revision {
+		cluster.UnfencedDeletions = DeletionRange{}
+	}
 	return nil
 }

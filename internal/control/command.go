@@ -22,6 +22,7 @@ var commandTypes = map[string]reflect.Type{
 	"unmark_bucket":     reflect.TypeFor[UnmarkBucket](),
 	"recover_buckets":   reflect.TypeFor[recoverBuckets](),
 	"delete_bucket":     reflect.TypeFor[deleteBucket](),
+	"record_fence":      reflect.TypeFor[recordDeletionFence](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),

@@ -129,7 +129,7 @@ func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s := newTestState(t)
 	bucket := s.createBucket("photos").GetReference()
 	s.expectResult(markBucket{bucket}, nil)
-	deletion := deleteBucket{bucket, s.Buckets["photos"].DeletionRevision}
+	deletion := deleteBucket{Bucket: bucket, DeletionRevision: s.Buckets["photos"].DeletionRevision}
 	s.failOver(b)
 	if s.CatalogRevision <= deletion.DeletionRevision {
 		t.Fatal("the fence was not lifted")
@@ -140,11 +140,33 @@ func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s.expectResult(RecordShipped{Cluster: a, Through: 1}, nil)
 	s.expectResult(markBucket{bucket}, nil)
 	s.expectResult(deletion, ErrConflict)
-	s.expectResult(deleteBucket{bucket, s.Buckets["photos"].DeletionRevision}, nil)
+	s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.Buckets["photos"].DeletionRevision}, nil)
 	if s.createBucket("photos").ID == bucket.ID {
 		t.Fatal("the re-created bucket has its predecessor's ID")
 	}
 	s.expectResult(setBucketGrants{Bucket: bucket}, ErrNoSuchBucket)
+}
+
+func TestUnfencedDeletionsLastUntilTheLatestIsFenced(t *testing.T) {
+	s := newTestState(t)
+	older := s.createBucket("older")
+	var revisions []uint64
+	for range 2 {
+		bucket := s.createBucket("photos").GetReference()
+		s.expectResult(markBucket{bucket}, nil)
+		revisions = append(revisions, s.CatalogRevision)
+		s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.CatalogRevision, Unfenced: b}, nil)
+	}
+	newer := s.createBucket("photos")
+	s.expectResult(recordDeletionFence{Cluster: b, Revision: revisions[0]}, nil)
+	unfenced := s.Clusters[b].UnfencedDeletions
+	if unfenced != (DeletionRange{revisions[0], revisions[1]}) || unfenced.MayPrecede(older) || !unfenced.MayPrecede(newer) {
+		t.Fatalf("UnfencedDeletions is %+v, expected %v, between buckets %d and %d", unfenced, revisions, older.ID, newer.ID)
+	}
+	s.expectResult(recordDeletionFence{Cluster: b, Revision: revisions[1]}, nil)
+	if unfenced := s.Clusters[b].UnfencedDeletions; unfenced.MayPrecede(nil) {
+		t.Fatalf("UnfencedDeletions is %+v after the last fence, expected none", unfenced)
+	}
 }
 
 func TestRepeatedSubmissionKeepsItsOutcome(t *testing.T) {

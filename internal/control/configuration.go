@@ -87,6 +87,9 @@ type Cluster struct {
 	// Departing names, for each shard that is being moved, the replicas that are
 	// no longer in Placement but may still be in the Raft group.
 	Departing map[topology.ShardID][]topology.NodeID `json:"departing,omitempty"`
+	// UnfencedDeletions covers the deleted buckets whose fence may be missing from
+	// some shard, because the cluster was an unreachable standby.
+	UnfencedDeletions DeletionRange `json:"unfenced_deletions,omitzero"`
 }
 
 // DefaultMinDrainRate is the initial and the lowest Settings.MinDrainRate. It guarantees that a drain ends.

@@ -38,7 +38,7 @@ func (b Bucket) makeKey(name string) object.Key { return object.Key{Bucket: b.ID
 func (g *Gateway) ResolveBucket(ctx context.Context, name string) (Bucket, error) {
 	configuration := g.control.GetConfiguration()
 	if bucket := configuration.Buckets[name]; bucket != nil && !bucket.Deleting {
-		return Bucket{Bucket: bucket, revision: configuration.CatalogRevision}, nil
+		return g.findBucket(ctx, configuration, name)
 	}
 	return g.refreshBucket(ctx, name)
 }
@@ -48,7 +48,14 @@ func (g *Gateway) refreshBucket(ctx context.Context, name string) (Bucket, error
 	if err != nil {
 		return Bucket{}, newUnavailableError(err)
 	}
+	return g.findBucket(ctx, configuration, name)
+}
+
+func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configuration, name string) (Bucket, error) {
 	bucket := configuration.Buckets[name]
+	if err := g.fenceDeletions(ctx, configuration, bucket); err != nil {
+		return Bucket{}, err
+	}
 	if bucket == nil {
 		return Bucket{}, ErrNoSuchBucket
 	}
@@ -89,43 +96,47 @@ func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	if err != nil {
 		return convertError(err)
 	}
-	if err := g.fenceEmptyBucket(ctx, Bucket{Bucket: marked, revision: marked.DeletionRevision}); err != nil {
+	unfenced, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: marked, revision: marked.DeletionRevision})
+	if err != nil {
 		// If the abort fails, the coordinator removes the mark after a timeout.
 		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), marked)
 		return err
 	}
-	return convertError(g.control.FinishBucketDeletion(ctx, marked))
+	return convertError(g.control.FinishBucketDeletion(ctx, marked, unfenced))
 }
 
 // fenceEmptyBucket succeeds if the marked bucket is empty and stays empty. Every
 // epoch after the one read here starts with the mark, so it gets no write.
-func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) error {
+// unfenced is the standby if that could not be fenced too, and otherwise zero.
+func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) (unfenced topology.Site, err error) {
 	configuration, err := g.control.Refresh(ctx)
 	if err != nil {
-		return newUnavailableError(err)
+		return 0, newUnavailableError(err)
 	}
 	if configuration.HasUndrainedEpoch() {
-		return ErrUndrained
+		return 0, ErrUndrained
 	}
 	primary := configuration.GetPrimary()
-	if err := g.fenceBucket(ctx, primary, marked); err != nil {
-		return newUnavailableError(fmt.Errorf("fence bucket %q: %w", marked.Name, err))
+	if err := g.fenceBucket(ctx, primary, marked.ID, marked.DeletionRevision); err != nil {
+		return 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", marked.Name, err))
 	}
 	if err := g.checkEmpty(ctx, primary, marked); err != nil {
-		return err
+		return 0, err
 	}
-	// The standby takes no writes. Its fence only makes a node that has not seen
-	// the mark refresh before a read, so an outage there must not block the deletion.
+	// The standby takes no writes, and fenceDeletions can add its fence later, so
+	// an outage there does not block the deletion.
 	ctx, cancel := context.WithTimeout(ctx, standbyFenceTimeout)
 	defer cancel()
-	_ = g.fenceBucket(ctx, primary.GetPeer(), marked)
-	return nil
+	if g.fenceBucket(ctx, primary.GetPeer(), marked.ID, marked.DeletionRevision) != nil {
+		unfenced = primary.GetPeer()
+	}
+	return unfenced, nil
 }
 
-func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, marked Bucket) error {
+func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket object.BucketID, revision uint64) error {
 	fences, ctx := errgroup.WithContext(ctx)
 	fences.SetLimit(maxConcurrentCommands)
-	command := &shard.FenceBucket{Bucket: marked.ID, Revision: marked.DeletionRevision}
+	command := &shard.FenceBucket{Bucket: bucket, Revision: revision}
 	for id := range topology.ShardID(g.shardCount) {
 		fences.Go(func() error { return g.router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, command) })
 	}

@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"errors"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,4 +47,49 @@ func TestStaleNodeCannotUseDeletedBucket(t *testing.T) {
 		h.control.setBucket(&control.Bucket{ID: 2, Name: testBucketName})
 		requireEveryUseFails(ErrBucketChanged)
 	})
+}
+
+func TestStandbyFencesDeletionBeforeRevealingIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		successor     *control.Bucket
+		reveal        func(*harness, *Gateway) error
+		expectedError error // Of a read through a stale node.
+	}{
+		"missing bucket":    {nil, resolveBucket, ErrNoSuchBucket},
+		"list of buckets":   {nil, func(h *harness, g *Gateway) error { return getError(g.RefreshCatalog(h.ctx)) }, ErrNoSuchBucket},
+		"re-created bucket": {&control.Bucket{ID: 4, Name: testBucketName}, resolveBucket, ErrBucketChanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, func(h *harness) {
+				for _, node := range h.control.GetConfiguration().Clusters[topology.ClusterB].Placement[0] {
+					h.network.Cut(gatewayNode, node)
+				}
+				h.requireError(h.DeleteBucket(h.ctx, h.bucket), nil)
+				if test.successor != nil {
+					h.control.setBucket(test.successor)
+				}
+				requireValue(h.control.Refresh(h.ctx))
+
+				router := shardrpc.NewRouter(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
+				standby := New(Options{Node: peerGatewayNode, Control: h.control, Router: router, Now: time.Now})
+				stale := h.bucket
+				stale.Cluster = topology.ClusterB
+				h.requireError(standby.ConfirmBucket(h.ctx, stale), nil) // No shard of the standby has the fence.
+
+				h.requireError(test.reveal(h, standby), nil)
+				h.requireError(standby.ConfirmBucket(h.ctx, stale), test.expectedError)
+				for index := range 4 * testShardCount {
+					h.requireError(getError(standby.HeadObject(h.ctx, stale, strconv.Itoa(index))), test.expectedError)
+				}
+			})
+		})
+	}
+}
+
+// resolveBucket returns the error of ResolveBucket, unless it is ErrNoSuchBucket.
+func resolveBucket(h *harness, g *Gateway) error {
+	if _, err := g.ResolveBucket(h.ctx, testBucketName); !errors.Is(err, ErrNoSuchBucket) {
+		return err
+	}
+	return nil
 }

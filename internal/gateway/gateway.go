@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -26,7 +28,8 @@ type Control interface {
 	ReleaseWrite()
 	BeginRead(ctx context.Context) (control.RoleStatus, error)
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
-	FinishBucketDeletion(ctx context.Context, marked *control.Bucket) error
+	FinishBucketDeletion(ctx context.Context, marked *control.Bucket, unfenced topology.Site) error
+	RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error
 	AbortBucketDeletion(ctx context.Context, marked *control.Bucket) error
 }
 
@@ -51,6 +54,7 @@ type Statistics struct {
 
 // Gateway serves object operations. It is safe for concurrent use.
 type Gateway struct {
+	site       topology.Site
 	control    Control
 	router     *shardrpc.Router
 	server     *shardrpc.Server
@@ -59,6 +63,9 @@ type Gateway struct {
 	sequencers []sequencer // By shard.
 	admission  *admission
 
+	deletionFences  singleflight.Group
+	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
+
 	observeWriteLatency func(time.Duration)
 	unknownOutcomeCount atomic.Uint64
 }
@@ -66,6 +73,7 @@ type Gateway struct {
 // New returns a Gateway with a new session.
 func New(options Options) *Gateway {
 	g := &Gateway{
+		site:       options.Node.GetSite(),
 		control:    options.Control,
 		router:     options.Router,
 		server:     options.Server,

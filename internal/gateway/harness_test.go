@@ -186,9 +186,15 @@ func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control
 	return marked, nil
 }
 
-func (c *scriptedControl) FinishBucketDeletion(context.Context, *control.Bucket) error {
-	c.setBucket(nil)
+func (c *scriptedControl) FinishBucketDeletion(_ context.Context, marked *control.Bucket, unfenced topology.Site) error {
+	if c.setBucket(nil); unfenced != 0 {
+		c.latest.Clusters[unfenced].UnfencedDeletions = control.DeletionRange{First: marked.DeletionRevision, Last: marked.DeletionRevision}
+	}
 	return nil
+}
+
+func (c *scriptedControl) RecordDeletionFence(context.Context, topology.Site, uint64) error {
+	return control.ErrUnavailable
 }
 
 func (c *scriptedControl) AbortBucketDeletion(_ context.Context, marked *control.Bucket) error {

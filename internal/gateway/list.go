@@ -37,7 +37,7 @@ func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuer
 
 func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuery, isUploads bool) (page shardrpc.Page, err error) {
 	if query.Limit <= 0 { // S3 never calls an empty page truncated.
-		return page, nil
+		return page, g.ConfirmBucket(ctx, bucket)
 	}
 	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
 		page, err = g.router.List(ctx, cluster, shardrpc.ListQuery{

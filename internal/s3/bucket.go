@@ -54,6 +54,17 @@ func deleteBucket(r *request) error {
 	return r.sendNoContent()
 }
 
+// addBucketCheck wraps a handler that reads neither a shard nor the control
+// group, so that it never answers for a deleted bucket.
+func addBucketCheck(handle func(*request) error) func(*request) error {
+	return func(r *request) error {
+		if err := r.server.gateway.ConfirmBucket(r.server.ctx, r.bucket); err != nil {
+			return err
+		}
+		return handle(r)
+	}
+}
+
 func headBucket(r *request) error {
 	r.addHeader("x-amz-bucket-region", r.server.options.Region)
 	return nil
@@ -91,7 +102,7 @@ func listBuckets(r *request) error {
 	if limit == 0 {
 		return s3error.New(s3error.InvalidArgument, "max-buckets is 0; expected at least 1.")
 	}
-	configuration, err := r.server.control.Refresh(r.server.ctx)
+	configuration, err := r.server.gateway.RefreshCatalog(r.server.ctx)
 	if err != nil {
 		return err
 	}

@@ -101,3 +101,23 @@ func TestIsolatedClusterServesObjectsButNeverCallsABucketMissing(t *testing.T) {
 	isolated.send("GET", "", "").expectTexts("Key", "key")
 	newClient(t, cluster).withNode(topology.ClusterB, 0).send("GET", "key", "").expectError(503, "ServiceUnavailable")
 }
+
+func TestStandbyReportsBucketDeletedDuringLinkCut(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
+	primary := newClient(t, cluster)
+	primary.putObject("key", "content")
+	cluster.WaitUntilDrained()
+	cluster.CutLink()
+	primary.send("DELETE", "key", "").expectStatus(204)
+	primary.send("DELETE", "", "").expectStatus(204)
+
+	// The standby still stores the object, and learns the configuration through the witness.
+	cluster.WaitUntil("a standby node reports the deletion", func() bool {
+		return primary.withNode(topology.ClusterB, 0).send("HEAD", "", "").status == 404
+	})
+	for index := range cluster.GetEndpoints(topology.ClusterB) {
+		primary.withNode(topology.ClusterB, index).send("GET", "key", "").expectError(404, "NoSuchBucket")
+	}
+	primary.send("PUT", "", "").expectStatus(200)
+	primary.withNode(topology.ClusterB, 1).send("GET", "key", "").expectError(404, "NoSuchKey")
+}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -18,14 +20,28 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Compare the records of both clusters and name the keys that differ.
 
 It is safe under load: changes made after it starts are left out. It exits with
-status 0 only if every earlier change is in both clusters.`,
+status 0 only if every earlier change is in both clusters.
+
+An object of which one cluster has no record is "missing". It may have been
+deleted there, so --repair copies it only from a cluster named in --restore-from.`,
 		Args: cobra.NoArgs,
 	}
 	var options admin.VerifyOptions
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
+	sources := command.Flags().StringSlice("restore-from", nil, "with --repair, also copy the objects that only this `cluster` has (a, b or a,b)")
 	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
+		if len(*sources) > 0 && !options.Repair {
+			return errors.New("--restore-from requires --repair")
+		}
+		for _, name := range *sources {
+			source, err := topology.ParseCluster(name)
+			if err != nil {
+				return fmt.Errorf("--restore-from: %w", err)
+			}
+			options.RestoreFrom = append(options.RestoreFrom, source)
+		}
 		result, err := client.Verify(command.Context(), options)
 		if err != nil {
 			return fmt.Errorf("cannot compare the clusters: %w", err)
@@ -59,6 +75,10 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 		humanize.Comma(result.Objects[topology.ClusterA]), humanize.Comma(result.Objects[topology.ClusterB]))
 	if result.RepairedCount > 0 {
 		fmt.Fprintf(&text, "Repaired %s keys.\n", humanize.Comma(result.RepairedCount))
+	}
+	if slices.ContainsFunc(result.Differences, func(d admin.Difference) bool { return d.Kind == admin.DifferenceMissing && !d.IsRepaired }) {
+		text.WriteString("A missing object was either lost or deleted. Delete the deleted ones again through S3,\n" +
+			"then copy the rest with --repair --restore-from CLUSTER.\n")
 	}
 	if result.Agree {
 		text.WriteString("The clusters agree.\n")

@@ -16,6 +16,10 @@ const (
 	// DifferenceDiverged is a change that its issuer counts as shipped, and that
 	// one cluster lacks. Only a repair resolves it.
 	DifferenceDiverged DifferenceKind = "diverged"
+	// DifferenceMissing is an object that counts as shipped, and of which one cluster
+	// has no record. Either its upload was lost there, or its deletion was lost in
+	// the other cluster and the tombstone collected. Only the operator can tell.
+	DifferenceMissing DifferenceKind = "missing"
 	// DifferenceConflicting is one version with two values. Only a new write resolves it.
 	DifferenceConflicting DifferenceKind = "conflicting"
 )
@@ -70,12 +74,17 @@ func (p recordPair) judge(horizons map[topology.Site]horizon) verdict {
 		}
 		result.registers |= 1 << index
 	}
+	if result.kind == DifferenceDiverged && (p[0].isAbsent() || p[1].isAbsent()) {
+		result.kind = DifferenceMissing
+	}
 	return result
 }
 
+func (s recordSummary) isAbsent() bool { return s.Versions[0] == object.Version{} }
+
 // describe returns "absent", or the four versions as in x-epochstore-versions.
 func (s recordSummary) describe() string {
-	if s.Versions[0] == (object.Version{}) {
+	if s.isAbsent() {
 		return string(RecordAbsent)
 	}
 	var text []byte

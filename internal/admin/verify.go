@@ -32,6 +32,9 @@ type VerifyOptions struct {
 	ShippingTimeout time.Duration
 	// Repair ships each diverged record from the cluster that has the higher version.
 	Repair bool
+	// RestoreFrom lists the clusters from which Repair also copies an object of
+	// which the other cluster has no record. That can undo a deletion.
+	RestoreFrom []topology.Site
 }
 
 // VerifyResult is the outcome of a comparison.
@@ -240,11 +243,12 @@ func (s *shardComparison) recheckDifferences(ctx context.Context, keys keyRange,
 // repairDifferences ships the diverged records and returns the keys that still differ.
 func (s *shardComparison) repairDifferences(ctx context.Context, keys keyRange, pairs map[object.Key]recordPair) (map[object.Key]recordPair, error) {
 	for key, pair := range pairs {
-		for index, isNewer := range pair.judge(s.horizons).isNewer {
-			if !isNewer {
+		judged := pair.judge(s.horizons)
+		for index, source := range topology.Clusters {
+			if !judged.isNewer[index] || judged.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
 				continue
 			}
-			if _, err := callShard[struct{}](ctx, s.client, shardAddress{topology.Clusters[index], s.id}, methodRepairKey, key); err != nil {
+			if _, err := callShard[struct{}](ctx, s.client, shardAddress{source, s.id}, methodRepairKey, key); err != nil {
 				return nil, fmt.Errorf("repair key %q: %w", key.Name, err)
 			}
 		}

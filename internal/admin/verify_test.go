@@ -48,8 +48,8 @@ func TestJudge(t *testing.T) {
 		"later epoch":         {[2]*object.Record{newRecord(newVersion(3, 1)), nil}, verdict{}},
 		"last unshipped":      {[2]*object.Record{nil, newRecord(newVersion(2, 20))}, verdict{kind: DifferenceUnshipped, registers: object.AllRegisters}},
 		"first unshipped":     {[2]*object.Record{newRecord(newVersion(1, 11)), nil}, verdict{kind: DifferenceUnshipped, registers: object.AllRegisters}},
-		"lost upload":         {[2]*object.Record{newRecord(newVersion(1, 10)), nil}, verdict{DifferenceDiverged, object.AllRegisters, [2]bool{true, false}}},
-		"lost by its issuer":  {[2]*object.Record{nil, newRecord(old)}, verdict{DifferenceDiverged, object.AllRegisters, [2]bool{false, true}}},
+		"lost upload":         {[2]*object.Record{newRecord(newVersion(1, 10)), nil}, verdict{DifferenceMissing, object.AllRegisters, [2]bool{true, false}}},
+		"lost by its issuer":  {[2]*object.Record{nil, newRecord(old)}, verdict{DifferenceMissing, object.AllRegisters, [2]bool{false, true}}},
 		"lost delete":         {[2]*object.Record{tombstone, newRecord(old)}, verdict{DifferenceDiverged, object.AllRegisters, [2]bool{true, false}}},
 		"lost in both directions": {
 			[2]*object.Record{newRecord(newVersion(1, 2)), withTags(newRecord(old), newVersion(2, 1), "b")},

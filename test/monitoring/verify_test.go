@@ -74,10 +74,14 @@ func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {
 	f.requireContains(output,
 		"diverged 1.1,1.1,1.1,1.1 1.1,1.1,1.1000,1.1 tags photos/key0",
 		`absent content,headers,tags,acl "photos/only in a\n"`,
-		"diverged absent 1.1000,1.1000,1.1000,1.1000 content,headers,tags,acl photos/only in b")
+		"missing absent 1.1000,1.1000,1.1000,1.1000 content,headers,tags,acl photos/only in b")
 
-	if result, err := runJSON[admin.VerifyResult](f, "verify", "--repair", "--wait=1m"); err != nil || result.DifferenceCount != 3 || result.RepairedCount != 3 {
-		t.Errorf("verify --repair returned %+v and %v, expected 3 repaired keys", result, err)
+	// Each step repairs one key: an object that one cluster has is copied only on request.
+	for index, flags := range [][]string{nil, {"--restore-from=a"}, {"--restore-from=b"}} {
+		result, err := runJSON[admin.VerifyResult](f, append([]string{"verify", "--repair", "--wait=1m"}, flags...)...)
+		if expectedCount := int64(3 - index); result.DifferenceCount != expectedCount || result.RepairedCount != 1 || (err == nil) != (expectedCount == 1) {
+			t.Fatalf("verify --repair %v returned %+v and %v, expected 1 of %d keys repaired", flags, result, err, expectedCount)
+		}
 	}
 	f.requireContains(f.RunCommand("verify", "--wait=1m"), "The clusters agree")
 	if inspection, _ := runJSON[admin.Inspection](f, "inspect", bucket, "key0"); inspection.Clusters[clusterA].Tags["label"] != "lost" {

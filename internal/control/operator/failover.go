@@ -15,9 +15,12 @@ import (
 const (
 	// bootTimeout is how long the cluster to promote may take to elect its shard leaders.
 	bootTimeout = 10 * time.Second
-	// maxSwitchoverLag is the replication lag below which a switchover starts.
-	// Requests are held for about that long.
-	maxSwitchoverLag = 400 * time.Millisecond
+	// A switchover holds requests for about the replication lag. It starts at once
+	// below targetSwitchoverLag. A long link sets a higher floor, so it also starts
+	// below maxSwitchoverLag once steadySampleCount samples show no further fall.
+	targetSwitchoverLag = 400 * time.Millisecond
+	maxSwitchoverLag    = control.SwitchoverTimeout / 2
+	steadySampleCount   = 3
 )
 
 // Failover makes cluster the primary without waiting for the other one, and
@@ -151,6 +154,7 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 			return fmt.Errorf("cluster %s serves %d of %d shards, and a switchover needs all of them", cluster, ledCount, shardCount)
 		}
 	}
+	var trend lagTrend
 	for {
 		start := time.Now()
 		written, _ := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
@@ -158,10 +162,29 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 			return reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
 		})
 		if !isShipped {
-			return fmt.Errorf("the replication lag of cluster %s did not fall below %v: %w", primary, maxSwitchoverLag, context.Cause(ctx))
+			return fmt.Errorf("the replication lag of cluster %s did not settle below %v: %w", primary, maxSwitchoverLag, context.Cause(ctx))
 		}
-		if time.Since(start) < maxSwitchoverLag {
+		if trend.addSample(time.Since(start)) {
 			return nil
 		}
 	}
+}
+
+// lagTrend follows consecutive measurements of the replication lag.
+type lagTrend struct {
+	lowest      time.Duration
+	steadyCount int // Consecutive samples below maxSwitchoverLag and not 10% below lowest.
+}
+
+// addSample reports whether a switchover should start.
+func (t *lagTrend) addSample(lag time.Duration) bool {
+	switch {
+	case t.lowest == 0 || lag < t.lowest*9/10:
+		t.lowest, t.steadyCount = lag, 0
+	case lag < maxSwitchoverLag:
+		t.steadyCount++
+	default:
+		t.steadyCount = 0
+	}
+	return lag < targetSwitchoverLag || t.steadyCount >= steadySampleCount
 }

@@ -36,6 +36,8 @@ const (
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
+	// uploadRefusalPeriod is how long after such a timeout no large upload waits.
+	uploadRefusalPeriod = 5 * time.Second
 	// These outlast an election, during which requests hold fetchBudget and sendBudget.
 	fetchTimeout = 5 * time.Second
 	sendTimeout  = 2 * time.Second
@@ -44,8 +46,13 @@ const (
 // admission bounds the requests of a node and the memory of their bodies.
 type admission struct {
 	pendingCount       atomic.Int64
+	batchedCount       atomic.Int64 // Deletions of DeleteObjects, which bounds its own concurrency.
 	waitingUploadCount atomic.Int64
 	refusalCount       atomic.Uint64
+
+	burst burstTimer
+	// uploadTimedOutAt is when an upload last waited in vain for a large buffer.
+	uploadTimedOutAt atomic.Pointer[time.Time]
 
 	smallUploads, largeUploads, downloads, pipelines, sends *semaphore.Weighted // In bytes.
 	inlineFetches, chunkFetches                             *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
@@ -113,16 +120,33 @@ func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, erro
 	if budget.TryAcquire(minBufferSize << class) {
 		return a.getPooledBuffer(class, budget), nil
 	}
+	var err error
 	if budget == a.largeUploads {
-		defer a.waitingUploadCount.Add(-1)
-		if a.waitingUploadCount.Add(1) > maxWaitingUploads {
-			return nil, a.refuseRequest()
-		}
+		err = a.waitForLargeBuffer(ctx, minBufferSize<<class)
+	} else {
+		err = a.reserveMemory(ctx, budget, minBufferSize<<class, memoryTimeout)
 	}
-	if err := a.reserveMemory(ctx, budget, minBufferSize<<class, memoryTimeout); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return a.getPooledBuffer(class, budget), nil
+}
+
+// waitForLargeBuffer takes size bytes from largeUploads. It refuses at once if
+// the queue is full, or if another upload has just timed out in it.
+func (a *admission) waitForLargeBuffer(ctx context.Context, size int64) error {
+	if timedOutAt := a.uploadTimedOutAt.Load(); timedOutAt != nil && time.Since(*timedOutAt) < uploadRefusalPeriod {
+		return a.refuseRequest()
+	}
+	defer a.waitingUploadCount.Add(-1)
+	if a.waitingUploadCount.Add(1) > maxWaitingUploads {
+		return a.refuseRequest()
+	}
+	err := a.reserveMemory(ctx, a.largeUploads, size, memoryTimeout)
+	if err != nil {
+		a.uploadTimedOutAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 // tryAllocateChunk returns a further buffer of object.ChunkSize bytes, or nil if the budget is spent.

@@ -54,6 +54,9 @@ func (r *request) openBody() error {
 	if length == gateway.UnknownSize || length > prefetchedBodySize {
 		b.socket.connection = r.http.Conn()
 	}
+	if length == gateway.UnknownSize || length > bulkSliceSize {
+		b.socket.throttle = r.server.throttle
+	}
 	if err := b.payload.Reset(&r.Request, &r.identity, &b.socket, length); err != nil {
 		return err
 	}

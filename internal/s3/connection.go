@@ -42,7 +42,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		connection := &clientConnection{Conn: accepted, set: &l.server.connections, timeout: l.server.options.ClientTimeout}
+		connection := &clientConnection{Conn: accepted, set: &l.server.connections, throttle: l.server.throttle, timeout: l.server.options.ClientTimeout}
 		if l.server.connections.addConnection(connection, maxConnectionCount) {
 			return connection, nil
 		}
@@ -54,8 +54,9 @@ func (l *clientListener) Accept() (net.Conn, error) {
 // timeout covers a whole response, which is useless for large objects.
 type clientConnection struct {
 	net.Conn
-	set     *connectionSet
-	timeout time.Duration
+	set      *connectionSet
+	throttle bulkThrottle
+	timeout  time.Duration
 
 	// isBusy is set while a read or an authenticated write is being handled.
 	isBusy atomic.Bool
@@ -97,12 +98,25 @@ func (c *clientConnection) Write(data []byte) (int, error) {
 // response before the client has read it.
 func (c *clientConnection) Close() error {
 	if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.hasUnreadBody.Load() {
-		if halfCloser.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-			_, _ = io.Copy(io.Discard, c.Conn)
+		if halfCloser.CloseWrite() == nil {
+			c.discardInput()
 		}
 	}
 	c.set.removeConnection(c)
 	return c.Conn.Close()
+}
+
+// discardInput reads for up to lingerTimeout, not counting the waits for a turn.
+func (c *clientConnection) discardInput() {
+	for remaining := lingerTimeout; remaining > 0; {
+		c.throttle.waitForTurn()
+		start := time.Now()
+		_ = c.SetReadDeadline(start.Add(remaining)) // If it fails, so does the read.
+		if _, err := io.CopyN(io.Discard, c.Conn, bulkSliceSize); err != nil {
+			return
+		}
+		remaining -= time.Since(start)
+	}
 }
 
 // connectionSet holds the open connections of a Server.
@@ -179,6 +193,9 @@ type socketReader struct {
 	timeout    time.Duration
 	waited     time.Duration
 	progress   int
+
+	throttle  bulkThrottle // Nil for a body of at most bulkSliceSize bytes.
+	allowance int          // The bytes that remain of the current turn.
 }
 
 func (s *socketReader) Read(buffer []byte) (int, error) {
@@ -188,10 +205,18 @@ func (s *socketReader) Read(buffer []byte) (int, error) {
 	if s.connection == nil {
 		return s.stream.Read(buffer)
 	}
+	if s.throttle != nil {
+		if s.allowance <= 0 {
+			s.throttle.waitForTurn()
+			s.allowance = bulkSliceSize
+		}
+		buffer = buffer[:min(len(buffer), s.allowance)]
+	}
 	start := time.Now()
 	_ = s.connection.SetReadDeadline(start.Add(s.timeout - s.waited)) // If it fails, so does Read.
 	count, err := s.stream.Read(buffer)
 	s.waited += time.Since(start)
+	s.allowance -= count
 	if s.progress += count; s.progress >= progressSize {
 		s.progress, s.waited = 0, 0
 	}

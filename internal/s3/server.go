@@ -71,6 +71,7 @@ type Server struct {
 
 	isShuttingDown atomic.Bool
 	connections    connectionSet
+	throttle       bulkThrottle
 	requests       sync.Pool // Of *request.
 	lastRequestID  atomic.Uint64
 	counters       map[*operation]*operationCounters
@@ -85,7 +86,7 @@ func NewServer(options Options) *Server {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters()}
+	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: newBulkThrottle()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
 	s.requests.New = func() any { return &request{server: s} }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/history"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/workload"
@@ -63,7 +64,7 @@ func TestSwitchoverStartsDuringUploadsOverALongLink(t *testing.T) {
 	defer uploads.Wait()
 	defer isStopped.Store(true)
 	var uploadCount atomic.Int64
-	body := make([]byte, 64<<10)
+	body := make([]byte, object.ChunkSize+1) // Its replication takes the most round trips.
 	for range 4 {
 		uploads.Go(func() {
 			for !isStopped.Load() {
@@ -72,11 +73,11 @@ func TestSwitchoverStartsDuringUploadsOverALongLink(t *testing.T) {
 					t.Errorf("upload %s failed: %v", key, err)
 					return
 				}
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
 			}
 		})
 	}
-	cluster.WaitUntil("the uploads run", func() bool { return uploadCount.Load() > 50 })
+	cluster.WaitUntil("the uploads run", func() bool { return uploadCount.Load() > 20 })
 	cluster.RunCommand("switchover", "--to", "b", "--timeout", "30s")
 	if status := cluster.GetStatus(); status.Primary != b || len(status.UndrainedEpochs) > 0 {
 		t.Fatalf("the status after the switchover is %+v", status)

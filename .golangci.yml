@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [long, interop]
+  build-tags: [long, defects, interop]
 
 linters:
   default: standard

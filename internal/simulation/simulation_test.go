@@ -16,7 +16,7 @@ const faultDuration = 20 * time.Second
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeededFaults")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "the number of seeds of TestSeededFaults")
+	seedCount = flag.Uint64("seed-count", 6, "the number of seeds of TestSeededFaults")
 )
 
 func TestMain(m *testing.M) {

@@ -1,4 +1,4 @@
-//go:build long
+//go:build defects
 
 // Package defects_test shows that the fault tests can fail. It plants one defect
 // at a time with a build overlay, so the product holds no switch for them.

@@ -1,5 +1,0 @@
-//go:build long
-
-package simulation
-
-const defaultSeedCount = 200

@@ -2,36 +2,95 @@ package replication
 
 import (
 	"context"
-
-	"golang.org/x/sync/semaphore"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// contentWindowSize is the number of body bytes that a node has in flight to
-// the other cluster: 1.6 Gbit/s per node at a round trip of 60 ms.
-const contentWindowSize = 12 << 20
+const (
+	minWindowSize = 128 << 10
+	// maxWindowSize allows a node 1.6 Gbit/s at a round trip of 60 ms.
+	maxWindowSize = 12 << 20
+	// targetQueueDelay is the queue that keeps the link busy. Offers and control
+	// messages wait in it too.
+	targetQueueDelay = 50 * time.Millisecond
+	// One sample changes the size by at most these factors.
+	maxWindowGrowth, maxWindowShrink = 1.25, 0.7
+	// baseRoundTripDrift is added to the base with each sample, so that the window
+	// recovers when the route becomes longer.
+	baseRoundTripDrift = 10 * time.Microsecond
+)
 
-// contentWindow limits the content in flight, and admits urgent content first.
+// contentWindow limits the body bytes that a node has in flight to the other
+// cluster, and admits urgent content first. Its size follows the round trip of
+// heartbeats, so content fills the link without building a queue, and yields to offers.
 type contentWindow struct {
-	bytes *semaphore.Weighted
-	// normalWaiter lets only one normal transfer queue for bytes at a time, so
-	// an urgent one has at most one ahead of it.
-	normalWaiter chan struct{}
+	mutex         sync.Mutex
+	size          float64
+	inFlight      int64
+	baseRoundTrip time.Duration // The shortest seen.
+	waiters       [shard.PriorityCount][]*windowWaiter
+}
+
+type windowWaiter struct {
+	byteCount int64
+	admitted  chan struct{}
 }
 
 func newContentWindow() *contentWindow {
-	return &contentWindow{bytes: semaphore.NewWeighted(contentWindowSize), normalWaiter: make(chan struct{}, 1)}
+	return &contentWindow{size: 8 * minWindowSize, baseRoundTrip: requestTimeout}
 }
 
-func (c *contentWindow) acquire(ctx context.Context, priority shard.Priority, size int64) error {
-	if priority == shard.PriorityNormal {
-		if err := acquire(ctx, c.normalWaiter); err != nil {
-			return err
-		}
-		defer func() { <-c.normalWaiter }()
+// acquire waits until the window is not full. byteCount may exceed its size.
+func (c *contentWindow) acquire(ctx context.Context, priority shard.Priority, byteCount int64) error {
+	waiter := &windowWaiter{byteCount: byteCount, admitted: make(chan struct{})}
+	c.mutex.Lock()
+	c.waiters[priority] = append(c.waiters[priority], waiter)
+	c.admitWaitersLocked()
+	c.mutex.Unlock()
+	select {
+	case <-waiter.admitted:
+		return nil
+	case <-ctx.Done():
 	}
-	return c.bytes.Acquire(ctx, size)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.Index(c.waiters[priority], waiter)
+	if index < 0 {
+		return nil // It was admitted meanwhile.
+	}
+	c.waiters[priority] = slices.Delete(c.waiters[priority], index, index+1)
+	return ctx.Err()
 }
 
-func (c *contentWindow) release(size int64) { c.bytes.Release(size) }
+func (c *contentWindow) release(byteCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inFlight -= byteCount
+	c.admitWaitersLocked()
+}
+
+func (c *contentWindow) observeRoundTrip(roundTrip time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.baseRoundTrip = min(c.baseRoundTrip+baseRoundTripDrift, roundTrip)
+	factor := min(max(float64(c.baseRoundTrip+targetQueueDelay)/float64(roundTrip+1), maxWindowShrink), maxWindowGrowth)
+	if factor < 1 || c.isFullLocked() { // Only a window that is in use may grow.
+		c.size = min(max(c.size*factor, minWindowSize), maxWindowSize)
+		c.admitWaitersLocked()
+	}
+}
+
+func (c *contentWindow) isFullLocked() bool { return float64(c.inFlight) >= c.size }
+
+func (c *contentWindow) admitWaitersLocked() {
+	for priority := range c.waiters {
+		for queue := &c.waiters[priority]; len(*queue) > 0 && !c.isFullLocked(); *queue = (*queue)[1:] {
+			c.inFlight += (*queue)[0].byteCount
+			close((*queue)[0].admitted)
+		}
+	}
+}

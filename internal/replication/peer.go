@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	heartbeatInterval = 500 * time.Millisecond
-	heartbeatTimeout  = 15 * time.Second
+	heartbeatInterval       = 500 * time.Millisecond
+	roundTripSampleInterval = 100 * time.Millisecond
+	heartbeatTimeout        = 15 * time.Second
 	// requestTimeout allows for the receiver's pacing and for a slow link. The
 	// router notices a failed peer much sooner.
 	requestTimeout = 2 * time.Minute
@@ -74,11 +76,25 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	// The heartbeat queues behind offers, so on a full link it is slow without being lost.
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	_, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{}))
+	start := time.Now()
+	if _, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{})); err == nil {
+		w.contentWindow.observeRoundTrip(time.Since(start))
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isPeerDown = err != nil
 	return err
+}
+
+// sendHeartbeats sends one heartbeat, and more for as long as the content window
+// needs their round trips.
+func (w *worker) sendHeartbeats(ctx context.Context) error {
+	for w.shard.GetDeferredCount() > 0 {
+		if err := errors.Join(w.sendHeartbeat(ctx), wait.Sleep(ctx, roundTripSampleInterval)); err != nil {
+			return err
+		}
+	}
+	return w.sendHeartbeat(ctx)
 }
 
 // waitForPeer returns once the last heartbeat has succeeded. While the peer is

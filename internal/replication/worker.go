@@ -74,7 +74,7 @@ func (w *worker) run(ctx context.Context) {
 	for priority := range shard.Priority(shard.PriorityCount) {
 		tasks.Go(func() { w.runContentLane(ctx, priority) })
 	}
-	tasks.Go(func() { w.runPeriodically(ctx, heartbeatInterval, "report the shipped version", w.sendHeartbeat) })
+	tasks.Go(func() { w.runPeriodically(ctx, heartbeatInterval, "report the shipped version", w.sendHeartbeats) })
 	tasks.Go(func() { w.runPeriodically(ctx, epochInterval, "log the current epoch", w.logEpoch) })
 	tasks.Go(func() { w.runPeriodically(ctx, tombstoneInterval, "collect tombstones", w.collectTombstones) })
 	blobs := blobCollector{worker: w}

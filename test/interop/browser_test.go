@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -61,9 +60,7 @@ func startApplication(t *testing.T, settings *browserSettings) application {
 func (a application) runPage(t *testing.T, mode string) string {
 	t.Helper()
 	var log strings.Builder
-	browser := exec.CommandContext(t.Context(), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir(), "--enable-logging=stderr",
-		a.URL+"/upload.html?"+mode)
+	browser := testcluster.NewBrowserCommand(t.Context(), t, a.URL+"/upload.html?"+mode)
 	browser.Stderr = &log // Wait returns only when the child processes have closed it too.
 	if err := browser.Start(); err != nil {
 		t.Fatal(err)

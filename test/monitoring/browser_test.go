@@ -3,12 +3,12 @@
 package monitoring
 
 import (
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,9 +18,7 @@ var tagPattern = regexp.MustCompile(`<[^>]*>`)
 func (f *fixture) renderConsole() (document, text string) {
 	f.t.Helper()
 	var log strings.Builder
-	command := exec.CommandContext(f.NewContext(), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+f.t.TempDir(), "--enable-logging=stderr",
-		"--virtual-time-budget=2500", "--dump-dom", f.getAdminURL(topology.NewNodeID(clusterB, 0), "/").String())
+	command := testcluster.NewBrowserCommand(f.NewContext(), f.t, "--virtual-time-budget=2500", "--dump-dom", f.getAdminURL(topology.NewNodeID(clusterB, 0), "/").String())
 	command.Stderr = &log
 	output, err := command.Output()
 	if err != nil || strings.Contains(log.String(), ":CONSOLE") {

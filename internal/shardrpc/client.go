@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -24,10 +25,11 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	if write.Operation == shard.OperationPut && write.Record.Content.IsInline() || write.Operation == shard.OperationCreateUpload {
 		method = methodProposeUpload
 	}
+	var gracePeriod time.Duration
 	if len(body) > maxRequestLaneBody {
-		lane = transport.LaneBulk
+		lane, gracePeriod = transport.LaneBulk, largeWriteGracePeriod
 	}
-	reply, err := r.Call(ctx, address, lane, method, shard.EncodeCommand(write), body)
+	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, shard.EncodeCommand(write), body)
 	if err != nil {
 		return result, err
 	}

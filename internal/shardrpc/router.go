@@ -17,6 +17,9 @@ const (
 	// defaultTimeout applies to a call whose context has no deadline. It spans
 	// several elections.
 	defaultTimeout = 6 * time.Second
+	// largeWriteGracePeriod extends the timeout of a large write once it has been
+	// sent. It may be queued behind many megabytes, and can no longer be refused.
+	largeWriteGracePeriod = 24 * time.Second
 	// immediateAttempts is the number of attempts that need no delay between
 	// them: one for each replica.
 	immediateAttempts = 3
@@ -56,9 +59,16 @@ func (r *Router) GetRetryCount() uint64 { return r.retryCount.Load() }
 // The error is ErrOutcomeUnknown if any attempt may have had an effect.
 // Otherwise it is ErrUnavailable, ErrOverloaded or the handler's error.
 func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane, method transport.Method, parts ...[]byte) ([]byte, error) {
+	return r.callWithGracePeriod(ctx, address, lane, method, 0, parts...)
+}
+
+// callWithGracePeriod is Call, but waits gracePeriod longer for the outcome of a
+// request that may have had an effect.
+func (r *Router) callWithGracePeriod(ctx context.Context, address Address, lane transport.Lane, method transport.Method, gracePeriod time.Duration, parts ...[]byte) ([]byte, error) {
 	target := r.getRoute(address)
 	var storage [4][]byte
-	call := attempt{lane: lane, method: method, deadline: getDeadline(ctx)}
+	deadline := getDeadline(ctx)
+	call := attempt{lane: lane, method: method, deadline: deadline.Add(gracePeriod)}
 	parts = append(append(storage[:0], target.header), parts...)
 	mayHaveEffect := false
 	for attemptCount := 1; ; attemptCount++ {
@@ -75,8 +85,11 @@ func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane,
 		case !mayHaveEffect:
 			return nil, failure.refusal
 		}
+		if mayHaveEffect {
+			deadline = call.deadline
+		}
 		// The cause is formatted, not wrapped: it describes only the last attempt.
-		if !r.waitBeforeRetry(ctx, attemptCount, call.deadline) {
+		if !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			if mayHaveEffect {
 				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
 			}

@@ -90,6 +90,26 @@ func TestRouterDoesNotRepeatSlowRequest(t *testing.T) {
 	})
 }
 
+func TestGracePeriodAppliesOnlyToSentRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {
+			time.AfterFunc(2*defaultTimeout, func() { request.Reply() })
+		})
+		sendRequest := func() error {
+			_, err := shard.router.callWithGracePeriod(t.Context(), Address{Cluster: topology.ClusterA}, transport.LaneBulk, methodTest, largeWriteGracePeriod)
+			return err
+		}
+		if err := sendRequest(); err != nil || shard.requestCount.Load() != 1 {
+			t.Fatalf("the leader got %d requests and the error is %v, expected one successful request", shard.requestCount.Load(), err)
+		}
+		shard.leader.Store(0)
+		start := time.Now()
+		if err := sendRequest(); !errors.Is(err, ErrUnavailable) || time.Since(start) > defaultTimeout {
+			t.Fatalf("the error is %v after %v, expected ErrUnavailable within %v", err, time.Since(start), defaultTimeout)
+		}
+	})
+}
+
 func TestRouterLeavesSilentLeaderSoonAfterElection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := startScriptedShard(t, replicas[0], func(node topology.NodeID, request *transport.Request) {

@@ -40,6 +40,28 @@ Two runs each, not alternated:
 With 1 KiB bodies, 6,000 clients on one node got no refusal at all, only latency (median 0.5 s). The limit of 4,096 pending
 requests counts those that await a shard, and a node that is short of CPU presumably queues the rest before they get there.
 
+## Overload: refuse early, and keep the run queue short
+
+All runs are of the same test on a shared machine with a load average of 25 to 150, so again only directions are meaningful.
+
+**Small bodies.** A lower fixed limit would refuse requests during an election: 4,000 requests/s queue 4,000 in one second. So the
+limit of 2,048 applies only after it has been exceeded for 1.5 s, and is checked before authentication. One run each: before, no
+refusal and a maximum of 6.1 s; after, 6,427 of 24,000 refused (median 0.39 s) and a maximum of 2.8 s. A refusal still waits for one
+pass over all ready sockets. With the node starved of CPU, nothing was refused and the maximum was 26 s, presumably in the accept
+queue, where the node cannot count them.
+
+**Large bodies on a starved node.** With the deployment and 12 busy loops on two cores, the node's peers logged that it had stopped
+responding, and it lost its lease and its leaderships. Go's scheduler has no priorities, so renewals and heartbeats queued behind
+900 goroutines that each copied or hashed a megabyte. The first two rows alternated, and the last one ran under less outside load.
+
+| Design | `ServiceUnavailable` | Status 500 | Median time to `SlowDown` |
+|---|---|---|---|
+| Before | 2,006; 2,251; 370 | 32; 61; 37 | 4.1; 10.3; 1.9 s |
+| Large bodies are read and discarded in turns of 256 KiB; no wait for a buffer for 5 s after a timeout | 0; 0; 0; 4 | 0; 0; 12; 32 | 0.4; 2.7; 2.7; 0.3 s |
+| Also 30 s, not 6 s, for the outcome of a large write that has been sent | 0; 0; 0 | 0; 0; 0 | 1.6; 0.4; 0.7 s |
+
+The two changes of the second row were not measured apart.
+
 ## Listings
 
 Asking each of N nodes for a whole page costs N pages. Keys are hashed, so a node holds close to its share of any page. The first

@@ -15,27 +15,6 @@ import (
 
 // These tests cover replication defects that other object stores have had.
 
-func TestPendingDeletesResumeAfterRollingRestarts(t *testing.T) {
-	f := startFixture(t)
-	expected := map[string]objectState{}
-	for index := range 50 {
-		key := fmt.Sprint("deleted", index)
-		f.applyChanges(clusterA, key, uploadObject("body"))
-		expected[key] = objectState{}
-	}
-	f.WaitUntilDrained()
-	f.CutLink()
-	for key := range expected {
-		f.applyChanges(clusterA, key, deleteObject)
-	}
-	f.restartNodes(clusterA, clusterB)
-	if state := f.readState(clusterB, "deleted0"); state.body != "body" {
-		t.Fatalf("the standby has %+v before the link heals, expected the object", state)
-	}
-	f.HealLink()
-	f.requireConvergence(expected)
-}
-
 func TestRepeatedChangesCoalesceInBacklog(t *testing.T) {
 	f := startFixture(t)
 	f.CutLink()

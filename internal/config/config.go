@@ -25,8 +25,9 @@ type File struct {
 	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
 	CertificateDirectory string    `toml:"certificate_directory"`
 	AutomaticFailover    bool      `toml:"automatic_failover"`
-	SegmentSize          int       `toml:"segment_size,omitempty"`  // In bytes; zero selects the log's default.
-	ReserveBytes         uint64    `toml:"reserve_bytes,omitempty"` // Zero selects the log's default.
+	SegmentSize          int       `toml:"segment_size,omitempty"`       // In bytes; zero selects the log's default.
+	IndexMemoryBytes     int       `toml:"index_memory_bytes,omitempty"` // Zero selects the row store's default.
+	ReserveBytes         uint64    `toml:"reserve_bytes,omitempty"`      // Zero selects the log's default.
 
 	Root    Credentials `toml:"root" comment:"The first S3 user. Read at the first start only."`
 	S3      S3          `toml:"s3"`

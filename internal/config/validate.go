@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	minSegmentSize = 64 << 10
-	maxSegmentSize = 1 << 30
+	minSegmentSize      = 64 << 10
+	maxSegmentSize      = 1 << 30
+	minIndexMemoryBytes = 16 << 20
+	// maxIndexMemoryBytes keeps a memtable below Pebble's limit of 4 GiB.
+	maxIndexMemoryBytes = 16 << 30
 	// MinFailureDomains is the number of failure domains that a cluster needs for three replicas.
 	MinFailureDomains = 3
 
@@ -32,6 +35,8 @@ func (f *File) Validate() error {
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, maxShardCount)
 	case f.SegmentSize != 0 && (f.SegmentSize < minSegmentSize || f.SegmentSize > maxSegmentSize):
 		return fmt.Errorf("segment_size is %d, expected %d to %d", f.SegmentSize, minSegmentSize, maxSegmentSize)
+	case f.IndexMemoryBytes != 0 && (f.IndexMemoryBytes < minIndexMemoryBytes || f.IndexMemoryBytes > maxIndexMemoryBytes):
+		return fmt.Errorf("index_memory_bytes is %d, expected %d to %d", f.IndexMemoryBytes, minIndexMemoryBytes, maxIndexMemoryBytes)
 	case f.DataDirectory == "":
 		return errors.New("data_directory is empty")
 	case f.Root.AccessKey == "":

@@ -45,6 +45,7 @@ func (o *Options) getIdentity() identity {
 func (o *Options) applyDefaults() (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP

@@ -1,0 +1,50 @@
+# The drain on separate machines
+
+The current figures are in docs/performance-separate-machines.md. This is how they were reached. Every figure is one run.
+
+## The first full run: 324 s
+
+At 12c74fc, on 2 x 40 machines of 4 cores, 20 million changes drained in 323.6 s with no violation. The pacer stayed at its floor of
+1,000 units a second and node, and the write p99 still rose from 57 to 124 ms.
+
+The machines explain the baseline. A round trip inside a site takes 2.5 to 3 ms idle and 6 to 9 ms under this load. A node moved
+about 9,500 packets a second each way, for which its user-space tunnel took one core, as much as the node itself, and 10 to 14% of the CPU was stolen.
+Two thirds of those packets are, by count, the two hops from client to gateway to leader, which batching cannot remove at 50 requests a second per peer.
+
+## Batch size
+
+A batch of 128 offers with 4 KiB bodies is 450 KB, which the leader sends to two followers ahead of users' writes. During one drain
+on 2 x 5 machines of 4 cores, an experimental build pinned the rate and switched the batch length every 6 s. The baseline p99 was 35 ms.
+Cells are the median per-second write p99 of each period, rounded.
+
+| Units a second and node | 128 offers | 16 to 32 offers |
+|---|---|---|
+| 2,000 | 65, 60, 65 ms | 55, 55, 55 ms |
+| 4,000 | 150, 95 ms | 70, 85 ms |
+| 6,000 | 400, 250 ms | 120, 150 ms |
+
+A batch now ends at 96 KiB of bodies, with 16 in flight (2723247). That leaves 1 KiB bodies nearly unchanged.
+
+## What the changes gave together
+
+Shorter batches, leader leases for reads (66f1592), the new pacing rule (407ab7a) and 8-core machines took the drain from 324 to 111 s.
+They were not measured one by one at full size. `settings --min-drain-rate` (3ca6759) lets an operator choose the other end of the trade-off: 58 s, with twice the write p99.
+
+## Wrong guesses
+
+- **The pacer can always find a rate within the gates.** On 2 x 5 machines of 8 cores the write p99 was about 39 ms at 2,100 objects a
+  second and node and about 40 ms at 5,100, against 28 ms before. Much of the cost is a step. At 2 x 40 it does grow with the rate.
+- **Writes wait for fsync.** Reads hardly slow down during a drain and writes do, which suggested the disk. A probe on all 40 receiving
+  machines had an fsync p99 of 0.5 to 6 ms before the drain and 1 to 7 ms during the fastest one. What remains is the Raft lane and the
+  apply loop, which users' writes share with merges. That was not profiled.
+- **Memory does not depend on the object count.** Near 5 million records a node the key filter no longer fitted its share of 192 MiB,
+  and the insert rate of 2 x 20 nodes fell from 140,000 to about 55,000 a second. With 16,000 closed-loop clients, one request was then refused for 10 s,
+  which ended the run. A restart with `index_memory_bytes` at 2 GiB, and half as many clients, gave 100,000 a second.
+
+## Seen once and not explained
+
+- After a power loss of the whole primary with a saturated 80 Mbit/s link (92be912), a quarter of the requests timed out for 18 s
+  although every shard had a leader after 4 s. No answer was wrong. A repeat recovered in 4 s.
+- One fresh deployment never reported all shards of `b`. Its logs were not kept. Three staggered starts on one machine did not
+  reproduce it. The script that restarted nodes was later seen to start one before its predecessor had released the port, which would explain it.
+- 8,192 closed-loop clients with real sizes overloaded 40 nodes while a backlog was built, and 15,071 writes ended with a timeout or status 500, not with `SlowDown`.

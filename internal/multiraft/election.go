@@ -51,3 +51,12 @@ func (r *replica) breakElectionTie(from topology.NodeID, message *raftpb.Message
 		return false
 	}
 }
+
+// campaignIfPreferred saves the election timeout at startup. With PreVote it
+// cannot disturb a live leader.
+func (r *replica) campaignIfPreferred() {
+	isPreferred := len(r.desiredVoters) > 0 && r.desiredVoters[0] == r.self
+	if isPreferred && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
+		_ = r.node.Campaign() // Raft has no error for a campaign.
+	}
+}

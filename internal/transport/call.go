@@ -66,16 +66,8 @@ func (c *StartedCall) Wait(ctx context.Context, timeout time.Duration) ([]byte, 
 // Cancel ends the call and discards its reply. The request may still take effect.
 func (c *StartedCall) Cancel() { c.handle.table.remove(c.handle.id) }
 
-// CallWithTimeout is Call without the cost of a context and a timer. It returns
-// ErrTimeout at most 100 ms after timeout has elapsed.
-func (t *Transport) CallWithTimeout(to topology.NodeID, lane Lane, method Method, timeout time.Duration, parts ...[]byte) ([]byte, error) {
-	results := make(chan callResult, 1)
-	t.CallAsync(to, lane, method, timeout, sendResultTo(results), parts...)
-	result := <-results
-	return result.payload, result.err
-}
-
-// CallAsync is CallWithTimeout with a callback. done runs exactly once, possibly
+// CallAsync is Call with a callback, and without the cost of a context and a timer. It
+// reports ErrTimeout at most 100 ms after timeout has elapsed. done runs exactly once, possibly
 // before CallAsync returns, and must not block.
 func (t *Transport) CallAsync(to topology.NodeID, lane Lane, method Method, timeout time.Duration, done func(reply []byte, err error), parts ...[]byte) {
 	if _, err := t.submit(to, lane, method, pendingCall{done: done, deadline: time.Now().Add(timeout)}, parts); err != nil {

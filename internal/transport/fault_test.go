@@ -119,7 +119,7 @@ func TestWitnessRelaysOnlyControlTraffic(t *testing.T) {
 		caller.Send(b0, transport.LaneControl, methodIgnore)
 		time.Sleep(700 * time.Millisecond)
 		for range 100 {
-			origin, err := caller.CallWithTimeout(b0, transport.LaneControl, methodIdentify, time.Millisecond)
+			origin, err := callWithTimeout(caller, b0, transport.LaneControl, methodIdentify, time.Millisecond)
 			if err != nil || string(origin) != "a0" {
 				t.Fatalf("relayed call returned %q and %v, expected a0", origin, err)
 			}

@@ -56,6 +56,17 @@ func callEcho(from *transport.Transport, to topology.NodeID, lane transport.Lane
 	return err
 }
 
+// callWithTimeout waits for the result of CallAsync.
+func callWithTimeout(caller *transport.Transport, to topology.NodeID, lane transport.Lane, method transport.Method, timeout time.Duration) (reply []byte, err error) {
+	done := make(chan struct{})
+	caller.CallAsync(to, lane, method, timeout, func(payload []byte, failure error) {
+		reply, err = payload, failure
+		close(done)
+	})
+	<-done
+	return reply, err
+}
+
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -207,7 +218,7 @@ func TestTimeouts(t *testing.T) {
 		})
 		for _, to := range []topology.NodeID{a0, a1} {
 			start := time.Now()
-			_, err := caller.CallWithTimeout(to, transport.LaneRequest, methodIgnore, 250*time.Millisecond)
+			_, err := callWithTimeout(caller, to, transport.LaneRequest, methodIgnore, 250*time.Millisecond)
 			requireErrorIs(t, err, transport.ErrTimeout)
 			requireElapsedAtMost(t, start, 350*time.Millisecond)
 		}

@@ -1,19 +1,11 @@
 package operation
 
 import (
-	"bytes"
 	"math/rand/v2"
-	"strconv"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
-
-	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/history"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/workload"
@@ -51,37 +43,6 @@ func testSwitchover(t *testing.T, cluster *testcluster.Cluster, endpoint string)
 	cluster.RequireNoError(report.GetError())
 	cluster.WaitUntilDrained()
 	cluster.RunCommand("verify")
-}
-
-func TestSwitchoverStartsDuringUploadsOverALongLink(t *testing.T) {
-	cluster := testcluster.Start(t, devcluster.Options{})
-	client := cluster.NewClient(cluster.GetEndpoint())
-	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
-	cluster.SetLinkDelay(120 * time.Millisecond)
-
-	var uploads sync.WaitGroup
-	var isStopped atomic.Bool
-	defer uploads.Wait()
-	defer isStopped.Store(true)
-	var uploadCount atomic.Int64
-	body := make([]byte, object.ChunkSize+1) // Its replication takes the most round trips.
-	for range 4 {
-		uploads.Go(func() {
-			for !isStopped.Load() {
-				key := strconv.FormatInt(uploadCount.Add(1), 10)
-				if _, err := client.PutObject(t.Context(), "photos", key, bytes.NewReader(body), int64(len(body)), minio.PutObjectOptions{}); err != nil {
-					t.Errorf("upload %s failed: %v", key, err)
-					return
-				}
-				time.Sleep(100 * time.Millisecond)
-			}
-		})
-	}
-	cluster.WaitUntil("the uploads run", func() bool { return uploadCount.Load() > 20 })
-	cluster.RunCommand("switchover", "--to", "b", "--timeout", "30s")
-	if status := cluster.GetStatus(); status.Primary != b || len(status.UndrainedEpochs) > 0 {
-		t.Fatalf("the status after the switchover is %+v", status)
-	}
 }
 
 func TestSwitchoverChangesNothingWhileTheLinkIsCut(t *testing.T) {

@@ -8,6 +8,9 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// minVoterCount is the size below which no membership change shrinks a group.
+const minVoterCount = 3
+
 // membership is an immutable Raft configuration. Both lists are sorted.
 type membership struct {
 	voters   []topology.NodeID
@@ -72,8 +75,8 @@ func (r *replica) isLeaving() bool { return !slices.Contains(r.desiredVoters, r.
 
 // planMembershipChange returns one single-node change from current toward
 // desired. A node joins as a learner and is promoted once it has caught up. A
-// voter is removed only when there is one too many, and only if a quorum of the
-// rest has caught up. The leader never removes itself.
+// voter is removed only when there is one too many or its successor is ready, and
+// only if a quorum of the rest has caught up. The leader never removes itself.
 func planMembershipChange(current membership, desired []topology.NodeID, leader topology.NodeID,
 	isCaughtUp func(topology.NodeID) bool,
 ) (raftpb.ConfChange, bool) {
@@ -85,12 +88,19 @@ func planMembershipChange(current membership, desired []topology.NodeID, leader 
 			return newChange(raftpb.ConfChangeRemoveNode, node)
 		}
 	}
-	if node, found := findRemovableVoter(current.voters, desired, leader, isCaughtUp); found {
-		return newChange(raftpb.ConfChangeRemoveNode, node)
+	outgoing, isRemovable := findRemovableVoter(current.voters, desired, leader, isCaughtUp)
+	if isRemovable && len(current.voters) > len(desired) {
+		return newChange(raftpb.ConfChangeRemoveNode, outgoing)
 	}
+	// A sixth control voter would raise the quorum to four, with three votes in one site. So a lost
+	// voter leaves before its successor is promoted. A shard never has fewer than three voters.
+	removesFirst := isRemovable && !isCaughtUp(outgoing) && len(current.voters) == len(desired) && len(desired) > minVoterCount
 	for _, node := range desired {
 		isLearner := slices.Contains(current.learners, node)
 		if isLearner && isCaughtUp(node) {
+			if removesFirst {
+				return newChange(raftpb.ConfChangeRemoveNode, outgoing)
+			}
 			return newChange(raftpb.ConfChangeAddNode, node)
 		}
 		if !isLearner && !current.isVoter(node) {
@@ -104,9 +114,6 @@ func planMembershipChange(current membership, desired []topology.NodeID, leader 
 func findRemovableVoter(voters, desired []topology.NodeID, leader topology.NodeID,
 	isCaughtUp func(topology.NodeID) bool,
 ) (topology.NodeID, bool) {
-	if len(voters) <= len(desired) {
-		return 0, false
-	}
 	var removable topology.NodeID
 	caughtUpCount := 0
 	for _, node := range voters {

@@ -193,7 +193,8 @@ func (c *Client) handleExchange(_ context.Context, from topology.NodeID, request
 	}
 	configuration := c.GetConfiguration()
 	response := exchangeMessage{Revision: configuration.Revision}
-	if configuration.Revision > request.Revision {
+	// A retired node's own copy is redacted, and a member that adopted it would lose every access key.
+	if configuration.Revision > request.Revision && (!configuration.IsRetired(c.self) || configuration.IsRetired(from)) {
 		response.Configuration = configuration.redactFor(from)
 	}
 	return response, nil

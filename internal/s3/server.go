@@ -144,19 +144,21 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // findCredential refreshes the configuration before it calls a key unknown,
 // so that a new key works on every node at once.
-func (s *Server) findCredential(accessKeyID string) (auth.Credential, error) {
-	key := s.control.GetConfiguration().AccessKeys[accessKeyID]
-	if key == nil {
-		configuration, err := s.control.Refresh(s.ctx)
-		if err != nil {
+func (s *Server) findCredential(accessKeyID string) (_ auth.Credential, err error) {
+	configuration := s.control.GetConfiguration()
+	if configuration.AccessKeys[accessKeyID] == nil && !configuration.IsRetired(s.options.Node) {
+		if configuration, err = s.control.Refresh(s.ctx); err != nil {
 			return auth.Credential{}, err
 		}
-		if key = configuration.AccessKeys[accessKeyID]; key == nil {
-			// The ID is not quoted, because it may be a misplaced secret.
-			return auth.Credential{}, s3error.New(s3error.InvalidAccessKeyID, "The access key ID does not exist or has been revoked.")
-		}
 	}
-	return auth.Credential{User: key.User, Secret: string(key.Secret)}, nil
+	switch key := configuration.AccessKeys[accessKeyID]; {
+	case key != nil:
+		return auth.Credential{User: key.User, Secret: string(key.Secret)}, nil
+	case configuration.IsRetired(s.options.Node): // Its configuration is redacted, so the key may be valid.
+		return auth.Credential{}, s3error.New(s3error.ServiceUnavailable, "Node %s was removed from the deployment.", s.options.Node)
+	default: // The ID is not quoted, because it may be a misplaced secret.
+		return auth.Credential{}, s3error.New(s3error.InvalidAccessKeyID, "The access key ID does not exist or has been revoked.")
+	}
 }
 
 type discardLogger struct{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // All durations in these tests are virtual.
@@ -307,6 +308,31 @@ func TestStartingNodeFindsTheNewGroupWithoutItsLeader(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		d.startNodes(lost...)
 		expectRefusal(t, d.getNode(a, 0))
+	})
+}
+
+func TestMemberNeverAdoptsTheConfigurationOfARetiredNode(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		member, retired := topology.NewNodeID(b, testNodeCount-2), topology.NewNodeID(b, testNodeCount-1)
+		d.stopNodes(retired)
+		requireNoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{retired}))
+		d.waitUntil("the node is retired", func(c *control.Configuration) bool { return c.IsRetired(retired) })
+		d.startNodes(retired)
+		time.Sleep(time.Second)
+
+		// The member has missed the removal, and asks the retired node before it exits.
+		d.stopNodes(member)
+		network, err := transport.New(d.network.NewOptions(member))
+		requireNoError(t, err)
+		defer network.Close()
+		network.SetNodes(d.initial.Nodes)
+		stale := control.NewRemote(network, d.initial, time.Now)
+		if answered := stale.Exchange(t.Context(), []topology.NodeID{retired}, nil); len(answered) != 1 {
+			t.Fatalf("node %s did not answer", retired)
+		}
+		if count := len(stale.GetConfiguration().AccessKeys); count != 1 {
+			t.Errorf("node %s has %d access keys, expected 1", member, count)
+		}
 	})
 }
 

@@ -18,9 +18,8 @@ const (
 	targetQueueDelay = 50 * time.Millisecond
 	// One sample changes the size by at most these factors.
 	maxWindowGrowth, maxWindowShrink = 1.25, 0.7
-	// baseRoundTripDrift is added to the base with each sample, so that the window
-	// recovers when the route becomes longer.
-	baseRoundTripDrift = 10 * time.Microsecond
+	// baseRiseDivisor is the number of samples over which the base follows a longer route.
+	baseRiseDivisor = 32
 )
 
 // contentWindow limits the body bytes that a node has in flight to the other
@@ -30,7 +29,7 @@ type contentWindow struct {
 	mutex         sync.Mutex
 	size          float64
 	inFlight      int64
-	baseRoundTrip time.Duration // The shortest seen.
+	baseRoundTrip time.Duration // Without a queue.
 	waiters       [shard.PriorityCount][]*windowWaiter
 }
 
@@ -76,7 +75,10 @@ func (c *contentWindow) release(byteCount int64) {
 func (c *contentWindow) observeRoundTrip(roundTrip time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.baseRoundTrip = min(c.baseRoundTrip+baseRoundTripDrift, roundTrip)
+	if c.inFlight == 0 || c.size == minWindowSize { // Sending less would not shorten the round trip.
+		c.baseRoundTrip += (roundTrip - c.baseRoundTrip) / baseRiseDivisor
+	}
+	c.baseRoundTrip = min(c.baseRoundTrip, roundTrip)
 	factor := min(max(float64(c.baseRoundTrip+targetQueueDelay)/float64(roundTrip+1), maxWindowShrink), maxWindowGrowth)
 	if factor < 1 || c.isFullLocked() { // Only a window that is in use may grow.
 		c.size = min(max(c.size*factor, minWindowSize), maxWindowSize)

@@ -59,3 +59,15 @@ func TestWindowFillsLinkWithShortQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestWindowRecoversOnLongerRoute(t *testing.T) {
+	window := newContentWindow()
+	window.observeRoundTrip(time.Millisecond)
+	window.inFlight = maxWindowSize
+	for range 300 {
+		window.observeRoundTrip(120 * time.Millisecond)
+	}
+	if window.size < 10*minWindowSize {
+		t.Errorf("size = %.0f on an uncongested link, expected at least %d", window.size, 10*minWindowSize)
+	}
+}

@@ -66,6 +66,16 @@ func TestMembershipChangesFailNoRequest(t *testing.T) {
 	cluster.FailOver(b)
 }
 
+// The checker counts a 403, which clients do not retry, as a violation.
+func TestRemovedNodeDeniesNoValidKeyWhileItStops(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 4})
+	load := startLoad(t, cluster, cluster.NewDriver(a), nil, func(random *rand.Rand) (topology.Site, int) { return a, random.IntN(4) })
+	cluster.RunCommand("node", "remove", "a3")
+	cluster.WaitUntil("the removed node has stopped", func() bool { return cluster.GetPID(topology.NewNodeID(a, 3)) == 0 })
+	load.finish()
+	cluster.CheckHistory(load.Driver)
+}
+
 func TestLostNodeIsReplacedAutomatically(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 4})
 	load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeToLastNode)

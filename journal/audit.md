@@ -82,3 +82,50 @@ All are fixed. Only the first showed in recorded traffic. Findings 2 to 5 came f
 A switchover with a round trip of 120 ms and continuous uploads did not start within 20 s, because the lag stayed above 400 ms. It
 changed nothing and said so; `docs/operations.md` now mentions it. No defect was found in merging, the dirty list, tombstone
 collection, epoch leases, the row cache, the key filter, compaction or import.
+
+## Closing audit
+
+A second model-run audit, by a model that had written none of the code, repeated the check after the last changes. It read the
+product changes since f992d8a, and also the local-replica reads and the copy's reused MD5. That reading found no defect. The chaos
+runs found two, and tracing the first led to a third. The same model wrote the three fixes, and nobody else has reviewed them.
+
+| Promise | Check |
+|---|---|
+| P1 to P4; 4xx and 503 have no effect; an unknown outcome applies at most once | The recorder and checker above, and 200 chaos runs |
+| A drain under load, a delete that races an upload, two failovers with skewed clocks | The recorder's scenarios, with backlogs of thousands of changes |
+| Conditional writes; no bucket with an acknowledged upload is deleted | Chaos runs |
+| Old, empty and corrupt disks; automatic and forced failover; switchover | Both |
+| Node replacement, rebuild, and recovery within a minute of the last fault | Chaos runs |
+| Never wrong bytes, also from a local replica; a copy's ETag | The body check below |
+| A stale node serves no deleted bucket; `verify --repair` undoes no deletion; overload refusals have no effect | Code review only |
+
+| Commit | Check | Requests | Acknowledged writes | Unknown outcomes | Result |
+|---|---|---|---|---|---|
+| 4760ffb | Recorder, 2 x 3 nodes | 546,521 | 100,437 | 250 | No violation |
+| 4760ffb | Chaos, seeds 3000 to 3199 | 2,831,267 | 351,973 | 1,430 | **198 of 200 passed**: findings 7 and 9 |
+| aced2d9 | Recorder, 2 x 3 nodes | 542,944 | 106,098 | 255 | No violation |
+| aced2d9 | Chaos, the same seeds | 3,063,869 | 430,811 | 1,346 | 200 of 200 passed |
+| c2545d2 | Recorder, 2 x 3 nodes, another fault order | 787,077 | 163,828 | 240 | No violation |
+
+aced2d9 has the fixes, and also passed 24 seeds of the simulation. c2545d2 adds only a change to the content window's base round trip.
+A seed does not fix the interleaving, so the evidence for the fixes is their tests, not the second chaos series.
+
+**The body check.** The recorder sends no body between 64 KiB and 1 MiB, no range and no copy, so it misses most of the local-replica
+path. A separate client replaced four objects of 64 KiB to 2 MiB continuously on 2 x 4 nodes, while nodes were paused, killed,
+corrupted and wiped. At aced2d9 it checked the bytes, ETag and freshness of 15,270 whole, ranged and aborted downloads, among them
+those of 913 copies, and found no violation. Its first version missed a planted early reuse of the read buffer, because loopback
+sockets absorb a whole body. With small socket buffers and slow readers, it reported 68 wrong bodies for that defect.
+
+7. **A removed node answered 403 to valid keys while it shut down** (seed 3033). The fix for finding 3 gives it a configuration without
+   access keys. The chaos record lacks the status code, so it was reproduced: 37 answers of 403 in one removal, and none after the
+   fix. The node now answers 503. The regression test depends on timing: without the fix, it failed in one run and passed in another.
+8. **A member could adopt that configuration,** if it had missed the removal and asked the removed node before it exited. It then had
+   no access key. A removed node now passes its configuration only to other removed nodes. The test failed before the fix.
+9. **The loss of the standby could take the control group's quorum** (seed 3198). After a rebuild, a vote moved by promotion and then
+   removal, which made six voters with three in `b`. A second loss of `b` in those 300 ms left three of six, and writes stopped. The
+   checker found no wrong answer, but could not read the final state. An unresponsive voter is now removed before its successor is
+   promoted. The test failed before the fix. **The move of a running node's vote still has that window.** Removing it first would
+   only expose the other cluster instead, so closing it needs joint consensus. `docs/guarantees.md` states the limit.
+
+Not exercised: backlogs of millions, separate machines, the time limits in `docs/operations.md`, clock rates, key revocation, full
+disks, sustained overload, and power loss outside the simulation.

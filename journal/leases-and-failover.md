@@ -26,6 +26,13 @@ for commands. The first version remembered only successful requests, so a delaye
 are now remembered too. It also asked all voters for a newer configuration between two failed renewals, which a paused voter could stretch by a
 second. That now runs beside the next renewal. Both were found by reading.
 
+**Requests wait longer for a lease while a quorum of the voters answers.** The first rule was a flat 2 s from the start of the lapse. For a
+running node that is 4.5 s from its last renewal, but a node that has just started holds no lease, so it had only the 2 s, and one control
+election takes 1 to 2 s. A process test hit it: the control leader restarted, its successor was killed 19 ms after its election, and the
+restarted node refused a write 2 s after its start. That sequence failed 5 of 20 runs in virtual time, and 0 of 200 afterwards. A longer flat
+timeout would also hold every request on an isolated node, reads included. The node already asks all voters for their configuration after each
+failed renewal, so their answers tell the two cases apart at no cost. The wait is capped at 8 s, because a quorum can answer and still elect nobody.
+
 **Not taken:** activating at once when the leader has heard nothing from the primary for a lease. It would save 2.75 s of an automatic failover, but
 adds a second safety argument for a target that is met without it.
 

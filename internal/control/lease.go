@@ -14,6 +14,9 @@ const (
 	// lapseTimeout is how long requests wait for a lease that should come. It
 	// runs from the start of the lapse, so an isolated node soon refuses at once.
 	lapseTimeout = 2 * time.Second
+	// electionLapseTimeout replaces lapseTimeout while the node reaches a quorum of the
+	// control voters. It covers four elections in a row, each of up to 2 s.
+	electionLapseTimeout = 8 * time.Second
 	// SwitchoverTimeout bounds a switchover from its pending epoch to its activation or abort.
 	SwitchoverTimeout = 5 * time.Second
 	// ForwardingPeriod is how long the old primary forwards requests after a
@@ -57,6 +60,7 @@ type leaseState struct {
 
 	leaseEpoch object.Epoch
 	expiresAt  time.Time
+	lapseAt    time.Time     // expiresAt, or when the node became eligible if that is later.
 	waitUntil  time.Time     // Requests wait for a lease until then.
 	changed    chan struct{} // Closed when the state is replaced.
 }
@@ -112,7 +116,7 @@ func (c *Client) setLeaseConfiguration(configuration *Configuration) {
 		}
 		switch {
 		case state.isEligible && (isNewEpoch || !wasEligible):
-			state.eligibleSince, state.waitUntil = configuration.Revision, now.Add(lapseTimeout)
+			state.eligibleSince, state.lapseAt, state.waitUntil = configuration.Revision, now, now.Add(lapseTimeout)
 		case configuration.IsSwitchingOver() && (isNewEpoch || !previous.IsSwitchingOver()):
 			state.waitUntil = now.Add(SwitchoverTimeout + lapseTimeout)
 		}

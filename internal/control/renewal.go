@@ -16,6 +16,8 @@ const (
 	LeaseExpiry = LeaseDuration + LeaseDuration/10
 	// RenewalInterval is the time between a node's renewals.
 	RenewalInterval = 250 * time.Millisecond
+	// renewalTimeout bounds one renewal, including the search for the leader.
+	renewalTimeout = LeaseDuration / 2
 )
 
 // renewLeases renews the lease until ctx ends. Nodes that get no lease renew
@@ -23,7 +25,7 @@ const (
 func (c *Client) renewLeases(ctx context.Context) {
 	// A forced failover may have replaced the control group that this node
 	// knows, and that group may still have a quorum.
-	c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+	c.probeVoters(ctx)
 
 	ticker := time.NewTicker(RenewalInterval)
 	defer ticker.Stop()
@@ -33,13 +35,13 @@ func (c *Client) renewLeases(ctx context.Context) {
 		if areMarksConfirmed {
 			request.Marks = c.replicas.GetMarks()
 		}
-		attempt, cancel := context.WithTimeout(ctx, LeaseDuration/2)
+		attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
 		response, sentAt, err := c.read(attempt, request)
 		cancel()
 		if err != nil {
 			c.renewalFailureCount.Add(1)
 			// The voters may have changed. A silent one must not delay the next renewal.
-			c.goroutines.Go(func() { c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil) })
+			c.goroutines.Go(func() { c.probeVoters(ctx) })
 			continue
 		}
 		c.renewalCount.Add(1)
@@ -56,13 +58,30 @@ func (c *Client) renewLeases(ctx context.Context) {
 	}
 }
 
+// probeVoters adopts the newest Configuration of the control voters. If a quorum answers, the
+// node is not isolated and lacks only a leader, so requests keep waiting for the lease.
+func (c *Client) probeVoters(ctx context.Context) {
+	answered := c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+	voters := c.GetConfiguration().Voters
+	if silent := subtractNodes(voters, answered); 2*len(silent) >= len(voters) {
+		return
+	}
+	c.updateLease(func(state *leaseState) {
+		// The next probe ends within renewalTimeout + exchangeTimeout, which is less than LeaseDuration.
+		timeout := min(LeaseDuration, time.Until(state.lapseAt.Add(electionLapseTimeout)))
+		if state.isEligible && timeout > time.Until(state.waitUntil) {
+			state.waitUntil = time.Now().Add(timeout)
+		}
+	})
+}
+
 // extendLease records a linearizable read that was sent at sentAt and returned
 // revision. If the node already knows a later revision, it renews again.
 func (c *Client) extendLease(revision uint64, sentAt time.Time) {
 	c.updateLease(func(state *leaseState) {
 		if revision >= state.eligibleSince && state.isEligible {
 			state.leaseEpoch, state.expiresAt = state.configuration.Epoch, sentAt.Add(LeaseDuration)
-			state.waitUntil = state.expiresAt.Add(lapseTimeout)
+			state.lapseAt, state.waitUntil = state.expiresAt, state.expiresAt.Add(lapseTimeout)
 		} else if state.isEligible {
 			wait.Notify(c.renewNow)
 		}

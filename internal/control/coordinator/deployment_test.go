@@ -48,6 +48,7 @@ type deployment struct {
 type testNode struct {
 	*control.Client
 	transport *transport.Transport
+	host      *multiraft.Host
 	stop      func()
 }
 
@@ -151,7 +152,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 			localReplicas{host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
 		}
 	})
-	return &testNode{Client: client, transport: network, stop: func() {
+	return &testNode{Client: client, transport: network, host: host, stop: func() {
 		stopLogging()
 		logging.Wait()
 		err := network.Close()
@@ -175,6 +176,18 @@ func (d *deployment) getNode(site topology.Site, index int) *testNode {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.running[topology.NewNodeID(site, index)]
+}
+
+// findControlLeader returns 0 if no running node leads the control group.
+func (d *deployment) findControlLeader() topology.NodeID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id, node := range d.running {
+		if group := node.host.GetGroup(node.GetConfiguration().GetControlGroup()); group != nil && group.GetStatus().IsLeader {
+			return id
+		}
+	}
+	return 0
 }
 
 // cutSites discards the traffic between one site and the others, in both directions.
@@ -228,15 +241,15 @@ func (d *deployment) waitUntilSettled() *control.Configuration {
 	return configuration
 }
 
-// watchWrites admits and confirms writes on the nodes of site until the
-// returned function is called, which reports the longest wait. A refusal fails the test.
-func (d *deployment) watchWrites(site topology.Site) func() time.Duration {
+// watchWrites admits and confirms writes on the nodes of site with the given indexes, by default all,
+// until the returned function is called, which reports the longest wait. A refusal fails the test.
+func (d *deployment) watchWrites(site topology.Site, indexes ...int) func() time.Duration {
 	ctx, cancel := context.WithCancel(d.t.Context())
 	var writers sync.WaitGroup
 	longestWaits := make([]time.Duration, testNodeCount)
 	for index := range longestWaits {
 		node := d.getNode(site, index)
-		if node == nil {
+		if node == nil || len(indexes) > 0 && !slices.Contains(indexes, index) {
 			continue
 		}
 		writers.Go(func() {

@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// leaseHolder is a node of the primary that has no control vote.
+var leaseHolder = topology.NewNodeID(a, testNodeCount-1)
+
+// preventElections cuts the voters from each other. The other nodes still reach all of them.
+func (d *deployment) preventElections() {
+	for _, from := range d.initial.Voters {
+		for _, to := range d.initial.Voters {
+			if from != to {
+				d.network.Cut(from, to)
+			}
+		}
+	}
+}
+
+// restartNode returns the new instance of a node, which holds no lease yet.
+func (d *deployment) restartNode(id topology.NodeID) *testNode {
+	d.stopNodes(id)
+	d.startNodes(id)
+	return d.getNode(id.GetSite(), id.GetIndex())
+}
+
+func TestWritesWaitForASlowControlElection(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(_ *testing.T, d *deployment) {
+		d.preventElections()
+		d.restartNode(leaseHolder)
+		stopWrites := d.watchWrites(a, testNodeCount-2, testNodeCount-1)
+		time.Sleep(5 * time.Second)
+		d.network.Heal()
+		time.Sleep(5 * time.Second)
+		stopWrites()
+	})
+}
+
+func TestRestartedLeaderWaitsThroughTheLossOfItsSuccessor(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(_ *testing.T, d *deployment) {
+		first := topology.NewNodeID(a, 0)
+		d.restartNode(first)
+		stopWrites := d.watchWrites(a, 0)
+		// The successor stops before the restarted node has found it.
+		var successor topology.NodeID
+		for successor == 0 {
+			time.Sleep(time.Millisecond)
+			successor = d.findControlLeader()
+		}
+		if successor != first {
+			d.stopNodes(successor)
+		}
+		time.Sleep(10 * time.Second)
+		stopWrites()
+	})
+}
+
+func TestWritesAreRefusedWhenNoControlLeaderIsElected(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		d.preventElections()
+		node, start := d.restartNode(leaseHolder), time.Now()
+		expectRefusal(t, node)
+		expectWithin(t, "the first refusal", time.Since(start), 10*time.Second)
+
+		time.Sleep(5 * time.Second)
+		start = time.Now()
+		expectRefusal(t, node)
+		expectWithin(t, "a later refusal", time.Since(start), 0)
+	})
+}
+
+func TestIsolatedNodeDoesNotWaitForAnElection(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		d.cutSites(a, b, witness)
+		node, start := d.restartNode(leaseHolder), time.Now()
+		expectRefusal(t, node)
+		expectWithin(t, "the refusal", time.Since(start), 2*time.Second)
+	})
+}

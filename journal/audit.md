@@ -124,8 +124,8 @@ sockets absorb a whole body. With small socket buffers and slow readers, it repo
 9. **The loss of the standby could take the control group's quorum** (seed 3198). After a rebuild, a vote moved by promotion and then
    removal, which made six voters with three in `b`. A second loss of `b` in those 300 ms left three of six, and writes stopped. The
    checker found no wrong answer, but could not read the final state. An unresponsive voter is now removed before its successor is
-   promoted. The test failed before the fix. **The move of a running node's vote still has that window.** Removing it first would
-   only expose the other cluster instead, so closing it needs joint consensus. `docs/guarantees.md` states the limit.
+   promoted. The test failed before the fix. **The move of a running node's vote still had that window.** Removing it first would
+   only expose the other cluster instead, so closing it needed [joint consensus](joint-consensus.md).
 
 Not exercised: backlogs of millions, separate machines, the time limits in `docs/operations.md`, clock rates, key revocation, full
 disks, sustained overload, and power loss outside the simulation.

@@ -24,7 +24,7 @@ type appliedState struct {
 
 func (s appliedState) encode() []byte {
 	value := appendUvarints(nil, s.entry.Term, s.entry.Index)
-	return appendNodes(appendNodes(value, s.membership.voters), s.membership.learners)
+	return appendMembership(value, s.membership)
 }
 
 func (s appliedState) toSnapshot() raftpb.Snapshot {
@@ -41,7 +41,7 @@ func loadAppliedState(rows rowReader) (state appliedState, found bool, err error
 		return appliedState{}, false, err
 	}
 	input := decoder{remaining: row.Value}
-	state = appliedState{entry: input.readEntryID(), membership: membership{voters: input.readNodes(), learners: input.readNodes()}}
+	state = appliedState{entry: input.readEntryID(), membership: input.readMembership()}
 	if input.err != nil {
 		return appliedState{}, false, fmt.Errorf("decode the applied state: %w", input.err)
 	}
@@ -179,8 +179,8 @@ func (a *applier) applyEntries(task applyTask) error {
 }
 
 // decodeEntries fills commands, advances applied and returns the membership changes.
-func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChange, error) {
-	var changes []raftpb.ConfChange
+func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChangeV2, error) {
+	var changes []raftpb.ConfChangeV2
 	for index := range entries {
 		entry := &entries[index]
 		data, err := entry.loadData(a.replica.group.host.options.Log)
@@ -189,8 +189,8 @@ func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChange, 
 		}
 		a.applied.entry = EntryID{Term: entry.term, Index: entry.index}
 		a.unreportedBytes += len(data)
-		if entry.entryType == raftpb.EntryConfChange {
-			var change raftpb.ConfChange
+		if entry.entryType == raftpb.EntryConfChangeV2 {
+			var change raftpb.ConfChangeV2
 			if err := change.Unmarshal(data); err != nil {
 				return nil, err
 			}
@@ -233,7 +233,7 @@ func (a *applier) commitBatch() error {
 }
 
 // report tells the Raft loop what was applied, and wakes it only if it may be waiting for that.
-func (a *applier) report(task applyTask, changes []raftpb.ConfChange) {
+func (a *applier) report(task applyTask, changes []raftpb.ConfChangeV2) {
 	r, applied, responses := a.replica, a.applied, task.responses
 	r.loop.inbox.enqueue(func() { r.finishApply(applied, changes, responses) })
 	if task.hasSuccessor || len(changes) > 0 || a.unreportedBytes >= applyWakeBytes {

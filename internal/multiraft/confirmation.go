@@ -42,7 +42,7 @@ type probeReply struct {
 	term         uint64
 	last         EntryID // The last entry, or the recovery target.
 	appliedIndex uint64
-	voters       []topology.NodeID
+	membership   membership
 	isConfirmed  bool
 	isLeader     bool
 	// isSenderBehind means that the probe's sender lost entries that it had
@@ -125,7 +125,7 @@ func (r *replica) sendProbes() {
 	peers := slices.Concat(r.applied.membership.voters, r.desiredVoters)
 	needsRefresh := !c.isConfirmed || r.leaderID == 0 && r.log.getLast().isBefore(c.voteFloor)
 	if needsRefresh {
-		peers = append(peers, r.findLatestVoters()...)
+		peers = append(peers, r.findLatestMembership().voters...)
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
@@ -146,7 +146,7 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		if r.isRecovering() {
 			reply.last = r.state.recoveryTarget
 		}
-		reply.appliedIndex, reply.voters = r.applied.entry.Index, r.applied.membership.voters
+		reply.appliedIndex, reply.membership = r.applied.entry.Index, r.applied.membership
 		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed, r.leader != nil
 	}
 	r.loop.outbox.getFrame(r.group.id, from).writeProbeReply(r.group.id, reply)
@@ -173,13 +173,7 @@ func (r *replica) restartTermWithout(peer topology.NodeID) {
 		return
 	}
 	r.refreshProgress()
-	voters, voteCount := r.applied.membership.voters, 0
-	for _, voter := range voters {
-		if voter != peer && r.isCaughtUp(voter) {
-			voteCount++
-		}
-	}
-	if voteCount >= getQuorumSize(len(voters)) {
+	if r.applied.membership.hasQuorum(func(voter topology.NodeID) bool { return voter != peer && r.isCaughtUp(voter) }) {
 		r.logger.Warn("starting a new term because a follower lost acknowledged entries", "follower", peer)
 		r.raiseTerm(r.leader.term + 1)
 		r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow})
@@ -221,44 +215,31 @@ func (r *replica) getStoredMark() (mark EntryID, isKnown bool) {
 	return r.loop.storedMarks[r.group.id], r.loop.hasStoredMarks || r.group.id.IsControl()
 }
 
-// findLatestVoters returns the voters according to the replica that has applied the most.
-func (r *replica) findLatestVoters() []topology.NodeID {
-	voters, appliedIndex := r.applied.membership.voters, r.applied.entry.Index
+// findLatestMembership returns the membership of the replica that has applied the most.
+func (r *replica) findLatestMembership() membership {
+	latest, appliedIndex := r.applied.membership, r.applied.entry.Index
 	for _, reply := range r.confirmation.replies {
 		if reply.appliedIndex > appliedIndex {
-			voters, appliedIndex = reply.voters, reply.appliedIndex
+			latest, appliedIndex = reply.membership, reply.appliedIndex
 		}
 	}
-	return voters
+	return latest
 }
 
 // replySummary aggregates the replies of the other voters and the replica's own state.
 type replySummary struct {
-	voterCount     int
-	peerCount      int
-	replyCount     int
-	confirmedCount int
-	hasLeader      bool
-	term           uint64
-	last           EntryID
+	membership membership
+	isComplete bool // Every other voter has replied.
+	hasLeader  bool
+	term       uint64
+	last       EntryID
 }
 
 func (r *replica) summarizeReplies() replySummary {
-	voters := r.findLatestVoters()
-	summary := replySummary{voterCount: len(voters), term: r.hardState.Term, last: r.confirmation.lastAtOpen}
-	for _, voter := range voters {
-		if voter == r.self {
-			continue
-		}
-		summary.peerCount++
-		reply, hasReplied := r.confirmation.replies[voter]
-		if !hasReplied {
-			continue
-		}
-		summary.replyCount++
-		if reply.isConfirmed {
-			summary.confirmedCount++
-		}
+	summary := replySummary{membership: r.findLatestMembership(), isComplete: true, term: r.hardState.Term, last: r.confirmation.lastAtOpen}
+	for _, peer := range removeNode(summary.membership.voters, r.self) {
+		reply, hasReplied := r.confirmation.replies[peer]
+		summary.isComplete = summary.isComplete && hasReplied
 		summary.hasLeader = summary.hasLeader || reply.isLeader
 		summary.term = max(summary.term, reply.term)
 		if summary.last.isBefore(reply.last) {
@@ -275,27 +256,28 @@ func (r *replica) confirmIfPossible() {
 		return
 	}
 	summary := r.summarizeReplies()
-	quorumSize := getQuorumSize(summary.voterCount)
-	// Any intersectionSize of the other voters include a member of every quorum.
-	intersectionSize := min(summary.voterCount-quorumSize+1, summary.peerCount)
+	hasReplied := func(node topology.NodeID) bool {
+		_, found := c.replies[node]
+		return found || node == r.self
+	}
 	isEmpty := c.lastAtOpen == initialEntry
 	isBehind := c.isBehind || c.lastAtOpen.isBefore(mark) || isEmpty && summary.last != initialEntry
 
 	var isConfirmed bool
 	switch {
 	case summary.last.isBefore(mark):
-		if summary.replyCount == summary.peerCount && !c.isGroupBehind {
+		if summary.isComplete && !c.isGroupBehind {
 			c.isGroupBehind = true
 			r.logger.Error("no voter has a committed entry: the group's disks are old", "entry", mark)
 			r.publishStatus()
 		}
 	case isBehind:
 		// An unconfirmed peer may have lost the same entries.
-		isConfirmed = summary.confirmedCount >= intersectionSize
-	case summary.replyCount >= intersectionSize:
+		isConfirmed = summary.membership.intersectsQuorums(r.self, func(peer topology.NodeID) bool { return c.replies[peer].isConfirmed })
+	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		isConfirmed = !isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.replyCount+1 >= quorumSize
+		isConfirmed = !isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
 		r.confirm(summary, isBehind)
@@ -307,7 +289,7 @@ func (r *replica) confirm(summary replySummary, isBehind bool) {
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	r.raiseTerm(summary.term)
-	if summary.replyCount == summary.peerCount && !summary.hasLeader {
+	if summary.isComplete && !summary.hasLeader {
 		r.heartbeat.votesSuspendedUntil = 0 // No replica holds a read lease.
 	}
 	if isBehind {

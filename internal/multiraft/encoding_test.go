@@ -42,7 +42,10 @@ var sampleItems = []frameItem{
 		Entries: []raftpb.Entry{{Term: 8, Index: 301}, {Term: 9, Index: 302, Type: raftpb.EntryConfChange, Data: []byte("data")}},
 	}},
 	{group: ControlGroup, kind: itemProbe, probe: probe{nonce: 1 << 63, last: EntryID{2, 3}}},
-	{kind: itemProbeReply, reply: probeReply{nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, voters: threeNodes, isConfirmed: true}},
+	{kind: itemProbeReply, reply: probeReply{
+		nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, isConfirmed: true,
+		membership: membership{voters: allNodes[:4], learners: allNodes[4:], incoming: node3, outgoing: node2},
+	}},
 }
 
 func TestFrameRoundTrip(t *testing.T) {

@@ -67,6 +67,9 @@ func runRandomFaults(c *testCluster, random *rand.Rand) {
 			}
 			c.assign(desired...)
 			injectTransientFault(c, random)
+			// The second fault meets a later step of the move, such as a joint configuration.
+			time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+			injectTransientFault(c, random)
 			time.Sleep(time.Second)
 			c.Heal()
 			c.startMissingNodes()

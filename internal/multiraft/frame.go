@@ -45,7 +45,7 @@ func (w *partWriter) writeProbe(group GroupID, request probe) {
 func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 	w.writeUvarints(uint64(group), uint64(itemProbeReply), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
 		reply.appliedIndex, encodeBool(reply.isConfirmed), encodeBool(reply.isLeader), encodeBool(reply.isSenderBehind))
-	w.scratch = appendNodes(w.scratch, reply.voters)
+	w.scratch = appendMembership(w.scratch, reply.membership)
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
@@ -63,7 +63,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 	case itemProbeReply:
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
-			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), voters: d.readNodes(),
+			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), membership: d.readMembership(),
 		}
 	default:
 		d.fail()

@@ -8,127 +8,109 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// minVoterCount is the size below which no membership change shrinks a group.
-const minVoterCount = 3
-
 // membership is an immutable Raft configuration. Both lists are sorted.
 type membership struct {
 	voters   []topology.NodeID
 	learners []topology.NodeID
+	// incoming and outgoing are zero except in a joint configuration, in which one voter replaces another.
+	// voters then lists both, and a quorum is a majority without the one and a majority without the other.
+	incoming, outgoing topology.NodeID
 }
 
 func newMembership(voters []topology.NodeID) membership {
 	return membership{voters: slices.Sorted(slices.Values(voters))}
 }
 
-func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+func appendMembership(buffer []byte, m membership) []byte {
+	return appendUvarints(appendNodes(appendNodes(buffer, m.voters), m.learners), uint64(m.incoming), uint64(m.outgoing))
+}
 
-func (m membership) isVoter(node topology.NodeID) bool { return slices.Contains(m.voters, node) }
-
-// applyChange returns the membership that Raft derives from change.
-func (m membership) applyChange(change raftpb.ConfChange) membership {
-	node := topology.NodeID(change.NodeID)
-	rebuild := func(nodes []topology.NodeID, includesNode bool) []topology.NodeID {
-		nodes = slices.DeleteFunc(slices.Clone(nodes), func(other topology.NodeID) bool { return other == node })
-		if includesNode {
-			nodes = append(nodes, node)
-			slices.Sort(nodes)
-		}
-		return nodes
-	}
+func (d *decoder) readMembership() membership {
 	return membership{
-		voters:   rebuild(m.voters, change.Type == raftpb.ConfChangeAddNode),
-		learners: rebuild(m.learners, change.Type == raftpb.ConfChangeAddLearnerNode),
+		voters: d.readNodes(), learners: d.readNodes(),
+		incoming: topology.NodeID(d.readUvarint()), outgoing: topology.NodeID(d.readUvarint()),
 	}
 }
 
-func (m membership) toConfState() raftpb.ConfState {
-	var state raftpb.ConfState
-	for _, node := range m.voters {
-		state.Voters = append(state.Voters, uint64(node))
+func (m membership) isVoter(node topology.NodeID) bool { return slices.Contains(m.voters, node) }
+
+func (m membership) isJoint() bool { return m.incoming != 0 }
+
+// getVoterSets returns the voters before and after a joint configuration. Otherwise both sets are the voters.
+func (m membership) getVoterSets() (before, after []topology.NodeID) {
+	return removeNode(m.voters, m.incoming), removeNode(m.voters, m.outgoing)
+}
+
+func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// hasQuorum reports whether the voters that satisfy isIncluded form a quorum.
+func (m membership) hasQuorum(isIncluded func(topology.NodeID) bool) bool {
+	hasMajority := func(voters []topology.NodeID) bool {
+		return countNodes(voters, isIncluded) >= getQuorumSize(len(voters))
 	}
-	for _, node := range m.learners {
-		state.Learners = append(state.Learners, uint64(node))
+	before, after := m.getVoterSets()
+	return hasMajority(before) && hasMajority(after)
+}
+
+// intersectsQuorums reports whether the peers of self that satisfy isIncluded
+// contain a member of every majority of both voter sets, or are all of its peers.
+func (m membership) intersectsQuorums(self topology.NodeID, isIncluded func(topology.NodeID) bool) bool {
+	intersectsMajorities := func(voters []topology.NodeID) bool {
+		peers := removeNode(voters, self)
+		return countNodes(peers, isIncluded) >= min(len(voters)-getQuorumSize(len(voters))+1, len(peers))
+	}
+	before, after := m.getVoterSets()
+	return intersectsMajorities(before) && intersectsMajorities(after)
+}
+
+// applyChange returns the membership that Raft derives from a change of planMembershipChange.
+func (m membership) applyChange(change raftpb.ConfChangeV2) membership {
+	if change.LeaveJoint() {
+		return membership{voters: removeNode(m.voters, m.outgoing), learners: m.learners}
+	}
+	node := topology.NodeID(change.Changes[0].NodeID)
+	next := membership{voters: removeNode(m.voters, node), learners: removeNode(m.learners, node)}
+	switch change.Changes[0].Type {
+	case raftpb.ConfChangeAddNode:
+		next.voters = insertNode(next.voters, node)
+	case raftpb.ConfChangeAddLearnerNode:
+		next.learners = insertNode(next.learners, node)
+	default:
+	}
+	if _, isJoint := change.EnterJoint(); isJoint {
+		next.incoming, next.outgoing = node, topology.NodeID(change.Changes[1].NodeID)
+	}
+	return next
+}
+
+func (m membership) toConfState() raftpb.ConfState {
+	toRaftIDs := func(nodes []topology.NodeID) (ids []uint64) {
+		for _, node := range nodes {
+			ids = append(ids, uint64(node))
+		}
+		return ids
+	}
+	before, after := m.getVoterSets()
+	state := raftpb.ConfState{Voters: toRaftIDs(after), Learners: toRaftIDs(m.learners)}
+	if m.isJoint() {
+		state.VotersOutgoing = toRaftIDs(before)
 	}
 	return state
 }
 
-// convergeMembership proposes the next step toward the desired voters.
-func (r *replica) convergeMembership() {
-	const retryTicks = 3
-	if r.loop.tick < r.leader.nextChangeTick {
-		return
-	}
-	change, found := planMembershipChange(r.applied.membership, r.desiredVoters, r.self, r.isCaughtUp)
-	if !found {
-		return
-	}
-	r.leader.nextChangeTick = r.loop.tick + retryTicks
-	// While an earlier change is unapplied, Raft appends an empty entry instead.
-	if r.node.ProposeConfChange(change) == nil {
-		r.leader.lastIndex++
-	}
+func insertNode(nodes []topology.NodeID, node topology.NodeID) []topology.NodeID {
+	return slices.Sorted(slices.Values(append(slices.Clone(nodes), node)))
 }
 
-// isLeaving reports whether this replica is no longer needed as a voter.
-func (r *replica) isLeaving() bool { return !slices.Contains(r.desiredVoters, r.self) }
-
-// planMembershipChange returns one single-node change from current toward
-// desired. A node joins as a learner and is promoted once it has caught up. A
-// voter is removed only when there is one too many or its successor is ready, and
-// only if a quorum of the rest has caught up. The leader never removes itself.
-func planMembershipChange(current membership, desired []topology.NodeID, leader topology.NodeID,
-	isCaughtUp func(topology.NodeID) bool,
-) (raftpb.ConfChange, bool) {
-	newChange := func(changeType raftpb.ConfChangeType, node topology.NodeID) (raftpb.ConfChange, bool) {
-		return raftpb.ConfChange{Type: changeType, NodeID: uint64(node)}, true
-	}
-	for _, node := range current.learners {
-		if !slices.Contains(desired, node) {
-			return newChange(raftpb.ConfChangeRemoveNode, node)
-		}
-	}
-	outgoing, isRemovable := findRemovableVoter(current.voters, desired, leader, isCaughtUp)
-	if isRemovable && len(current.voters) > len(desired) {
-		return newChange(raftpb.ConfChangeRemoveNode, outgoing)
-	}
-	// A sixth control voter would raise the quorum to four, with three votes in one site. So a lost
-	// voter leaves before its successor is promoted. A shard never has fewer than three voters.
-	removesFirst := isRemovable && !isCaughtUp(outgoing) && len(current.voters) == len(desired) && len(desired) > minVoterCount
-	for _, node := range desired {
-		isLearner := slices.Contains(current.learners, node)
-		if isLearner && isCaughtUp(node) {
-			if removesFirst {
-				return newChange(raftpb.ConfChangeRemoveNode, outgoing)
-			}
-			return newChange(raftpb.ConfChangeAddNode, node)
-		}
-		if !isLearner && !current.isVoter(node) {
-			return newChange(raftpb.ConfChangeAddLearnerNode, node)
-		}
-	}
-	return raftpb.ConfChange{}, false
+func removeNode(nodes []topology.NodeID, node topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(other topology.NodeID) bool { return other == node })
 }
 
-// findRemovableVoter prefers a voter that has not caught up.
-func findRemovableVoter(voters, desired []topology.NodeID, leader topology.NodeID,
-	isCaughtUp func(topology.NodeID) bool,
-) (topology.NodeID, bool) {
-	var removable topology.NodeID
-	caughtUpCount := 0
-	for _, node := range voters {
-		if isCaughtUp(node) {
-			caughtUpCount++
-		}
-		if node != leader && !slices.Contains(desired, node) && (removable == 0 || !isCaughtUp(node)) {
-			removable = node
+func countNodes(nodes []topology.NodeID, isIncluded func(topology.NodeID) bool) (count int) {
+	for _, node := range nodes {
+		if isIncluded(node) {
+			count++
 		}
 	}
-	if removable == 0 {
-		return 0, false
-	}
-	if isCaughtUp(removable) {
-		caughtUpCount--
-	}
-	return removable, caughtUpCount >= getQuorumSize(len(voters)-1)
+	return count
 }

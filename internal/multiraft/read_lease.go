@@ -97,6 +97,7 @@ func (r *replica) renewReadLease(from topology.NodeID, response *raftpb.Message)
 	if r.group.id.IsControl() || leader.isReadLeaseRevoked || r.applied.entry.Term != leader.term {
 		return
 	}
+	// In a joint configuration, a majority of all voters includes a majority of each voter set.
 	voters := r.applied.membership.voters
 	expiries := make([]time.Duration, 0, 8)
 	for _, voter := range voters {

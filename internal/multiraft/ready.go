@@ -132,7 +132,7 @@ func (r *replica) handleStorageApply(message *raftpb.Message) {
 }
 
 // finishApply runs after the applier has committed the entries through applied.
-func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChange, responses []raftpb.Message) {
+func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChangeV2, responses []raftpb.Message) {
 	r.applied = applied
 	for _, change := range changes {
 		r.node.ApplyConfChange(change)

@@ -17,7 +17,7 @@ import (
 )
 
 // diskFormatVersion covers the layout of the data directory and the encoding of its rows.
-const diskFormatVersion = 1
+const diskFormatVersion = 2
 
 // The entries of a data directory, besides the last known control configuration.
 const (

@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// convergeMembership proposes the next step toward the desired voters.
+func (r *replica) convergeMembership() {
+	const retryTicks = 3
+	if r.loop.tick < r.leader.nextChangeTick {
+		return
+	}
+	change, found := planMembershipChange(r.applied.membership, r.desiredVoters, r.self, r.isCaughtUp)
+	if !found {
+		return
+	}
+	r.leader.nextChangeTick = r.loop.tick + retryTicks
+	// While an earlier change is unapplied, Raft appends an empty entry instead.
+	if r.node.ProposeConfChange(change) == nil {
+		r.leader.lastIndex++
+	}
+}
+
+// isLeaving reports whether this replica is no longer needed as a voter.
+func (r *replica) isLeaving() bool { return !slices.Contains(r.desiredVoters, r.self) }
+
+// planMembershipChange returns one change from current toward desired. A node joins as a learner, and once
+// it has caught up it replaces a voter through a joint configuration. Two single changes would pass through
+// four or six control voters, and either number lets the loss of one site take the quorum with it.
+func planMembershipChange(current membership, desired []topology.NodeID, leader topology.NodeID,
+	isCaughtUp func(topology.NodeID) bool,
+) (raftpb.ConfChangeV2, bool) {
+	if current.isJoint() {
+		return raftpb.ConfChangeV2{}, true // The empty change leaves the joint configuration.
+	}
+	for _, node := range current.learners {
+		if !slices.Contains(desired, node) {
+			return newSingleChange(raftpb.ConfChangeRemoveNode, node), true
+		}
+	}
+	if len(current.voters) > len(desired) {
+		if outgoing, found := findRemovableVoter(current.voters, desired, leader, isCaughtUp); found {
+			return newSingleChange(raftpb.ConfChangeRemoveNode, outgoing), true
+		}
+	}
+	for _, node := range desired {
+		switch {
+		case current.isVoter(node):
+		case !slices.Contains(current.learners, node):
+			return newSingleChange(raftpb.ConfChangeAddLearnerNode, node), true
+		case !isCaughtUp(node):
+		case len(current.voters) < len(desired):
+			return newSingleChange(raftpb.ConfChangeAddNode, node), true
+		default:
+			if outgoing, found := findRemovableVoter(insertNode(current.voters, node), desired, leader, isCaughtUp); found {
+				return newJointChange(node, outgoing), true
+			}
+		}
+	}
+	return raftpb.ConfChangeV2{}, false
+}
+
+func newSingleChange(changeType raftpb.ConfChangeType, node topology.NodeID) raftpb.ConfChangeV2 {
+	return raftpb.ConfChangeV2{Changes: []raftpb.ConfChangeSingle{{Type: changeType, NodeID: uint64(node)}}}
+}
+
+// newJointChange asks for an explicit transition, because an automatic one would
+// append an entry that leadership.lastIndex does not count.
+func newJointChange(incoming, outgoing topology.NodeID) raftpb.ConfChangeV2 {
+	return raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: []raftpb.ConfChangeSingle{
+		{Type: raftpb.ConfChangeAddNode, NodeID: uint64(incoming)},
+		{Type: raftpb.ConfChangeRemoveNode, NodeID: uint64(outgoing)},
+	}}
+}
+
+// findRemovableVoter returns an undesired voter of a site that has too many, provided that a quorum of the rest
+// has caught up. It prefers a voter that has not caught up, and never returns the leader, which hands over first.
+func findRemovableVoter(voters, desired []topology.NodeID, leader topology.NodeID,
+	isCaughtUp func(topology.NodeID) bool,
+) (topology.NodeID, bool) {
+	var removable topology.NodeID
+	for _, node := range voters {
+		isAtSite := func(other topology.NodeID) bool { return other.GetSite() == node.GetSite() }
+		isSurplus := !slices.Contains(desired, node) && countNodes(voters, isAtSite) > countNodes(desired, isAtSite)
+		if isSurplus && node != leader && (removable == 0 || !isCaughtUp(node)) {
+			removable = node
+		}
+	}
+	return removable, removable != 0 && newMembership(removeNode(voters, removable)).hasQuorum(isCaughtUp)
+}

@@ -1,0 +1,93 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+var allSites = []topology.Site{topology.ClusterA, topology.ClusterB, topology.Witness}
+
+// chooseControlVoters returns two of four nodes of each cluster, and one of two witnesses.
+func chooseControlVoters(random *rand.Rand) []topology.NodeID {
+	voters := []topology.NodeID{topology.NewNodeID(topology.Witness, random.IntN(2))}
+	for _, cluster := range topology.Clusters {
+		for _, index := range random.Perm(4)[:2] {
+			voters = append(voters, topology.NewNodeID(cluster, index))
+		}
+	}
+	return voters
+}
+
+func TestMovingControlVotesToleratesTheLossOfAnySite(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		current, desired := newMembership(chooseControlVoters(random)), chooseControlVoters(random)
+		leader := current.voters[random.IntN(len(current.voters))]
+		// A voter that is being replaced may be lost. The others run.
+		lost := current.voters[random.IntN(len(current.voters))]
+		isRunning := func(node topology.NodeID) bool {
+			return node != lost || node == leader || slices.Contains(desired, node)
+		}
+		survivesLoss := func(m membership, site topology.Site) bool {
+			return m.hasQuorum(func(node topology.NodeID) bool { return isRunning(node) && node.GetSite() != site })
+		}
+		for !slices.Equal(current.voters, newMembership(desired).voters) {
+			change, found := planMembershipChange(current, desired, leader, isRunning)
+			if !found {
+				successor := slices.IndexFunc(desired, current.isVoter)
+				if slices.Contains(desired, leader) || successor < 0 {
+					t.Fatalf("seed %d: no change leads from %+v to the voters %v under leader %v", seed, current, desired, leader)
+				}
+				leader = desired[successor]
+				continue
+			}
+			next := current.applyChange(change)
+			for _, site := range allSites {
+				if survivesLoss(current, site) && !survivesLoss(next, site) {
+					t.Fatalf("seed %d: %+v has no quorum without site %v, although %+v had", seed, next, site, current)
+				}
+			}
+			current = next
+		}
+	}
+}
+
+func TestJointConfigurationNeedsRepliesFromBothVoterSets(t *testing.T) {
+	joint := membership{voters: allNodes[:4], incoming: node3, outgoing: node2}
+	for _, test := range []struct {
+		peers                 []topology.NodeID
+		intersects, hasQuorum bool
+	}{
+		{[]topology.NodeID{node1}, false, true},
+		{[]topology.NodeID{node2}, false, false},
+		{[]topology.NodeID{node3}, false, false},
+		{[]topology.NodeID{node2, node3}, false, true},
+		{[]topology.NodeID{node1, node2, node3}, true, true},
+	} {
+		isIncluded := func(node topology.NodeID) bool { return node == node0 || slices.Contains(test.peers, node) }
+		if intersects, hasQuorum := joint.intersectsQuorums(node0, isIncluded), joint.hasQuorum(isIncluded); intersects != test.intersects || hasQuorum != test.hasQuorum {
+			t.Errorf("intersectsQuorums is %t and hasQuorum %t, expected %+v", intersects, hasQuorum, test)
+		}
+	}
+}
+
+// Of four single voters, the two that remain would be no quorum.
+func TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters(t *testing.T) {
+	runCluster(t, ControlGroup, threeNodes, func(c *testCluster) {
+		c.write(10)
+		c.start(node3)
+		c.assign(node0, node1, node3)
+		c.waitUntil("the configuration is joint", func() bool { return len(c.getGroup(node1).GetStatus().Voters) == 4 })
+		c.crash(allNodes...)
+		c.start(node0, node1)
+		time.Sleep(10 * time.Second)
+		c.verify(node0, node1)
+		c.start(node3)
+		c.waitUntilHealthy()
+		c.verify(node0, node1, node3)
+	})
+}

@@ -45,6 +45,11 @@ They were not measured one by one at full size. `settings --min-drain-rate` (3ca
 
 - After a power loss of the whole primary with a saturated 80 Mbit/s link (92be912), a quarter of the requests timed out for 18 s
   although every shard had a leader after 4 s. No answer was wrong. A repeat recovered in 4 s.
+  Reading the lease, the router and the transport found no cause. A quarter is one of four nodes. A node without a lease or a shard leader
+  answered with an error within 2 or 6 s, before the client's 10 s timeout, so those requests probably never reached a gateway's handler.
 - One fresh deployment never reported all shards of `b`. Its logs were not kept. Three staggered starts on one machine did not
   reproduce it. The script that restarted nodes was later seen to start one before its predecessor had released the port, which would explain it.
+  Reading the confirmation found a defect with the same symptom. If a shard's replicas stopped between its first election and the arrival of
+  the leader's first entry, the two followers looked wiped, and each waited for the other forever. A test reproduced it in every run. A disk
+  that holds a term no longer counts as empty. Whether this was the cause is unknown.
 - 8,192 closed-loop clients with real sizes overloaded 40 nodes while a backlog was built, and 15,071 writes ended with a timeout or status 500, not with `SlowDown`.

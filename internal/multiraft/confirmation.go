@@ -53,7 +53,10 @@ type probeReply struct {
 type confirmation struct {
 	nonce      uint64
 	lastAtOpen EntryID
-	ageTicks   int
+	// isEmpty means that the disk held neither an entry nor a term. One with only a term has been confirmed
+	// before, and may have voted in the group's first election without receiving the winner's entry.
+	isEmpty  bool
+	ageTicks int
 	// replies also lists the peers whose Raft messages are admitted: a peer that has
 	// replied no longer counts on acknowledgements from before this start.
 	replies map[topology.NodeID]probeReply
@@ -73,8 +76,9 @@ type confirmation struct {
 	nextMarkSync   uint64
 }
 
-func newConfirmation(last EntryID) confirmation {
-	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, replies: map[topology.NodeID]probeReply{}}
+func newConfirmation(last EntryID, term uint64) confirmation {
+	isEmpty := last == initialEntry && term <= initialEntry.Term
+	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, isEmpty: isEmpty, replies: map[topology.NodeID]probeReply{}}
 }
 
 // isRecovering reports whether the disk is known to be old or empty and has not caught up.
@@ -260,8 +264,7 @@ func (r *replica) confirmIfPossible() {
 		_, found := c.replies[node]
 		return found || node == r.self
 	}
-	isEmpty := c.lastAtOpen == initialEntry
-	isBehind := c.isBehind || c.lastAtOpen.isBefore(mark) || isEmpty && summary.last != initialEntry
+	isBehind := c.isBehind || c.lastAtOpen.isBefore(mark) || c.isEmpty && summary.last != initialEntry
 
 	var isConfirmed bool
 	switch {
@@ -277,7 +280,7 @@ func (r *replica) confirmIfPossible() {
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		isConfirmed = !isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
+		isConfirmed = !c.isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
 		r.confirm(summary, isBehind)

@@ -185,3 +185,20 @@ func TestLaggingReplicaCampaignsFirstAfterUndetectedRollback(t *testing.T) {
 		c.verify(threeNodes...)
 	})
 }
+
+// Only the first leader has an entry, which must not make the two replicas that elected it look wiped.
+func TestNewGroupSurvivesAPowerLossAfterItsFirstElection(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.crash(threeNodes...)
+		for _, id := range threeNodes {
+			c.nodes[id].disk = vfs.NewCrashableMem()
+			c.SetDelay(node0, id, 50*time.Millisecond)
+		}
+		c.start(threeNodes...)
+		c.waitForLeader(node0)
+		time.Sleep(10 * time.Millisecond)
+		c.crash(node1, node2, node0)
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
+	})
+}

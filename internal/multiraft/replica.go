@@ -82,7 +82,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 		group: group, loop: host.loop, self: host.options.Node, logger: host.options.Logger.With("group", id.String()),
 		hardState: stored.hardState, state: stored.state, log: stored.log,
 		applied: applied, applyingIndex: applied.entry.Index,
-		confirmation: newConfirmation(stored.log.getLast()),
+		confirmation: newConfirmation(stored.log.getLast(), stored.hardState.Term),
 	}
 	r.applier = newApplier(r)
 	r.suspendVotes()

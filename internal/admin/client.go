@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 	"github.com/epochstore/epochstore/internal/wait"
@@ -43,11 +43,7 @@ type Client struct {
 // Dial returns a client that authenticates with the operator certificate of
 // file. It connects on first use.
 func Dial(file *config.File) (*Client, error) {
-	tlsConfig, err := file.LoadTLS(pki.Operator)
-	if err != nil {
-		return nil, err
-	}
-	t, err := transport.New(transport.Options{Self: transport.Operator, Nodes: file.GetNodes(), TLS: tlsConfig})
+	t, err := operator.NewTransport(file)
 	if err != nil {
 		return nil, err
 	}

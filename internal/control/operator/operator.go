@@ -38,13 +38,18 @@ func New(t *transport.Transport, nodes []topology.Node) *Operator {
 	return &Operator{Remote: control.NewRemote(t, placeholder, time.Now), transport: t}
 }
 
-// Dial returns an Operator that authenticates with the operator certificate of file.
-func Dial(file *config.File) (*Operator, error) {
+// NewTransport returns a transport that authenticates with the operator certificate of file.
+func NewTransport(file *config.File) (*transport.Transport, error) {
 	tlsConfig, err := file.LoadTLS(pki.Operator)
 	if err != nil {
 		return nil, err
 	}
-	t, err := transport.New(transport.Options{Self: transport.Operator, Nodes: file.GetNodes(), TLS: tlsConfig})
+	return transport.New(transport.Options{Self: transport.Operator, Nodes: file.GetNodes(), TLS: tlsConfig})
+}
+
+// Dial returns an Operator on a transport of NewTransport.
+func Dial(file *config.File) (*Operator, error) {
+	t, err := NewTransport(file)
 	if err != nil {
 		return nil, err
 	}

@@ -22,10 +22,6 @@ func TestSwitchoverStartsDuringUploadsOverALongLink(t *testing.T) {
 	client := cluster.NewClient(cluster.GetEndpoint())
 	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
 	cluster.SetLinkDelay(120 * time.Millisecond)
-	// A node that has seen a shorter round trip takes the delay for a queue, and throttles content.
-	cluster.StopCluster(a)
-	cluster.BootCluster(a)
-	cluster.WaitUntilHealthy()
 
 	var uploads sync.WaitGroup
 	var isStopped atomic.Bool

@@ -85,3 +85,17 @@ func TestPacerDelaysNothingWithoutWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestPacerKeepsConfiguredMinRateUnderOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPacer()
+		writeFor(p, 5*time.Second, func() time.Duration { return testBaseline })
+		for _, minRate := range []int{5 * control.DefaultMinDrainRate, 2 * control.DefaultMinDrainRate} {
+			p.setMinRate(minRate)
+			actual := measureDrainRate(p, func() time.Duration { return time.Second })
+			if expected := float64(minRate); actual < 0.9*expected || actual > 1.1*expected {
+				t.Errorf("rate = %.0f, expected %.0f within 10%%", actual, expected)
+			}
+		}
+	})
+}

@@ -1,13 +1,11 @@
 package node
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,20 +48,6 @@ func openDataDirectory(fileSystem vfs.FS, directory string, expected identity) (
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", directory, err), lock.Close())
 	}
 	return lock, nil
-}
-
-// quarantineReplicas renames the replicas of directory, so that the node restarts with an empty disk
-// and copies its shards from its peers. It returns the new path.
-func quarantineReplicas(fileSystem vfs.FS, directory string, owner identity) (path string, err error) {
-	lock, err := openDataDirectory(fileSystem, directory, owner)
-	if err != nil {
-		return "", err
-	}
-	path = fileSystem.PathJoin(directory, "corrupt-"+strings.ToLower(rand.Text()[:8]))
-	if err := fileSystem.Rename(fileSystem.PathJoin(directory, replicaDirectory), path); err != nil {
-		return "", errors.Join(err, lock.Close())
-	}
-	return path, lock.Close()
 }
 
 func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error {

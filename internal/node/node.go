@@ -29,11 +29,12 @@ type Node struct {
 	self      config.Node
 	directory string
 
-	log       *segmentlog.Log
-	store     *rowstore.Store
-	transport *transport.Transport
-	control   *control.Client
-	host      *multiraft.Host
+	corruption *corruptionMonitor
+	log        *segmentlog.Log
+	store      *rowstore.Store
+	transport  *transport.Transport
+	control    *control.Client
+	host       *multiraft.Host
 
 	// These are nil on the witness. The Raft loop reads replication, and starts before it is set.
 	replication atomic.Pointer[replication.Service]
@@ -45,7 +46,7 @@ type Node struct {
 }
 
 // Start opens the node's data directory, replays its log and starts to serve. It does not wait for peers.
-// A node whose log is corrupt keeps the damaged files under another name and starts empty.
+// A node whose log or index is corrupt keeps the damaged files under another name and starts empty.
 func Start(options Options) (*Node, error) {
 	self, err := options.Config.FindNode(options.ID)
 	if err != nil {
@@ -55,24 +56,26 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	n, err := startComponents(options, self)
-	if !errors.Is(err, segmentlog.ErrCorrupt) {
+	if !needsQuarantine(err) {
 		return n, err
 	}
 	path, renameErr := quarantineReplicas(options.FS, options.Config.GetDataDirectory(options.ID), options.getIdentity())
 	if renameErr != nil {
 		return nil, errors.Join(err, renameErr)
 	}
-	options.Logger.Error("the log is corrupt; recovering from peers", "error", err, "moved_to", path)
+	options.Logger.Error("the replicas are corrupt; recovering from peers", "error", err, "moved_to", path)
 	return startComponents(options, self)
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, directory: options.Config.GetDataDirectory(options.ID)}
+	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
+	n.options.OnFatal = n.corruption.handleFatalError
 	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
 		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}
-	for _, step := range steps {
+	for _, step := range append(steps, n.corruption.finishStart) {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -88,6 +91,9 @@ func (n *Node) openStorage() error {
 		return err
 	}
 	n.closeLater(lock.Close)
+	if err := n.corruption.checkPreviousRun(); err != nil {
+		return err
+	}
 
 	n.log, err = segmentlog.Open(segmentlog.Options{
 		FS:           options.FS,

@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
+	const bodySize = smallSegmentSize / 8
+	f := startFixture(t, smallSegmentSize)
+	damaged := f.nodes[1] // The client uses node 0.
+	findFiles := func(pattern string) []string {
+		paths, err := filepath.Glob(filepath.Join(f.GetConfig().GetDataDirectory(damaged), pattern))
+		f.RequireNoError(err)
+		return paths
+	}
+	// A second table proves that the flush of the first has finished.
+	const tablePattern = "replicas/rows/*.sst"
+	keyCount := 0
+	f.WaitUntil("the index has two tables", func() bool {
+		f.RequireNoError(f.putObject(fmt.Sprint(keyCount), makeBody(keyCount, bodySize)))
+		keyCount++
+		return keyCount > 40 && len(findFiles(tablePattern)) >= 2
+	})
+	f.KillNode(damaged)
+	for _, path := range findFiles(tablePattern) {
+		content, err := os.ReadFile(path)
+		f.RequireNoError(err)
+		if len(content) > 0 {
+			content[0] ^= 0xff // In the table's first data block.
+		}
+		f.RequireNoError(os.WriteFile(path, content, 0o600))
+	}
+
+	// The node exits if it reads the block only after its start. A service manager then starts it again.
+	f.WaitUntil("the node has quarantined its replicas", func() bool {
+		if f.GetPID(damaged) == 0 {
+			f.RequireNoError(f.StartNode(damaged))
+		}
+		return len(findFiles("corrupt-*")) > 0
+	})
+	f.WaitUntilHealthy()
+	f.KillNode(f.nodes[2]) // Reads now need the recovered node.
+	for index := range keyCount {
+		f.requireContent(f.openObject(fmt.Sprint(index)), makeBody(index, bodySize))
+	}
+	f.RequireNoError(f.putObject("final", makeBody(0, bodySize)))
+	if quarantined := findFiles("corrupt-*"); len(quarantined) != 1 {
+		t.Errorf("the data directory holds %v, expected one copy of the corrupt files", quarantined)
+	}
+}

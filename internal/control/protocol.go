@@ -51,6 +51,7 @@ type LocalReplicas interface {
 	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
 	GetMarks() multiraft.Marks
 	ConfirmMarks(stored multiraft.Marks)
+	SkipMarks()
 }
 
 // SealNode makes node finish its writes and void its lease. The pending epoch

@@ -23,6 +23,7 @@ const (
 // renewLeases renews the lease until ctx ends. Nodes that get no lease renew
 // too: the read brings them the Configuration and carries their report.
 func (c *Client) renewLeases(ctx context.Context) {
+	startedAt := time.Now()
 	// A forced failover may have replaced the control group that this node
 	// knows, and that group may still have a quorum.
 	c.probeVoters(ctx)
@@ -41,15 +42,20 @@ func (c *Client) renewLeases(ctx context.Context) {
 		if err != nil {
 			c.renewalFailureCount.Add(1)
 			// The voters may have changed. A silent one must not delay the next renewal.
-			c.goroutines.Go(func() { c.probeVoters(ctx) })
+			c.goroutines.Go(func() {
+				// The shards wait for their marks through an election, so that old disks never serve under its leases.
+				if !c.probeVoters(ctx) || time.Since(startedAt) >= electionLapseTimeout {
+					c.replicas.SkipMarks()
+				}
+			})
 			continue
 		}
 		c.renewalCount.Add(1)
-		c.extendLease(response.Revision, sentAt)
 		if !areMarksConfirmed {
 			c.replicas.ConfirmMarks(response.StoredMarks)
 			areMarksConfirmed = true
 		}
+		c.extendLease(response.Revision, sentAt)
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
@@ -60,11 +66,11 @@ func (c *Client) renewLeases(ctx context.Context) {
 
 // probeVoters adopts the newest Configuration of the control voters. If a quorum answers, the
 // node is not isolated and lacks only a leader, so requests keep waiting for the lease.
-func (c *Client) probeVoters(ctx context.Context) {
+func (c *Client) probeVoters(ctx context.Context) (hasQuorum bool) {
 	answered := c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
 	voters := c.GetConfiguration().Voters
 	if silent := subtractNodes(voters, answered); 2*len(silent) >= len(voters) {
-		return
+		return false
 	}
 	c.updateLease(func(state *leaseState) {
 		// The next probe ends within renewalTimeout + exchangeTimeout, which is less than LeaseDuration.
@@ -73,6 +79,7 @@ func (c *Client) probeVoters(ctx context.Context) {
 			state.waitUntil = time.Now().Add(timeout)
 		}
 	})
+	return true
 }
 
 // extendLease records a linearizable read that was sent at sentAt and returned

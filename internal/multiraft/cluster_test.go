@@ -54,7 +54,7 @@ type testCluster struct {
 	t          *testing.T
 	nodes      map[topology.NodeID]*testNode
 	assignment Assignment
-	// isControlReachable makes start call ConfirmMarks.
+	// isControlReachable makes start call ConfirmMarks instead of SkipMarks.
 	isControlReachable bool
 
 	mutex        sync.Mutex
@@ -112,6 +112,8 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		host.SetGroups([]Assignment{c.assignment})
 		if c.isControlReachable {
 			host.ConfirmMarks(node.marks)
+		} else {
+			host.SkipMarks()
 		}
 		c.check(endpoint.Listen(id.String()))
 		node.host.Store(host)

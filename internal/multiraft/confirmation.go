@@ -20,9 +20,6 @@ import (
 // what it may have acknowledged. docs/replicas.md has the argument.
 
 const (
-	// markTimeoutTicks is how long a shard replica waits for Host.ConfirmMarks
-	// before it relies on its peers alone.
-	markTimeoutTicks = 10
 	// absentVoterTicks is how long a replica waits for enough replies before it
 	// relies on a bare quorum and its mark.
 	absentVoterTicks = 5
@@ -256,7 +253,7 @@ func (r *replica) summarizeReplies() replySummary {
 func (r *replica) confirmIfPossible() {
 	c := &r.confirmation
 	mark, isMarkKnown := r.getStoredMark()
-	if c.isConfirmed || !isMarkKnown && c.ageTicks < markTimeoutTicks {
+	if c.isConfirmed || !isMarkKnown && !r.loop.areMarksUnavailable {
 		return
 	}
 	summary := r.summarizeReplies()
@@ -333,6 +330,7 @@ func (l *loop) setStoredMarks(marks Marks) {
 			replica.confirmIfPossible()
 		}
 	}
+	l.host.areMarksChecked.Store(true)
 }
 
 // checkLateMark handles a mark that arrives after the peers alone confirmed the replica.
@@ -343,6 +341,7 @@ func (r *replica) checkLateMark(mark EntryID) {
 		// The group may already have reused the lost indexes, so no disk can repair it.
 		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", mark)
 		r.state.isStale = true
+		r.revokeReadLease()
 		r.saveState()
 		r.raiseTerm(r.node.BasicStatus().Term + 1)
 	case c.lastAtOpen.isBefore(mark):

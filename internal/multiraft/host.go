@@ -64,8 +64,9 @@ type Host struct {
 	groupsMutex sync.Mutex
 	groups      atomic.Pointer[map[GroupID]*Group]
 
-	marksMutex sync.Mutex
-	marks      Marks
+	areMarksChecked atomic.Bool
+	marksMutex      sync.Mutex
+	marks           Marks
 }
 
 // Open replays the log, starts the replicas that it describes and registers the
@@ -192,6 +193,16 @@ func (h *Host) ConfirmMarks(stored Marks) {
 	h.raiseMarks(stored)
 	h.loop.inbox.post(func() { h.loop.setStoredMarks(stored) })
 }
+
+// SkipMarks lets the shard replicas start on the word of their peers alone. Until
+// this call or ConfirmMarks, they wait. A later ConfirmMarks stops those that are stale.
+func (h *Host) SkipMarks() {
+	h.loop.inbox.post(func() { h.loop.areMarksUnavailable = true })
+}
+
+// AreMarksChecked reports whether ConfirmMarks has taken effect. Before that, a
+// replica may lead a group that was restored from old disks as a whole.
+func (h *Host) AreMarksChecked() bool { return h.areMarksChecked.Load() }
 
 func (h *Host) raiseMarks(marks Marks) {
 	h.marksMutex.Lock()

@@ -85,8 +85,9 @@ type loop struct {
 	followerCursor   int
 	nextFollowerWake time.Duration
 
-	storedMarks    Marks
-	hasStoredMarks bool
+	storedMarks         Marks
+	hasStoredMarks      bool
+	areMarksUnavailable bool
 
 	frames []receivedFrame
 	tasks  []func()

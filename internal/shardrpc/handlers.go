@@ -19,7 +19,7 @@ func handlePropose(request Request) {
 		if err != nil {
 			request.ReplyError(err)
 		} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
-			request.Reply(EncodeMessage(&writeResult))
+			request.replyToWrite(&writeResult)
 		} else {
 			request.Reply()
 		}

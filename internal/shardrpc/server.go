@@ -78,6 +78,8 @@ type Request struct {
 	call *transport.Request
 	// readTerm is the term in which a read was admitted, or zero for another request.
 	readTerm uint64
+	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
+	areMarksChecked bool
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -87,6 +89,15 @@ func (r Request) Reply(parts ...[]byte) {
 		return
 	}
 	r.call.Reply(parts...)
+}
+
+// replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
+func (r Request) replyToWrite(result *shard.WriteResult) {
+	if !r.areMarksChecked {
+		r.ReplyError(ErrOutcomeUnknown)
+		return
+	}
+	r.Reply(EncodeMessage(result))
 }
 
 // hasOutlivedTerm reports whether a read may have seen entries of a later leader.
@@ -139,7 +150,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 			call.ReplyError(newNotLeaderError(leader))
 			return
 		}
-		handler(Request{From: call.From, ID: id, Group: group, Shard: getShard(group), Payload: payload, call: call})
+		handler(Request{From: call.From, ID: id, Group: group, Shard: getShard(group), Payload: payload, call: call, areMarksChecked: s.host.AreMarksChecked()})
 	})
 }
 

@@ -38,8 +38,8 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	})
 	requireNoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
-	host.ConfirmMarks(nil)
-	server := NewServer(ServerOptions{Transport: endpoint, Host: host})
+	host.SkipMarks()
+	server := NewServer(ServerOptions{Transport: endpoint, Host: host, IsDiskFull: log.IsFull})
 	server.HandleRead(methodTest, handler)
 	t.Cleanup(func() {
 		server.Close()
@@ -120,5 +120,23 @@ func TestForwardedReadWaitsUntilItsResultIsShipped(t *testing.T) {
 		time.AfterFunc(0, func() { commit(&shard.Acknowledge{From: 1, To: 2}) })
 		expectResult(remote, nil)
 		time.Sleep(time.Second)
+	})
+}
+
+func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsMark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode}, replicas...)...)
+		hosts := make([]*multiraft.Host, len(replicas))
+		for index, node := range replicas {
+			hosts[index], _ = startServer(t, network.StartTransport(node), nil)
+		}
+		router := newTestRouter(network.StartTransport(routerNode))
+		write := &shard.Write{Epoch: 1, Operation: shard.OperationPut, Key: object.Key{Bucket: 1, Name: "photo"}, Record: &object.Record{}}
+		if _, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("a write before ConfirmMarks returned %v, expected ErrOutcomeUnknown", err)
+		}
+		time.AfterFunc(time.Second, func() { hosts[0].ConfirmMarks(nil) })
+		_, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil)
+		requireNoError(t, err)
 	})
 }

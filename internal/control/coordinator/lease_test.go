@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,4 +82,31 @@ func TestIsolatedNodeDoesNotWaitForAnElection(t *testing.T) {
 		expectRefusal(t, node)
 		expectWithin(t, "the refusal", time.Since(start), 2*time.Second)
 	})
+}
+
+func TestShardsWaitForTheirMarksUnlessNoControlLeaderCanBeExpected(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault      func(*deployment)
+		minWait, maxWait time.Duration
+	}{
+		"during an election": {(*deployment).preventElections, 8 * time.Second, 12 * time.Second},
+		"isolated":           {func(d *deployment) { d.cutSites(a, b, witness) }, 0, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+				nodes := listNodes(a, testNodeCount)
+				d.stopNodes(nodes...)
+				test.injectFault(d)
+				d.startNodes(nodes...)
+				leadsShard := func(id topology.NodeID) bool { return len(localReplicas{d.running[id].host}.ListLedShards()) > 0 }
+				start := time.Now()
+				for !slices.ContainsFunc(nodes, leadsShard) && time.Since(start) <= test.maxWait {
+					time.Sleep(10 * time.Millisecond)
+				}
+				if elapsed := time.Since(start); elapsed < test.minWait || elapsed > test.maxWait {
+					t.Errorf("cluster a led no shard for %v, expected %v to %v", elapsed, test.minWait, test.maxWait)
+				}
+			})
+		})
+	}
 }

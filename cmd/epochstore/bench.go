@@ -2,12 +2,16 @@ package main
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/bench"
 	"github.com/epochstore/epochstore/internal/config"
 )
+
+// generatorCoreDivisor limits the load generator to a share of the machine that it shares with the nodes.
+const generatorCoreDivisor = 3
 
 func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{Use: "bench", Short: "Measure failback, steady load or any S3 endpoint"}
@@ -69,7 +73,11 @@ func setBenchRunner(command *cobra.Command, benchmark func(*bench.Deployment) (b
 		if local.LinkBytesPerSecond, err = parseByteCount("--link-rate", *linkRate); err != nil {
 			return err
 		}
-		return bench.RunLocally(command.Context(), local, runAndPrint)
+		return bench.RunLocally(command.Context(), local, func(deployment *bench.Deployment) error {
+			// With a thread for every core, each reply would wake an idle one on a core that a node needs.
+			runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/generatorCoreDivisor))
+			return runAndPrint(deployment)
+		})
 	}
 }
 

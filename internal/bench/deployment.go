@@ -24,6 +24,7 @@ type Deployment struct {
 	file               *config.File
 	applyFault         FaultFunc
 	generatorAddresses []string
+	coreCount          int
 
 	operatorTLS *tls.Config
 	transport   *transport.Transport
@@ -44,7 +45,7 @@ func OpenDeployment(file *config.File, applyFault FaultFunc, generatorAddresses 
 		return nil, err
 	}
 	return &Deployment{
-		file: file, applyFault: applyFault, generatorAddresses: generatorAddresses,
+		file: file, applyFault: applyFault, generatorAddresses: generatorAddresses, coreCount: runtime.GOMAXPROCS(0),
 		operatorTLS: operatorTLS, transport: t, admin: admin.NewClient(t, nodes), operator: operator.New(t, nodes),
 	}, nil
 }
@@ -124,7 +125,7 @@ func (d *Deployment) describe() Description {
 		NodeCount:      len(d.file.GetEndpoints(topology.ClusterA)),
 		ShardCount:     d.file.ShardCount,
 		GeneratorCount: max(1, len(d.generatorAddresses)),
-		CoreCount:      runtime.GOMAXPROCS(0),
+		CoreCount:      d.coreCount,
 	}
 }
 

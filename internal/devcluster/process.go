@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -27,8 +28,8 @@ type process struct {
 	exitedAt      time.Time // Valid once exited is closed.
 }
 
-// startProcess runs command, which ends if the current process does.
-func startProcess(command *exec.Cmd) (*process, error) {
+// startProcess runs command, which ends if the current process does. A timerSlack of zero is the system's default.
+func startProcess(command *exec.Cmd, timerSlack time.Duration) (*process, error) {
 	command.SysProcAttr = newProcessAttributes()
 	// The node exits when this pipe closes.
 	if _, err := command.StdinPipe(); err != nil {
@@ -38,9 +39,12 @@ func startProcess(command *exec.Cmd) (*process, error) {
 	started := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the thread that started the process exits.
+		// The thread stays locked, so its timer slack ends with it.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := setTimerSlack(timerSlack)
+		if err == nil {
+			err = command.Start()
+		}
 		started <- err
 		if err == nil {
 			_ = command.Wait() // The exit status is in command.ProcessState.
@@ -111,16 +115,9 @@ func (c *Cluster) launchNode(id topology.NodeID) (*process, error) {
 	command.Stdout, command.Stderr = log, log
 	command.ExtraFiles = []*os.File{c.lock}
 	// Later entries win, so the caller's environment overrides the runtime settings.
-	command.Env = append(append(chooseRuntimeSettings(len(c.file.Nodes)), os.Environ()...), c.options.Environment...)
-	return startProcess(command)
-}
-
-// chooseRuntimeSettings tunes the Go runtime for processCount processes on one machine. With the
-// default GOMAXPROCS, each process would spin idle threads on cores that the others need.
-func chooseRuntimeSettings(processCount int) []string {
-	// The cores are divided among one cluster's nodes, because only the primary serves reads.
-	threadCount := max(2, runtime.GOMAXPROCS(0)/max(1, processCount/2))
-	return []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
+	share := chooseCPUShare(len(c.file.Nodes), c.coreCount)
+	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share.threadCount)}, os.Environ(), c.options.Environment)
+	return startProcess(command, share.timerSlack)
 }
 
 func (c *Cluster) getRunningProcess(id topology.NodeID) *process {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -29,10 +30,6 @@ const (
 	downloadBudget    = 128 << 20 // One chunk or inline body for each download.
 	pipelineBudget    = 64 << 20  // Further chunks, which only make a transfer faster.
 	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
-	// sendBudget bounds the large bodies and chunks that await a shard. Each is
-	// copied several times on its way, and can no longer be refused: in a deeper
-	// queue, writes would time out with an unknown outcome.
-	sendBudget = 32 << 20
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
@@ -40,35 +37,43 @@ const (
 	uploadRefusalPeriod = 5 * time.Second
 	// These outlast an election, during which requests hold fetchBudget and sendBudget.
 	fetchTimeout = 5 * time.Second
-	sendTimeout  = 2 * time.Second
+	sendTimeout  = 5 * time.Second
+	// maxUploadDelay is the expected wait for the shards at which a large upload is
+	// refused before its body is read.
+	maxUploadDelay = 2 * time.Second
 )
 
 // admission bounds the requests of a node and the memory of their bodies.
 type admission struct {
 	pendingCount       atomic.Int64
-	batchedCount       atomic.Int64 // Deletions of DeleteObjects, which bounds its own concurrency.
+	exemptCount        atomic.Int64 // Pending, but under another limit: large bodies, and the deletions of DeleteObjects.
+	throttledCount     atomic.Int64
+	completedCount     atomic.Uint64
 	waitingUploadCount atomic.Int64
 	refusalCount       atomic.Uint64
 
-	burst burstTimer
+	overload overloadDetector
+	throttle congestion.Throttle
 	// uploadTimedOutAt is when an upload last waited in vain for a large buffer.
 	uploadTimedOutAt atomic.Pointer[time.Time]
 
-	smallUploads, largeUploads, downloads, pipelines, sends *semaphore.Weighted // In bytes.
-	inlineFetches, chunkFetches                             *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
+	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
+	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
+	sends                                            *sendQueue
 
 	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
 }
 
 func newAdmission() *admission {
 	return &admission{
+		throttle:      congestion.NewThrottle(requestTurnsPerThread),
 		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
 		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
 		downloads:     semaphore.NewWeighted(downloadBudget),
 		pipelines:     semaphore.NewWeighted(pipelineBudget),
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
-		sends:         semaphore.NewWeighted(sendBudget),
+		sends:         newSendQueue(),
 		pools:         make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
 	}
 }
@@ -82,7 +87,10 @@ func (a *admission) beginRequest() error {
 	return nil
 }
 
-func (a *admission) endRequest() { a.pendingCount.Add(-1) }
+func (a *admission) endRequest() {
+	a.pendingCount.Add(-1)
+	a.completedCount.Add(1)
+}
 
 func (a *admission) refuseRequest() error {
 	a.refusalCount.Add(1)
@@ -115,6 +123,9 @@ func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBuf
 func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, error) {
 	class, budget := findSizeClass(size), a.smallUploads
 	if size > maxSmallBody {
+		if a.sends.estimateDelay() > maxUploadDelay {
+			return nil, a.refuseRequest()
+		}
 		budget = a.largeUploads
 	}
 	if budget.TryAcquire(minBufferSize << class) {

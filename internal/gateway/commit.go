@@ -50,12 +50,33 @@ func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write,
 		return WriteResult{}, err
 	}
 	defer g.admission.endRequest()
-	if body != nil && len(body.inline) > maxSmallBody {
-		if err := g.admission.reserveMemory(ctx, g.admission.sends, body.size, sendTimeout); err != nil {
-			return WriteResult{}, err
-		}
-		defer g.admission.sends.Release(body.size)
+	if body == nil || len(body.inline) <= maxSmallBody {
+		return g.sendUntilFinal(ctx, bucket, write, body)
 	}
+	var result WriteResult
+	err := g.sendLargeBody(ctx, body.size, func() (err error) {
+		result, err = g.sendUntilFinal(ctx, bucket, write, body)
+		return err
+	})
+	return result, err
+}
+
+// sendLargeBody calls send in its turn, and again while the leader is overloaded, for up to sendTimeout.
+func (g *Gateway) sendLargeBody(ctx context.Context, size int64, send func() error) error {
+	g.admission.exemptCount.Add(1)
+	defer g.admission.exemptCount.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	endSend, err := g.admission.sends.beginSend(ctx, size)
+	if err != nil {
+		return g.admission.refuseRequest()
+	}
+	defer endSend()
+	return retryWhileOverloaded(ctx, send)
+}
+
+// sendUntilFinal repeats write after each failure that a fresh configuration can remove.
+func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := g.sendWrite(ctx, bucket, write, body)
 		switch {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -45,6 +46,7 @@ type harness struct {
 	control    *scriptedControl
 	bucket     Bucket
 	isDiskFull atomic.Bool
+	writeDelay atomic.Int64 // Nanoseconds for each write to a log, which is at most 256 KiB.
 	nodes      map[topology.NodeID]testNode
 }
 
@@ -84,7 +86,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 		time.Sleep(time.Second) // For abandoned chunk reads.
 		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 ||
 			!h.admission.smallUploads.TryAcquire(smallUploadBudget) || !h.admission.largeUploads.TryAcquire(largeUploadBudget) ||
-			!h.admission.sends.TryAcquire(sendBudget) || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
+			h.admission.sends.addQueuedBytes(0) != 0 || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
 			t.Errorf("the test leaked memory, one of %d requests or one of %d leases", pendingCount, h.control.heldCount.Load())
 		}
 	})
@@ -93,7 +95,13 @@ func runHarness(t *testing.T, test func(*harness)) {
 func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID) {
 	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
 	endpoint := requireValue(transport.New(h.network.NewOptions(node)))
-	log := requireValue(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
+	slowFiles := errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt {
+			time.Sleep(time.Duration(h.writeDelay.Load()))
+		}
+		return nil
+	}))
+	log := requireValue(segmentlog.Open(segmentlog.Options{FS: slowFiles, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
 	store := requireValue(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
 	host := requireValue(multiraft.Open(multiraft.Options{
 		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,

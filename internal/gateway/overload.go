@@ -6,42 +6,71 @@ import (
 )
 
 const (
-	// maxSustainedRequests bounds the pending requests of a node that cannot keep
-	// up. At a node's peak rate, it is a queue of about 200 ms.
-	maxSustainedRequests = 2048
-	// burstTimeout is how long maxSustainedRequests may be exceeded. It lets a node
-	// absorb an election or a switchover, and then work off the queue.
+	// A node that cannot keep up queues what it completes in maxQueueDelay, within
+	// these bounds. At its peak rate, the upper one is a queue of about 200 ms.
+	minSustainedRequests, maxSustainedRequests = 256, 2048
+	maxQueueDelay                              = time.Second
+	rateInterval                               = 250 * time.Millisecond
+	// burstTimeout is how long that limit may be exceeded. It lets a node absorb
+	// an election or a switchover, and then work off the queue.
 	burstTimeout = 1500 * time.Millisecond
 	// recoveryPeriod is how long the limit must hold for a burst to end. Replies
 	// arrive in batches, so the queue dips even under overload.
 	recoveryPeriod = 500 * time.Millisecond
+	// requestTurnsPerThread is how many requests of a busy node start in one pass over the run queue.
+	requestTurnsPerThread = 16
 )
 
-// burstTimer tells a burst from sustained overload.
-type burstTimer struct {
-	mutex                   sync.Mutex
-	startedAt, lastExcessAt time.Time
+// overloadDetector tells a burst from sustained overload.
+type overloadDetector struct {
+	mutex                        sync.Mutex
+	burstStartedAt, lastExcessAt time.Time
+
+	limit                int64
+	intervalStartedAt    time.Time
+	completedAtLastStart uint64
 }
 
-// recordExcess records that the limit is exceeded now, and reports whether the
-// burst has outlasted burstTimeout.
-func (b *burstTimer) recordExcess() (isSustained bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+// isOverloaded reports whether queueLength has exceeded the limit for longer
+// than burstTimeout. completedCount is cumulative.
+func (d *overloadDetector) isOverloaded(queueLength int64, completedCount uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(b.lastExcessAt) > recoveryPeriod {
-		b.startedAt = now
+	if elapsed := now.Sub(d.intervalStartedAt); elapsed >= rateInterval {
+		d.limit = maxSustainedRequests
+		// A stall has no rate, and neither has an interval in which the node was mostly not busy.
+		if count := completedCount - d.completedAtLastStart; count > 0 && elapsed < burstTimeout {
+			d.limit = min(d.limit, int64(float64(count)*float64(maxQueueDelay)/float64(elapsed)))
+		}
+		d.intervalStartedAt, d.completedAtLastStart = now, completedCount
 	}
-	b.lastExcessAt = now
-	return now.Sub(b.startedAt) > burstTimeout
+	if queueLength < d.limit {
+		return false
+	}
+	if now.Sub(d.lastExcessAt) > recoveryPeriod {
+		d.burstStartedAt = now
+	}
+	d.lastExcessAt = now
+	return now.Sub(d.burstStartedAt) > burstTimeout
 }
 
-// CheckLoad returns ErrOverloaded if the node's queue is too long to admit
-// another request. Call it before any other work, so that a refusal is cheap.
-func (g *Gateway) CheckLoad() error {
+// AdmitRequest returns ErrOverloaded if the node's queue is too long for another
+// request. Call it before any other work, so that a refusal is cheap.
+//
+// On a busy node, it makes the request wait for the processor here, where it
+// counts toward the queue, and not in the run queue or a socket, where it would not.
+func (g *Gateway) AdmitRequest() error {
 	a := g.admission
-	if a.pendingCount.Load()-a.batchedCount.Load() >= maxSustainedRequests && a.burst.recordExcess() {
+	queueLength := a.pendingCount.Load() - a.exemptCount.Load() + a.throttledCount.Load()
+	if queueLength < minSustainedRequests {
+		return nil
+	}
+	if a.overload.isOverloaded(queueLength, a.completedCount.Load()) {
 		return a.refuseRequest()
 	}
+	a.throttledCount.Add(1)
+	defer a.throttledCount.Add(-1)
+	a.throttle.WaitForTurn()
 	return nil
 }

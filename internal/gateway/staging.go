@@ -11,16 +11,17 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
 	// maxChunksInFlight is the number of chunks that one transfer overlaps.
 	maxChunksInFlight = 6
 
-	// Refusing a chunk would waste the transfer so far, so an overloaded leader
-	// slows it down for up to maxChunkAttempts*chunkRetryDelay instead.
-	maxChunkAttempts = 200
-	chunkRetryDelay  = 25 * time.Millisecond
+	// Refusing a chunk or a large body would waste the transfer so far, so an overloaded
+	// leader slows it down for up to overloadTimeout instead. The delay doubles.
+	overloadTimeout                    = 10 * time.Second
+	minOverloadDelay, maxOverloadDelay = 25 * time.Millisecond, 400 * time.Millisecond
 )
 
 // stageBlob stages chunk, which was read into first, and then the rest of
@@ -75,12 +76,13 @@ func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.Blo
 }
 
 func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
-	if err := g.admission.sends.Acquire(ctx, int64(len(chunk))); err != nil {
+	endSend, err := g.admission.sends.beginSend(ctx, int64(len(chunk)))
+	if err != nil {
 		return newUnavailableError(err)
 	}
-	defer g.admission.sends.Release(int64(len(chunk)))
+	defer endSend()
 	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
-	err := retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) })
+	err = retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) })
 	if errors.Is(err, shardrpc.ErrOutcomeUnknown) {
 		return newUnavailableError(err)
 	}
@@ -99,13 +101,13 @@ func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, reque
 	return chunk, convertError(err)
 }
 
-func retryWhileOverloaded(ctx context.Context, transferChunk func() error) error {
-	for attemptCount := 1; ; attemptCount++ {
-		err := transferChunk()
-		if !errors.Is(err, shardrpc.ErrOverloaded) || attemptCount == maxChunkAttempts || ctx.Err() != nil {
+func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
+	start := time.Now()
+	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
+		err := transfer()
+		if !errors.Is(err, shardrpc.ErrOverloaded) || time.Since(start) > overloadTimeout || wait.Sleep(ctx, delay) != nil {
 			return err
 		}
-		time.Sleep(chunkRetryDelay)
 	}
 }
 

@@ -63,8 +63,8 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 	writes.SetLimit(maxConcurrentCommands)
 	for index, deletion := range deletions {
 		writes.Go(func() error {
-			g.admission.batchedCount.Add(1)
-			defer g.admission.batchedCount.Add(-1)
+			g.admission.exemptCount.Add(1)
+			defer g.admission.exemptCount.Add(-1)
 			results[index].WriteResult, results[index].Err = g.DeleteObject(ctx, bucket, deletion.Name, deletion.Condition)
 			return nil
 		})

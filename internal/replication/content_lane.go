@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxShipmentsInFlight applies to each shard and priority. The content window
+	// maxShipmentsInFlight applies to each shard and priority. The link window
 	// limits the bytes.
 	maxShipmentsInFlight = 64
 	// maxRetryingEntries is the number of failed entries that a node can set

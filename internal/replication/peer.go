@@ -78,7 +78,7 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	defer cancel()
 	start := time.Now()
 	if _, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{})); err == nil {
-		w.contentWindow.observeRoundTrip(time.Since(start))
+		w.linkWindow.ObserveProbe(time.Since(start))
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -86,7 +86,7 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	return err
 }
 
-// sendHeartbeats sends one heartbeat, and more for as long as the content window
+// sendHeartbeats sends one heartbeat, and more for as long as the link window
 // needs their round trips.
 func (w *worker) sendHeartbeats(ctx context.Context) error {
 	for w.shard.GetDeferredCount() > 0 {

@@ -114,7 +114,11 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		merge.Offers = merge.Offers[:len(keptIndexes)]
 		payload = shard.EncodeCommand(merge, bodies[:len(keptIndexes)]...)
 	}
-	result, err := w.propose(ctx, payload)
+	propose := w.propose
+	if len(merge.Offers) == 1 && len(bodies[0]) > maxAttachedBodySize {
+		propose = w.proposeContent
+	}
+	result, err := propose(ctx, payload)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +161,6 @@ func (w *worker) stageChunk(ctx context.Context, payload []byte) ([]byte, error)
 	if err := w.pacer.wait(ctx, float64(len(data))*costOfByte); err != nil {
 		return nil, err
 	}
-	_, err = w.propose(ctx, payload)
+	_, err = w.proposeContent(ctx, payload)
 	return nil, err
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
@@ -37,12 +38,12 @@ type Options struct {
 
 // Service is the replication of one node.
 type Service struct {
-	options       Options
-	cluster       topology.Site
-	pacer         *pacer
-	contentWindow *contentWindow
-	retrySlots    chan struct{} // One element per deferred entry that awaits a retry.
-	counters      counters
+	options    Options
+	cluster    topology.Site
+	pacer      *pacer
+	linkWindow *congestion.Window
+	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
+	counters   counters
 
 	context    context.Context
 	cancel     context.CancelFunc
@@ -59,13 +60,13 @@ const reconcileInterval = 500 * time.Millisecond
 // Start registers the handlers and runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
 	s := &Service{
-		options:       options,
-		cluster:       options.Transport.GetSelf().GetSite(),
-		pacer:         newPacer(),
-		contentWindow: newContentWindow(),
-		retrySlots:    make(chan struct{}, maxRetryingEntries),
-		wake:          make(chan struct{}, 1),
-		workers:       map[topology.ShardID]*worker{},
+		options:    options,
+		cluster:    options.Transport.GetSelf().GetSite(),
+		pacer:      newPacer(),
+		linkWindow: newLinkWindow(),
+		retrySlots: make(chan struct{}, maxRetryingEntries),
+		wake:       make(chan struct{}, 1),
+		workers:    map[topology.ShardID]*worker{},
 	}
 	s.context, s.cancel = context.WithCancel(context.Background())
 	s.handle(methodOffer, (*worker).receiveOffers)

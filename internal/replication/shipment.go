@@ -69,10 +69,10 @@ func (w *worker) offerRecord(ctx context.Context, s shipment, record *object.Rec
 }
 
 func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*object.Record, shard.Outcome, error) {
-	if err := w.contentWindow.acquire(ctx, s.priority, size); err != nil {
+	if err := w.acquireLink(ctx, s, size); err != nil {
 		return nil, 0, err
 	}
-	defer w.contentWindow.release(size)
+	defer w.linkWindow.Release(size)
 	record, body, err := w.shard.ReadObject(s.key, func(*object.Record) bool { return true })
 	if err != nil || record == nil {
 		return nil, 0, err
@@ -109,11 +109,11 @@ func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Reco
 				return errors.Join(transfers.Wait(), err)
 			}
 		}
-		if err := w.contentWindow.acquire(ctx, s.priority, object.ChunkSize); err != nil {
+		if err := w.acquireLink(ctx, s, object.ChunkSize); err != nil {
 			return errors.Join(transfers.Wait(), err)
 		}
 		transfers.Go(func() error {
-			defer w.contentWindow.release(object.ChunkSize)
+			defer w.linkWindow.Release(object.ChunkSize)
 			return w.shipChunk(ctx, chunk)
 		})
 	}

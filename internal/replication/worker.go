@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -31,6 +32,7 @@ type worker struct {
 	logger   *slog.Logger
 	cancel   context.CancelFunc
 
+	commitWindow *congestion.Window
 	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
 	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
 
@@ -51,6 +53,7 @@ func (s *Service) startWorker(group *multiraft.Group, term uint64, identity head
 		term:         term,
 		identity:     identity,
 		logger:       s.options.Logger.With("shard", id),
+		commitWindow: newCommitWindow(),
 		peerProbe:    make(chan struct{}, 1),
 		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		shippingKeys: map[object.Key]chan struct{}{},

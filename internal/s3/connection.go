@@ -12,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3error"
 )
@@ -21,8 +22,11 @@ const (
 	progressSize = 64 << 10
 	// maxBufferedBytes exceeds the gateway's budget for downloads, which count too.
 	maxBufferedBytes = 192 << 20
-	lingerTimeout    = 2 * time.Second
-	acceptBackoff    = 100 * time.Millisecond
+	// Large bodies are read in turns of bulkSliceSize bytes, because each is then copied and hashed.
+	bulkSliceSize      = 256 << 10
+	bulkTurnsPerThread = 2
+	lingerTimeout      = 2 * time.Second
+	acceptBackoff      = 100 * time.Millisecond
 )
 
 // clientListener wraps accepted connections and bounds their number.
@@ -55,7 +59,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 type clientConnection struct {
 	net.Conn
 	set      *connectionSet
-	throttle bulkThrottle
+	throttle congestion.Throttle
 	timeout  time.Duration
 
 	// isBusy is set while a read or an authenticated write is being handled.
@@ -109,7 +113,7 @@ func (c *clientConnection) Close() error {
 // discardInput reads for up to lingerTimeout, not counting the waits for a turn.
 func (c *clientConnection) discardInput() {
 	for remaining := lingerTimeout; remaining > 0; {
-		c.throttle.waitForTurn()
+		c.throttle.WaitForTurn()
 		start := time.Now()
 		_ = c.SetReadDeadline(start.Add(remaining)) // If it fails, so does the read.
 		if _, err := io.CopyN(io.Discard, c.Conn, bulkSliceSize); err != nil {
@@ -194,8 +198,8 @@ type socketReader struct {
 	waited     time.Duration
 	progress   int
 
-	throttle  bulkThrottle // Nil for a body of at most bulkSliceSize bytes.
-	allowance int          // The bytes that remain of the current turn.
+	throttle  congestion.Throttle // Nil for a body of at most bulkSliceSize bytes.
+	allowance int                 // The bytes that remain of the current turn.
 }
 
 func (s *socketReader) Read(buffer []byte) (int, error) {
@@ -207,7 +211,7 @@ func (s *socketReader) Read(buffer []byte) (int, error) {
 	}
 	if s.throttle != nil {
 		if s.allowance <= 0 {
-			s.throttle.waitForTurn()
+			s.throttle.WaitForTurn()
 			s.allowance = bulkSliceSize
 		}
 		buffer = buffer[:min(len(buffer), s.allowance)]

@@ -87,7 +87,7 @@ func (r *request) serveRequest() (err error) {
 	if check, found := strings.CutPrefix(r.Path, healthPathPrefix); found && r.HostBucket == "" {
 		return r.answerHealthCheck(check)
 	}
-	if err := r.server.gateway.CheckLoad(); err != nil {
+	if err := r.server.gateway.AdmitRequest(); err != nil {
 		return err
 	}
 	if err := r.identifyRequest(); err != nil {

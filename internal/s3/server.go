@@ -20,6 +20,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/auth"
+	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3error"
@@ -71,7 +72,7 @@ type Server struct {
 
 	isShuttingDown atomic.Bool
 	connections    connectionSet
-	throttle       bulkThrottle
+	throttle       congestion.Throttle
 	requests       sync.Pool // Of *request.
 	lastRequestID  atomic.Uint64
 	counters       map[*operation]*operationCounters
@@ -86,7 +87,7 @@ func NewServer(options Options) *Server {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: newBulkThrottle()}
+	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: congestion.NewThrottle(bulkTurnsPerThread)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
 	s.requests.New = func() any { return &request{server: s} }

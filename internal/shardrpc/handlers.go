@@ -14,25 +14,28 @@ import (
 var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
 
 // handlePropose commits the encoded shard.Command in the payload.
-func handlePropose(request Request) {
-	request.Group.Propose(request.Payload, func(result any, err error) {
-		if err != nil {
-			request.ReplyError(err)
-		} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
-			request.replyToWrite(&writeResult)
-		} else {
-			request.Reply()
-		}
-	})
+func handlePropose(request Request) { request.Group.Propose(request.Payload, request.replyToProposal) }
+
+func (r Request) replyToProposal(result any, err error) {
+	if err != nil {
+		r.ReplyError(err)
+	} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
+		r.replyToWrite(&writeResult)
+	} else {
+		r.Reply()
+	}
 }
 
 // handleProposeUpload is handlePropose for the commands that a full disk refuses.
 func (s *Server) handleProposeUpload(request Request) {
-	if s.isDiskFull() || request.Group.GetStatus().IsDiskFull {
+	switch {
+	case s.isDiskFull() || request.Group.GetStatus().IsDiskFull:
 		request.ReplyError(ErrDiskFull)
-		return
+	case len(request.Payload) >= minQueuedUploadSize:
+		s.uploadQueues.getQueue(request.ID).submitProposal(request)
+	default:
+		handlePropose(request)
 	}
-	handlePropose(request)
 }
 
 func (s *Server) handleReadObject(request Request) error {

@@ -29,11 +29,12 @@ type ServerOptions struct {
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	transport   *transport.Transport
-	host        *multiraft.Host
-	isDiskFull  func() bool
-	readWorkers *workerPool
-	bulkWorkers *workerPool
+	transport    *transport.Transport
+	host         *multiraft.Host
+	isDiskFull   func() bool
+	readWorkers  *workerPool
+	bulkWorkers  *workerPool
+	uploadQueues uploadQueues
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -42,11 +43,12 @@ type Server struct {
 // NewServer registers the handlers of this package.
 func NewServer(options ServerOptions) *Server {
 	s := &Server{
-		transport:   options.Transport,
-		host:        options.Host,
-		isDiskFull:  options.IsDiskFull,
-		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
-		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		transport:    options.Transport,
+		host:         options.Host,
+		isDiskFull:   options.IsDiskFull,
+		readWorkers:  newWorkerPool(readWorkerCount, readQueueSize),
+		bulkWorkers:  newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		uploadQueues: uploadQueues{queues: map[topology.ShardID]*uploadQueue{}},
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.Handle(methodPropose, handlePropose)

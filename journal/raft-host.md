@@ -22,6 +22,16 @@ These have no measurement of their own.
 - Raft's storage interface does no I/O. It returns an evicted entry without its data, and the applier or the backfiller reads it.
 - The leader applies an entry once any quorum has synced it, even before its own sync returns.
 
+## Repeated backfills
+
+Raft repeats its probe of a lagging follower after every heartbeat, and each copy was queued for the node's one backfiller. Once reading
+a probe's entries took over 100 ms, the queue grew faster than it emptied, and every later append to a follower with a queued message
+waited behind the copies, in any group. Leaders kept their heartbeats, so status looked healthy. Seed 20192 of the simulation showed it
+in 3 of about 140 runs, as a control vote that took over a minute to move.
+
+An append is now dropped if queued ones already cover its start. In virtual time, with 100 entries at 20 ms a read and a quorum that
+needs the follower, writes stalled for 32.0 s before and 1.8 s after.
+
 ## Read leases
 
 The design began with ReadIndex because the library's leases count ticks, which stop during a pause. A lease on the monotonic clock

@@ -45,8 +45,9 @@ They were not measured one by one at full size. `settings --min-drain-rate` (3ca
 
 - After a power loss of the whole primary with a saturated 80 Mbit/s link (92be912), a quarter of the requests timed out for 18 s
   although every shard had a leader after 4 s. No answer was wrong. A repeat recovered in 4 s.
-  Reading the lease, the router and the transport found no cause. A quarter is one of four nodes. A node without a lease or a shard leader
-  answered with an error within 2 or 6 s, before the client's 10 s timeout, so those requests probably never reached a gateway's handler.
+  The likely cause is [repeated backfills](raft-host.md#repeated-backfills), found later: they stall the shards of one node, a quarter of these, for
+  tens of seconds while its leaders look healthy, and they need a lagging follower and slow reads, as after a power loss. This is not
+  proven.
 - One fresh deployment never reported all shards of `b`. Its logs were not kept. Three staggered starts on one machine did not
   reproduce it. The script that restarted nodes was later seen to start one before its predecessor had released the port, which would explain it.
   Reading the confirmation found a defect with the same symptom. If a shard's replicas stopped between its first election and the arrival of

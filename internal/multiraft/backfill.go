@@ -27,8 +27,12 @@ type backfiller struct {
 }
 
 // backfillIfNeeded takes over message, and reports true, if it lacks entry data
-// or would overtake an earlier message that did.
+// or would overtake an earlier message that did. It drops a message that adds nothing to the queued ones.
 func (r *replica) backfillIfNeeded(peer *follower, message *raftpb.Message) bool {
+	if peer.backfillCount > 0 && (len(message.Entries) == 0 || message.Index < peer.backfillIndex) {
+		// Raft repeats an unanswered append with every heartbeat, which can outpace the disk.
+		return true
+	}
 	var sources []logEntry
 	for offset := range message.Entries {
 		entry := &message.Entries[offset]
@@ -52,6 +56,7 @@ func (r *replica) backfillIfNeeded(peer *follower, message *raftpb.Message) bool
 	select {
 	case r.loop.backfiller.queue <- backfill{replica: r, peer: peer, message: *message, sources: sources}:
 		peer.backfillCount++
+		peer.backfillIndex = message.Index + uint64(len(message.Entries))
 	default: // Raft repeats a lost append.
 	}
 	return true

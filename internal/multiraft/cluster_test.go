@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/segmentlog"
@@ -43,6 +44,7 @@ var (
 type testNode struct {
 	disk           *vfs.MemFS
 	isApplyStalled atomic.Bool
+	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
 	host           atomic.Pointer[Host] // Nil while the node is down.
 	marks          Marks                // What the control group would hold.
 }
@@ -97,7 +99,13 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 	for _, id := range ids {
 		node := c.nodes[id]
 		onFatal := func(err error) { c.t.Errorf("node %v: fatal error: %v", id, err) }
-		log, err := segmentlog.Open(segmentlog.Options{FS: node.disk, Directory: "log", OnFatal: onFatal, SegmentSize: testSegmentBytes})
+		logDisk := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				time.Sleep(time.Duration(node.readDelay.Load()))
+			}
+			return nil
+		}))
+		log, err := segmentlog.Open(segmentlog.Options{FS: logDisk, Directory: "log", OnFatal: onFatal, SegmentSize: testSegmentBytes})
 		c.check(err)
 		store, err := rowstore.Open(rowstore.Options{FS: node.disk, Directory: "rows", Log: log, OnFatal: onFatal, MemoryBytes: 4 << 20})
 		c.check(err)

@@ -47,7 +47,8 @@ type follower struct {
 	heartbeatTick  int           // When the last heartbeat response arrived.
 	leaseExpiry    time.Duration // The read lease that its last response supports.
 	lastAppendTick int
-	backfillCount  int // Appends queued in the backfiller.
+	backfillCount  int    // Appends queued in the backfiller.
+	backfillIndex  uint64 // The last entry of those appends.
 }
 
 func (l *leadership) getFollower(node topology.NodeID) *follower {

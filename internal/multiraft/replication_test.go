@@ -95,6 +95,27 @@ func TestLaggingFollowerCatchesUpFromTheLog(t *testing.T) {
 	})
 }
 
+// Raft repeats its probe of a follower with every heartbeat, which is more often than this disk can read it.
+func TestSlowBackfillIsNotRepeatedWithEveryHeartbeat(t *testing.T) {
+	const entryCount, readDelay = 100, 20 * time.Millisecond
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crash(node2)
+		c.write(entryCount)
+		time.Sleep(time.Second)
+		c.nodes[node0].readDelay.Store(int64(readDelay))
+		defer c.nodes[node0].readDelay.Store(0)
+		c.start(node2)
+		time.Sleep(tickInterval)
+		c.crash(node1) // Every write now needs node2.
+		start := time.Now()
+		c.write(2)
+		if elapsed, limit := time.Since(start), 2*entryCount*readDelay; elapsed > limit {
+			t.Errorf("two writes took %v, expected at most %v", elapsed, limit)
+		}
+	})
+}
+
 func TestFollowerBehindTheRetainedLogInstallsSnapshot(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)

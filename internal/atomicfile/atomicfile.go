@@ -34,7 +34,12 @@ func Write(fileSystem vfs.FS, path string, content []byte) error {
 	if err := fileSystem.Rename(path+TemporarySuffix, path); err != nil {
 		return err
 	}
-	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// SyncDirectory makes the names in the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}

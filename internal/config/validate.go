@@ -13,7 +13,6 @@ const (
 	minSegmentSize      = 64 << 10
 	maxSegmentSize      = 1 << 30
 	minIndexMemoryBytes = 16 << 20
-	// maxIndexMemoryBytes keeps a memtable below Pebble's limit of 4 GiB.
 	maxIndexMemoryBytes = 16 << 30
 	// MinFailureDomains is the number of failure domains that a cluster needs for three replicas.
 	MinFailureDomains = 3

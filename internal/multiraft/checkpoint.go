@@ -34,9 +34,9 @@ type checkpointer struct {
 }
 
 func loadReplayStart(store *rowstore.Store) (uint32, error) {
-	value, found, err := store.GetMetadata(replayStartKey)
-	if !found || err != nil {
-		return 0, err
+	value, found := store.GetMetadata(replayStartKey)
+	if !found {
+		return 0, nil
 	}
 	input := decoder{remaining: value}
 	return uint32(input.readUvarint()), input.err
@@ -80,9 +80,7 @@ func (l *loop) startCheckpointIfDue() {
 // saveReplayStart relies on the store to make its writes durable in order, and
 // only after every earlier record of the log.
 func saveReplayStart(store *rowstore.Store, segment uint32) error {
-	if err := store.SetMetadata(replayStartKey, appendUvarints(nil, uint64(segment))); err != nil {
-		return err
-	}
+	store.SetMetadata(replayStartKey, appendUvarints(nil, uint64(segment)))
 	return store.Flush()
 }
 

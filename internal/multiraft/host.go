@@ -86,9 +86,7 @@ func Open(options Options) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := dropOrphanedTables(options.Store, stored); err != nil {
-		return nil, err
-	}
+	dropOrphanedTables(options.Store, stored)
 	host.loop = newLoop(host, replayStart)
 	groups := map[GroupID]*Group{}
 	for _, id := range slices.Sorted(maps.Keys(stored)) {
@@ -164,9 +162,7 @@ func (h *Host) destroyGroup(group *Group) {
 	if h.options.Log.WaitDurable() != nil {
 		return // The log reports its own failure.
 	}
-	if err := h.options.Store.DropTable(uint32(group.id)); err != nil {
-		h.fail(fmt.Errorf("destroy group %v: %w", group.id, err))
-	}
+	h.options.Store.DropTable(uint32(group.id))
 }
 
 // GetGroup returns the local replica of group id, or nil if there is none.

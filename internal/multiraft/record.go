@@ -173,13 +173,10 @@ func (s *storedReplica) reconcile(applied EntryID) error {
 }
 
 // dropOrphanedTables completes the removals that a crash interrupted.
-func dropOrphanedTables(store *rowstore.Store, replicas map[GroupID]*storedReplica) error {
+func dropOrphanedTables(store *rowstore.Store, replicas map[GroupID]*storedReplica) {
 	for _, id := range store.ListTables() {
 		if replicas[GroupID(id)] == nil {
-			if err := store.DropTable(id); err != nil {
-				return fmt.Errorf("drop the table of destroyed group %v: %w", GroupID(id), err)
-			}
+			store.DropTable(id)
 		}
 	}
-	return nil
 }

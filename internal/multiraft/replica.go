@@ -60,10 +60,7 @@ type replica struct {
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.
 func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error) {
-	table, err := host.options.Store.OpenTable(uint32(id))
-	if err != nil {
-		return nil, err
-	}
+	table := host.options.Store.OpenTable(uint32(id))
 	applied, found, err := loadAppliedState(table)
 	if err != nil {
 		return nil, err

@@ -97,8 +97,8 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 	// Shipping as fast as users write is part of the foreground load and is never
 	// paced, so the backlog cannot grow. Only catching up beyond that is.
 	credit := int64(maxBatchesInFlight * batchLength)
-	for from < to {
-		batch, err := w.readBatch(from, min(from+batchLength, to))
+	for reader := w.shard.NewDirtyReader(from, to); from < to; {
+		batch, err := w.readBatch(reader)
 		if err != nil {
 			return err
 		}
@@ -121,27 +121,22 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 	return nil
 }
 
-// readBatch reads the current record of each entry in [from, to), or in a prefix
-// of that range. An object that cannot be read is deferred, so that it blocks no other.
-func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
-	entries, err := w.shard.ListDirty(from, to)
+// readBatch reads the next objects of reader, which must have some. An object that
+// cannot be read is deferred, so that it blocks no other.
+func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
+	epoch := w.shard.GetEpoch()
+	objects, err := reader.Read(batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
+		return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
+	})
 	if err != nil {
 		return nil, err
 	}
-	batch := &offerBatch{end: to, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(entries))}
-	batch.merge.Offers = make([]shard.Offer, 0, len(entries))
-	epoch, bodySize := w.shard.GetEpoch(), 0
-	for index := range entries {
-		entry := &entries[index]
-		if bodySize >= maxBatchBodySize {
-			batch.end = entry.Position
-			break
-		}
-		record, body, err := w.shard.ReadObject(entry.Key, func(record *object.Record) bool {
-			return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
-		})
+	batch := &offerBatch{end: objects[len(objects)-1].Entry.Position + 1, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(objects))}
+	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
+	for _, dirty := range objects {
+		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
 		switch {
-		case err != nil:
+		case dirty.Err != nil:
 			batch.deferred = append(batch.deferred, shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry})
 		case record == nil:
 			batch.missing = append(batch.missing, entry)
@@ -153,7 +148,6 @@ func (w *worker) readBatch(from, to uint64) (*offerBatch, error) {
 			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
 			if body != nil {
 				batch.bodies = append(batch.bodies, body)
-				bodySize += len(body)
 			}
 		}
 	}

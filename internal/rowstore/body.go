@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const repairTimeout = 10 * time.Second
@@ -73,7 +75,7 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 		return nil, fmt.Errorf("%w: %v: %w", ErrBodyCorrupt, row.Body.Location, readError)
 	}
 	batch := t.NewBatch()
-	batch.relocateBody(batch.makeKey(key), row.Body, data)
+	batch.relocateBody(key, row.Body, data)
 	if err := batch.Commit(); err != nil {
 		return nil, err
 	}
@@ -118,74 +120,72 @@ func (t *Table) ServeBody(request []byte) ([]byte, error) {
 // relocateBody appends data to the log and points the row at it, unless the row
 // no longer has body. Appending inside the batch keeps compaction from missing
 // the new reference.
-func (b *Batch) relocateBody(fullKey []byte, body Body, data []byte) {
-	if b.err != nil {
-		return
-	}
-	row, _, err := getRow(b.rows, fullKey)
+func (b *Batch) relocateBody(key []byte, body Body, data []byte) {
+	row, _, err := b.Get(key)
 	b.recordError(err)
 	if row.Body == body {
-		row.Body = Body{Location: b.table.store.log.AppendBody(data), CRC: body.CRC, origin: body.getIdentity()}
-		b.setRow(fullKey, row)
+		b.Set(key, row.Value, Body{Location: b.table.store.log.AppendBody(data), CRC: body.CRC, origin: body.getIdentity()})
 	}
 }
 
-// bodyReference names the body of one row, in either slot of its table.
+// bodyReference names the body of one row.
 type bodyReference struct {
-	fullKey []byte
-	body    Body
+	key  []byte
+	body Body
 }
 
-const scanPageRowCount = 4096
+const scanPageRowCount = 2048
 
 // scanBodies calls visit with pages of the bodies that isSelected accepts, among
-// the rows in [lower, upper). Each page is a separate view of the table, so a
-// slow visit retains no Pebble files. resumeKey follows the page's last row.
-func (s *Store) scanBodies(ctx context.Context, lower, upper []byte, isSelected func(Body) bool,
+// the rows from lower on. Each page is a separate view of the tree, so a slow visit
+// retains no Pebble files. resumeKey follows the page's last row, and is nil for the last page.
+func scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelected func(Body) bool,
 	visit func(page []bodyReference, resumeKey []byte) error,
 ) error {
-	for !bytes.Equal(lower, upper) {
+	for {
 		var page []bodyReference
-		rowCount, resumeKey := 0, upper
-		err := scanRange(s.database, lower, upper, func(key, value []byte) bool {
+		var resumeKey []byte
+		rowCount := 0
+		err := scanRows(tree, lower, nil, func(key []byte, row Row) bool {
 			if rowCount++; rowCount > scanPageRowCount {
 				resumeKey = bytes.Clone(key)
 				return false
 			}
-			if body := decodeRow(value).Body; !body.IsEmpty() && isSelected(body) {
-				page = append(page, bodyReference{fullKey: bytes.Clone(key), body: body})
+			if !row.Body.IsEmpty() && isSelected(row.Body) {
+				page = append(page, bodyReference{key: bytes.Clone(key), body: row.Body})
 			}
 			return true
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		if err := visit(page, resumeKey); err != nil {
+		if err := visit(page, resumeKey); err != nil || resumeKey == nil {
 			return err
 		}
 		lower = resumeKey
+		runtime.Gosched()
 	}
-	return nil
 }
 
-// loadBody returns the verified bytes of a referenced body, repairing it if
+// loadBody returns the verified bytes of a body in tree, repairing it if
 // necessary. It returns nil if the row no longer has the body. A corrupt body
-// in the inactive slot is deleted with its row, for the import to copy again.
-func (t *Table) loadBody(reference bodyReference) ([]byte, error) {
+// in the staging tree is deleted with its row, for the import to copy again.
+func (t *Table) loadBody(tree *writeback.Tree, reference bodyReference) ([]byte, error) {
 	data, readError := t.store.readVerified(reference.body, nil)
 	if readError == nil {
 		return data, nil
 	}
-	batch := t.NewBatch()
-	row, _, err := getRow(batch.rows, reference.fullKey)
+	batch := t.newTreeBatch(tree)
+	row, _, err := batch.Get(reference.key)
 	batch.recordError(err)
-	isActive := bytes.HasPrefix(reference.fullKey, batch.state.prefix[:])
+	row.Value = bytes.Clone(row.Value)
+	isActive := tree == t.active.Load()
 	if row.Body == reference.body && !isActive {
 		t.currentImport, t.stagingExpiry = nil, time.Now().Add(stagingLifetime)
-		batch.deleteRow(reference.fullKey)
+		batch.Delete(reference.key)
 	}
 	if err := batch.Commit(); err != nil || row.Body != reference.body || !isActive {
 		return nil, err
 	}
-	return t.repairBody(stripPrefix(reference.fullKey), row, readError)
+	return t.repairBody(reference.key, row, readError)
 }

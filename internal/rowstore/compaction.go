@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/segmentlog"
 	"github.com/epochstore/epochstore/internal/wait"
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const (
@@ -130,7 +131,7 @@ func (c *compactor) runCycle(ctx context.Context) error {
 	defer s.victims.Store(nil)
 	retained := segmentSet{}
 	for _, table := range s.getTables() {
-		if err := c.relocateTable(ctx, table, retained); err != nil && !errors.Is(err, ErrClosed) {
+		if err := c.relocateTable(ctx, table, retained); err != nil {
 			return err
 		}
 	}
@@ -176,12 +177,13 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 		return false
 	}
 	for _, table := range s.getTables() {
-		if err := table.discardExpiredStaging(); err != nil && !errors.Is(err, ErrClosed) {
+		if err := table.discardExpiredStaging(); ignoreClosed(err) != nil {
 			return nil, err
 		}
-		lower, upper := makeTableBounds(table.id)
-		if err := s.scanBodies(ctx, lower, upper, countBody, func([]bodyReference, []byte) error { return nil }); err != nil {
-			return nil, err
+		for _, tree := range table.getTrees() {
+			if err := scanBodies(ctx, tree, nil, countBody, func([]bodyReference, []byte) error { return nil }); ignoreClosed(err) != nil {
+				return nil, err
+			}
 		}
 	}
 
@@ -208,53 +210,60 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 // relocateTable moves all of a table's bodies out of the victims. It adds to
 // retained the segments that hold a body which could be neither read nor repaired.
 //
-// A batch may move a Body to a key that the scan has passed. Every batch that
-// starts after the victims are published records such keys in carriedKeys, and
-// none can obtain a victim's Body once no row has one.
+// A batch may move a Body to a key that the scan has passed, or to another tree.
+// Every batch that starts after the victims are published records such rows in
+// carriedRows, and none can obtain a victim's Body once no row has one.
 func (c *compactor) relocateTable(ctx context.Context, table *Table, retained segmentSet) error {
 	s := c.store
-	table.takeCarriedKeys() // Waits for a batch that started before the victims were published.
-	lower, upper := makeTableBounds(table.id)
-	err := s.scanBodies(ctx, lower, upper, s.isVictim, func(page []bodyReference, _ []byte) error {
-		return c.relocateBodies(ctx, table, page, retained)
-	})
-	for err == nil {
-		keys := table.takeCarriedKeys()
-		var references []bodyReference
-		for _, key := range keys {
-			row, _, err := getRow(s.database, key)
-			if err != nil {
+	table.takeCarriedRows() // Waits for a batch that started before the victims were published.
+	for _, tree := range table.getTrees() {
+		err := scanBodies(ctx, tree, nil, s.isVictim, func(page []bodyReference, _ []byte) error {
+			return c.relocateBodies(ctx, table, tree, page, retained)
+		})
+		if ignoreClosed(err) != nil {
+			return err
+		}
+	}
+	for carried := table.takeCarriedRows(); len(carried) > 0; carried = table.takeCarriedRows() {
+		for _, address := range carried {
+			row, _, err := decodeResult(address.tree.Get(address.key, new([]byte)))
+			if _, isRetained := retained[row.Body.Location.Segment]; s.isVictim(row.Body) && !isRetained {
+				err = c.relocateBodies(ctx, table, address.tree, []bodyReference{{key: address.key, body: row.Body}}, retained)
+			}
+			if ignoreClosed(err) != nil {
 				return err
 			}
-			if _, isRetained := retained[row.Body.Location.Segment]; s.isVictim(row.Body) && !isRetained {
-				references = append(references, bodyReference{fullKey: key, body: row.Body})
-			}
 		}
-		if len(keys) == 0 {
-			return nil
-		}
-		err = c.relocateBodies(ctx, table, references, retained)
+	}
+	return nil
+}
+
+// ignoreClosed drops the error of a tree that was dropped, whose bodies are dead.
+func ignoreClosed(err error) error {
+	if errors.Is(err, ErrClosed) {
+		return nil
 	}
 	return err
 }
 
-func (t *Table) takeCarriedKeys() [][]byte {
-	defer t.NewBatch().Abort()
-	keys := t.carriedKeys
-	t.carriedKeys = nil
-	return keys
+func (t *Table) takeCarriedRows() []rowAddress {
+	t.lock()
+	defer t.unlock()
+	carried := t.carriedRows
+	t.carriedRows = nil
+	return carried
 }
 
 // relocateBodies copies bodies to the end of the log. It reads outside the
 // table's batch, so that it delays the table's writer only for the appends.
-func (c *compactor) relocateBodies(ctx context.Context, table *Table, references []bodyReference, retained segmentSet) error {
+func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writeback.Tree, references []bodyReference, retained segmentSet) error {
 	s := c.store
 	for len(references) > 0 {
 		var bodies [][]byte
 		size := 0
 		for len(bodies) < min(len(references), relocationBatchRowCount) && size < relocationBatchBytes {
 			reference := references[len(bodies)]
-			data, err := table.loadBody(reference)
+			data, err := table.loadBody(tree, reference)
 			if errors.Is(err, ErrBodyCorrupt) {
 				retained[reference.body.Location.Segment] = struct{}{}
 			} else if err != nil {
@@ -263,10 +272,10 @@ func (c *compactor) relocateBodies(ctx context.Context, table *Table, references
 			bodies = append(bodies, data)
 			size += len(data)
 		}
-		batch := table.NewBatch()
+		batch := table.newTreeBatch(tree)
 		for index, data := range bodies {
 			if data != nil {
-				batch.relocateBody(references[index].fullKey, references[index].body, data)
+				batch.relocateBody(references[index].key, references[index].body, data)
 			}
 		}
 		if err := batch.Commit(); err != nil {

@@ -57,7 +57,9 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 		r.requireRows(rows)
 
 		batch := r.table.NewBatch()
-		batch.DeleteRange(nil, nil)
+		for key := range rows {
+			batch.Delete([]byte(key))
+		}
 		requireNoError(t, batch.Commit())
 		r.compact()
 		if count := r.log.GetStatistics().SegmentCount; count != 1 {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const exportPageBytes = 512 << 10
@@ -14,12 +14,11 @@ const exportPageBytes = 512 << 10
 // import. Compaction removes no segment that an open export may refer to. It is
 // safe for concurrent use.
 type Export struct {
-	table  *Table
-	prefix keyPrefix
+	table *Table
 
 	mutex    sync.Mutex
-	snapshot *pebble.Snapshot // Nil if the table was already closed.
-	useCount int              // Calls in progress, plus one until Close.
+	snapshot *writeback.Snapshot // Nil if the table was already closed.
+	useCount int                 // Calls in progress, plus one until Close.
 	isClosed bool
 }
 
@@ -28,16 +27,15 @@ func (t *Table) NewExport() *Export {
 	s := t.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for state := t.state.Load(); state != nil; state = t.state.Load() {
-		snapshot := s.database.NewSnapshot()
-		if t.state.Load() == state {
-			export := &Export{table: t, prefix: state.prefix, snapshot: snapshot, useCount: 1}
-			s.exports[export] = struct{}{}
-			return export
-		}
-		_ = snapshot.Close() // Closing a snapshot cannot fail.
+	export := &Export{table: t, useCount: 1}
+	err := t.readActive(func(tree *writeback.Tree) (err error) {
+		export.snapshot, err = tree.NewSnapshot()
+		return err
+	})
+	if export.isClosed = err != nil; !export.isClosed {
+		s.exports[export] = struct{}{}
 	}
-	return &Export{isClosed: true}
+	return export
 }
 
 func (e *Export) acquire() bool {
@@ -53,7 +51,7 @@ func (e *Export) release() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.useCount--; e.useCount == 0 {
-		_ = e.snapshot.Close() // Closing a snapshot cannot fail.
+		e.snapshot.Close()
 		s := e.table.store
 		s.mutex.Lock()
 		delete(s.exports, e)
@@ -78,7 +76,7 @@ func (e *Export) Get(key []byte) (row Row, found bool, err error) {
 		return Row{}, false, ErrClosed
 	}
 	defer e.release()
-	return getRow(e.snapshot, e.prefix.makeKey(key))
+	return decodeResult(e.snapshot.Get(key, new([]byte)))
 }
 
 // Serve answers one request of Table.Import. It may block on the disk.
@@ -107,10 +105,10 @@ func (e *Export) Serve(encodedRequest []byte) ([]byte, error) {
 
 func (e *Export) readPage(startKey []byte) (rows []rowDescription, hasMore bool, err error) {
 	pageBytes := 0
-	err = scanRange(e.snapshot, e.prefix.makeKey(startKey), e.prefix.makeUpperBound(nil), func(key, value []byte) bool {
+	err = scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
 		if hasMore = pageBytes >= exportPageBytes; !hasMore {
-			rows = append(rows, describeRow(bytes.Clone(stripPrefix(key)), decodeRow(bytes.Clone(value))))
-			pageBytes += len(key) + len(value)
+			rows = append(rows, describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
+			pageBytes += len(key) + len(row.Value) + referenceSize
 		}
 		return !hasMore
 	})
@@ -120,7 +118,7 @@ func (e *Export) readPage(startKey []byte) (rows []rowDescription, hasMore bool,
 func (e *Export) readBodies(keys [][]byte) ([][]byte, error) {
 	bodies := make([][]byte, len(keys))
 	for index, key := range keys {
-		row, _, err := getRow(e.snapshot, e.prefix.makeKey(key))
+		row, _, err := decodeResult(e.snapshot.Get(key, new([]byte)))
 		if err != nil {
 			return nil, err
 		}

@@ -1,12 +1,16 @@
 package rowstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const (
@@ -23,24 +27,26 @@ var errImportCanceled = errors.New("import was aborted or superseded")
 // the reply. It is called concurrently.
 type ExportCaller func(ctx context.Context, request []byte) ([]byte, error)
 
-// Import is a complete copy of another replica's table, waiting in the inactive
-// slot for Commit or Abort.
+// Import is a complete copy of another replica's table, waiting in the staging
+// tree for Commit or Abort.
 type Import struct {
-	table  *Table
-	call   ExportCaller
-	prefix keyPrefix
+	table *Table
+	call  ExportCaller
+	tree  *writeback.Tree
 }
 
-// Import copies an export into the table's inactive slot, superseding any other
+// Import copies an export into the table's staging tree, superseding any other
 // import. It transfers only the bodies that neither the table nor an interrupted
 // import already holds. The table's visible rows do not change.
 func (t *Table) Import(ctx context.Context, call ExportCaller) (*Import, error) {
-	batch := t.NewBatch()
-	i := &Import{table: t, call: call, prefix: makePrefix(t.id, batch.state.slot.getOther())}
-	t.currentImport = i
-	if err := batch.Commit(); err != nil {
-		return nil, err
+	t.lock()
+	i := &Import{table: t, call: call, tree: t.staging}
+	if i.tree == nil {
+		t.unlock()
+		return nil, ErrClosed
 	}
+	t.currentImport = i
+	t.unlock()
 	for startKey := []byte{}; startKey != nil; {
 		var err error
 		if startKey, err = i.copyPage(ctx, startKey); err != nil {
@@ -59,9 +65,9 @@ func (i *Import) callExport(ctx context.Context, request *exportRequest) (reply 
 	return reply, err
 }
 
-// newBatch returns a batch that fails unless i still owns the inactive slot.
+// newBatch returns a batch that fails unless i still owns the staging tree.
 func (i *Import) newBatch() *Batch {
-	batch := i.table.NewBatch()
+	batch := i.table.newTreeBatch(i.tree)
 	if i.table.currentImport != i {
 		batch.recordError(errImportCanceled)
 	}
@@ -79,7 +85,7 @@ func (i *Import) copyPage(ctx context.Context, startKey []byte) (nextKey []byte,
 		if len(page.Rows) == 0 {
 			return nil, errors.New("the export returned an empty page before its end")
 		}
-		nextKey = makeSuccessor(page.Rows[len(page.Rows)-1].Key)
+		nextKey = append(bytes.Clone(page.Rows[len(page.Rows)-1].Key), 0)
 	}
 	batch := i.newBatch()
 	missing, err := i.stageRows(batch, page.Rows, startKey, nextKey)
@@ -108,40 +114,36 @@ func (i *Import) copyPage(ctx context.Context, startKey []byte) (nextKey []byte,
 // stageRows replaces the staged rows in [startKey, nextKey) by those of rows
 // that need no transfer, and returns the others.
 func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKey []byte) (missing []rowDescription, err error) {
-	s := i.table.store
-	active, err := batch.NewIterator(startKey, nextKey)
+	if batch.err != nil {
+		return nil, batch.err
+	}
+	active, err := i.table.NewIterator(startKey, nextKey)
 	if err != nil {
 		return nil, err
 	}
-	staged, err := newIterator(s.database, i.prefix, startKey, nextKey)
-	if err != nil {
-		return nil, errors.Join(err, active.Close())
-	}
-	if staged.First() {
-		batch.deleteSlotRange(i.prefix, startKey, nextKey)
-	}
-	for _, row := range rows {
-		body, isAvailable := findLocalBody(row, staged, active)
-		if !isAvailable {
-			missing = append(missing, row)
-			continue
+	stagedBodies := make([]Body, len(rows))
+	err = scanRows(i.tree, startKey, nextKey, func(key []byte, staged Row) bool {
+		index, found := slices.BinarySearchFunc(rows, key, func(row rowDescription, key []byte) int { return bytes.Compare(row.Key, key) })
+		if found && rows[index].matchesRow(staged) {
+			stagedBodies[index] = staged.Body
+		} else {
+			batch.Delete(key)
 		}
-		batch.setRow(i.prefix.makeKey(row.Key), Row{Value: row.Value, Body: body})
-		s.counters.reusedBodyBytes.Add(uint64(row.BodyLength))
-	}
-	return missing, errors.Join(staged.Close(), active.Close())
-}
-
-func findLocalBody(row rowDescription, iterators ...*Iterator) (body Body, isAvailable bool) {
-	if row.BodyLength == 0 {
-		return Body{}, true
-	}
-	for _, iterator := range iterators {
-		if iterator.SeekGE(row.Key) && string(iterator.Key()) == string(row.Key) && row.matchesRow(iterator.Row()) {
-			return iterator.Row().Body, true
+		return true
+	})
+	for index, row := range rows {
+		body := stagedBodies[index]
+		if row.BodyLength > 0 && body.IsEmpty() {
+			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !row.matchesRow(active.Row()) {
+				missing = append(missing, row)
+				continue
+			}
+			body = active.Row().Body
 		}
+		batch.Set(row.Key, row.Value, body)
+		i.table.store.counters.reusedBodyBytes.Add(uint64(row.BodyLength))
 	}
-	return Body{}, false
+	return missing, errors.Join(err, active.Close())
 }
 
 // copyBodies fetches the bodies of rows and stages the rows.
@@ -166,7 +168,7 @@ func (i *Import) copyBodies(ctx context.Context, rows []rowDescription) error {
 	batch := i.newBatch()
 	for index, row := range rows {
 		body := Body{Location: s.log.AppendBody(reply.Bodies[index]), CRC: row.BodyCRC}
-		batch.setRow(i.prefix.makeKey(row.Key), Row{Value: row.Value, Body: body})
+		batch.Set(row.Key, row.Value, body)
 		s.counters.importedBodyBytes.Add(uint64(row.BodyLength))
 	}
 	if err := batch.Commit(); err != nil {
@@ -177,7 +179,7 @@ func (i *Import) copyBodies(ctx context.Context, rows []rowDescription) error {
 
 // Get returns the imported row at key.
 func (i *Import) Get(key []byte) (row Row, found bool, err error) {
-	return getRow(i.table.store.database, i.prefix.makeKey(key))
+	return decodeResult(i.tree.Get(key, new([]byte)))
 }
 
 // Commit atomically replaces the table's rows by the imported ones. The change
@@ -185,38 +187,49 @@ func (i *Import) Get(key []byte) (row Row, found bool, err error) {
 // fails and changes nothing.
 func (i *Import) Commit() error {
 	t := i.table
-	batch := i.newBatch()
-	if batch.err == nil {
-		previous := batch.state
-		t.currentImport, t.stagingExpiry = nil, time.Time{}
-		t.setActiveSlot(previous.slot.getOther())
-		batch.recordError(batch.rows.Set(makeTableKey(t.id), []byte{byte(previous.slot.getOther())}, nil))
-		batch.DeleteRange(nil, nil)
+	t.lock()
+	defer t.unlock()
+	if t.currentImport != i {
+		return errImportCanceled
 	}
-	return batch.Commit()
+	t.active.Store(i.tree)
+	t.store.trees.RenameTree(getStagingTreeID(t.id), getActiveTreeID(t.id))
+	t.resetStagingLocked()
+	return nil
+}
+
+// resetStagingLocked replaces the staging tree by an empty one.
+func (t *Table) resetStagingLocked() {
+	t.store.trees.DropTree(getStagingTreeID(t.id))
+	t.staging, t.currentImport, t.stagingExpiry = t.store.trees.OpenTree(getStagingTreeID(t.id)), nil, time.Time{}
+	t.store.counters.mutations.Add(1)
 }
 
 // Abort ends the import and keeps its rows for a while, so that another import
 // can reuse their bodies. It does nothing after Commit.
 func (i *Import) Abort() {
-	batch := i.newBatch()
-	defer batch.Abort()
-	if batch.err == nil {
+	i.table.lock()
+	defer i.table.unlock()
+	if i.table.currentImport == i {
 		i.table.currentImport, i.table.stagingExpiry = nil, time.Now().Add(stagingLifetime)
 	}
 }
 
-// discardExpiredStaging clears the inactive slot if no import has used it for
+// discardExpiredStaging clears the staging tree if no import has used it for
 // stagingLifetime.
 func (t *Table) discardExpiredStaging() error {
-	batch := t.NewBatch()
-	if batch.err == nil && t.currentImport == nil && !t.stagingExpiry.IsZero() && time.Now().After(t.stagingExpiry) {
-		t.stagingExpiry = time.Time{}
-		prefix := makePrefix(t.id, batch.state.slot.getOther())
-		batch.recordError(scanRange(t.store.database, prefix.makeKey(nil), prefix.makeUpperBound(nil), func(_, _ []byte) bool {
-			batch.deleteSlotRange(prefix, nil, nil)
-			return false
-		}))
+	t.lock()
+	defer t.unlock()
+	if t.currentImport != nil || t.stagingExpiry.IsZero() || !time.Now().After(t.stagingExpiry) {
+		return nil
 	}
-	return batch.Commit()
+	hasRows := false
+	err := scanRows(t.staging, nil, nil, func([]byte, Row) bool {
+		hasRows = true
+		return false
+	})
+	if t.stagingExpiry = (time.Time{}); hasRows {
+		t.resetStagingLocked()
+	}
+	return err
 }

@@ -44,34 +44,29 @@ const (
 	relocatedReferenceSize = referenceSize + 8
 )
 
-func getReferenceSize(body Body) int {
-	switch {
-	case body.IsEmpty():
-		return 0
-	case body.origin == 0:
-		return referenceSize
-	default:
-		return relocatedReferenceSize
+// appendRowHeader appends the part of an encoded row that precedes the value.
+func appendRowHeader(buffer []byte, body Body) []byte {
+	if body.IsEmpty() {
+		return append(buffer, 0)
 	}
+	start := len(buffer)
+	buffer = append(buffer, referenceSize)
+	for _, field := range [...]uint32{body.Location.Segment, body.Location.Offset, body.Location.Length, body.CRC} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, field)
+	}
+	if body.origin != 0 {
+		buffer[start] = relocatedReferenceSize
+		buffer = binary.LittleEndian.AppendUint64(buffer, body.origin)
+	}
+	return buffer
 }
 
-func getEncodedSize(row Row) int { return 1 + getReferenceSize(row.Body) + len(row.Value) }
-
-// encodeRow fills destination, whose length must be getEncodedSize(row).
-func encodeRow(destination []byte, row Row) {
-	size := getReferenceSize(row.Body)
-	destination[0] = byte(size)
-	reference := destination[1:]
-	if size >= referenceSize {
-		binary.LittleEndian.PutUint32(reference, row.Body.Location.Segment)
-		binary.LittleEndian.PutUint32(reference[4:], row.Body.Location.Offset)
-		binary.LittleEndian.PutUint32(reference[8:], row.Body.Location.Length)
-		binary.LittleEndian.PutUint32(reference[12:], row.Body.CRC)
+// decodeResult decodes the result of a Get of package writeback.
+func decodeResult(encoded []byte, found bool, err error) (Row, bool, error) {
+	if !found || err != nil {
+		return Row{}, false, err
 	}
-	if size == relocatedReferenceSize {
-		binary.LittleEndian.PutUint64(reference[referenceSize:], row.Body.origin)
-	}
-	copy(reference[size:], row.Value)
+	return decodeRow(encoded), true, nil
 }
 
 // decodeRow returns a row whose Value aliases encoded. Pebble has verified the

@@ -1,19 +1,18 @@
 package rowstore
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/epochstore/epochstore/internal/wait"
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const (
-	// scrubCursorName is the state row that lets a pass resume after a restart.
-	scrubCursorName = "scrub-cursor"
+	// scrubCursorKey is the metadata that lets a pass resume after a restart: a table's ID and a key.
+	scrubCursorKey = "rowstore/scrub-cursor"
 	// minScrubCostBytes is charged for a smaller body, which still costs one read.
 	minScrubCostBytes = 16 << 10
 	scrubBurstBytes   = 256 << 10
@@ -30,40 +29,41 @@ func (s *Store) runScrub(ctx context.Context) {
 }
 
 func (s *Store) runScrubPass(ctx context.Context) error {
-	cursorKey := makeNamedKey(namespaceState, scrubCursorName)
-	cursor, _, err := getValue(s.database, cursorKey)
-	if err != nil {
-		return err
+	firstID, firstKey := uint32(0), []byte(nil)
+	if cursor, _ := s.GetMetadata(scrubCursorKey); len(cursor) > 0 {
+		firstID, firstKey = binary.BigEndian.Uint32(cursor), cursor[4:]
 	}
 	for _, table := range s.getTables() {
-		lower, upper := makeTableBounds(table.id)
-		if bytes.Compare(cursor, upper) >= 0 {
+		if table.id < firstID {
 			continue
 		}
-		if bytes.Compare(cursor, lower) > 0 {
-			lower = cursor
+		if table.id > firstID {
+			firstKey = nil
 		}
-		err := s.scanBodies(ctx, lower, upper, func(Body) bool { return true }, func(page []bodyReference, resumeKey []byte) error {
-			if err := table.scrubBodies(ctx, page); err != nil {
-				return err
+		tree := table.active.Load()
+		err := scanBodies(ctx, tree, firstKey, func(Body) bool { return true }, func(page []bodyReference, resumeKey []byte) error {
+			err := table.scrubBodies(ctx, tree, page)
+			if err == nil && resumeKey != nil {
+				s.SetMetadata(scrubCursorKey, append(binary.BigEndian.AppendUint32(nil, table.id), resumeKey...))
 			}
-			return s.database.Set(cursorKey, resumeKey, pebble.NoSync)
+			return err
 		})
-		if err != nil && !errors.Is(err, ErrClosed) {
+		if ignoreClosed(err) != nil {
 			return err
 		}
 	}
 	s.counters.scrubPasses.Add(1)
-	return s.database.Delete(cursorKey, pebble.NoSync)
+	s.SetMetadata(scrubCursorKey, nil)
+	return nil
 }
 
 // scrubBodies verifies and repairs bodies at the configured rate. A body that
 // stays corrupt has been logged and counted, and the next pass tries it again.
-func (t *Table) scrubBodies(ctx context.Context, references []bodyReference) error {
+func (t *Table) scrubBodies(ctx context.Context, tree *writeback.Tree, references []bodyReference) error {
 	s := t.store
 	costBytes := 0
 	for index, reference := range references {
-		if _, err := t.loadBody(reference); err != nil && !errors.Is(err, ErrBodyCorrupt) {
+		if _, err := t.loadBody(tree, reference); err != nil && !errors.Is(err, ErrBodyCorrupt) {
 			return err
 		}
 		s.counters.scrubbedBytes.Add(uint64(reference.body.Location.Length))

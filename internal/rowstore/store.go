@@ -1,20 +1,17 @@
-// Package rowstore keeps ordered tables of rows in Pebble, each row with an
-// optional body in the segment log. It knows nothing about what the rows mean,
+// Package rowstore keeps ordered tables of rows in package writeback, each row with
+// an optional body in the segment log. It knows nothing about what the rows mean,
 // so compaction, scrubbing, repair and snapshots work for every state machine.
 //
-// Pebble's own write-ahead log is off. A crash loses the most recent commits and
-// keeps a prefix of them, which includes everything before the last Flush; the
-// caller replays the rest from the segment log.
+// A crash loses the most recent commits to a table and keeps a prefix of them, which
+// includes everything before the last Flush; the caller replays the rest from the
+// segment log. No row reaches the disk before the log bytes that preceded its commit.
 package rowstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -22,24 +19,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/writeback"
 )
 
 const (
-	formatVersion = 1
-
 	defaultMemoryBytes         = 192 << 20
 	defaultScrubInterval       = 10 * time.Minute
 	defaultScrubBytesPerSecond = 8 << 20
-
-	// The shares of Options.MemoryBytes. Pebble's cache gets the rest, and its
-	// memtables are charged to that cache.
-	rowCacheMemoryDivisor  = 6
-	keyFilterMemoryDivisor = 24
-	memtableMemoryDivisor  = 5
 )
 
 var (
@@ -48,7 +37,7 @@ var (
 	// ErrBodyCorrupt reports a damaged body for which no replica supplied a copy.
 	ErrBodyCorrupt = errors.New("body is corrupt and was not repaired")
 	// ErrClosed reports the use of a dropped table or a closed store.
-	ErrClosed = errors.New("table is closed")
+	ErrClosed = writeback.ErrClosed
 )
 
 // Options configures a Store. FS, Directory, Log and OnFatal are required.
@@ -60,7 +49,7 @@ type Options struct {
 	Logger *slog.Logger
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
-	// MemoryBytes bounds the caches, the key filter and the memtables together.
+	// MemoryBytes bounds the memtables and the block cache together.
 	MemoryBytes int
 	// ScrubInterval is the delay before each scrub pass.
 	ScrubInterval time.Duration
@@ -92,13 +81,8 @@ type counters struct {
 type Store struct {
 	options  Options
 	log      *segmentlog.Log
-	database *pebble.DB
+	trees    *writeback.Store
 	counters counters
-
-	hashSeed      maphash.Seed
-	cache         *rowCache
-	filters       atomic.Pointer[keyFilters]
-	batchSequence atomic.Uint64 // The sequence of the latest batch of any table.
 
 	retentionFloor atomic.Uint32
 	victims        atomic.Pointer[segmentSet] // The segments being emptied, or nil.
@@ -123,12 +107,16 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("create row store directory: %w", err)
 	}
 	lifetime, cancel := context.WithCancelCause(context.Background())
-	var reportOnce sync.Once
-	database, err := openPebble(options, func(err error) {
-		err = fmt.Errorf("row store %s: %w", options.Directory, err)
-		cancel(err)
-		// Pebble holds its mutex here, and OnFatal may close the store.
-		reportOnce.Do(func() { go options.OnFatal(err) })
+	trees, err := writeback.Open(writeback.Options{
+		FS:          options.FS,
+		Directory:   options.Directory,
+		Logger:      options.Logger,
+		MemoryBytes: options.MemoryBytes,
+		BeforeFlush: options.Log.WaitDurable,
+		OnFatal: func(err error) {
+			cancel(err)
+			options.OnFatal(err)
+		},
 	})
 	if err != nil {
 		cancel(err)
@@ -137,83 +125,51 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:  options,
 		log:      options.Log,
-		database: database,
+		trees:    trees,
 		lifetime: lifetime,
 		cancel:   cancel,
-		hashSeed: maphash.MakeSeed(),
-		cache:    newRowCache(options.MemoryBytes / rowCacheMemoryDivisor),
 		tables:   map[uint32]*Table{},
 		exports:  map[*Export]struct{}{},
 	}
-	if err := errors.Join(s.checkFormat(), s.loadTables()); err != nil {
-		return nil, errors.Join(fmt.Errorf("open row store %s: %w", options.Directory, err), database.Close())
+	for _, id := range trees.ListTrees() {
+		s.OpenTable(getTableID(id))
 	}
-	s.filters.Store(&keyFilters{})
 	s.workers.Go(func() { (&compactor{store: s}).run(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
-	s.workers.Go(func() { s.maintainKeyFilter(s.lifetime) })
 	return s, nil
 }
 
-func (s *Store) hashKey(fullKey []byte) uint64 { return maphash.Bytes(s.hashSeed, fullKey) }
-
-func (s *Store) checkFormat() error {
-	key, expected := []byte{namespaceFormat}, []byte{formatVersion}
-	stored, found, err := getValue(s.database, key)
-	switch {
-	case err != nil:
-		return err
-	case !found:
-		return s.database.Set(key, expected, pebble.NoSync)
-	case !bytes.Equal(stored, expected):
-		return fmt.Errorf("the rows have format version %d; this build reads version %d", stored, expected)
-	}
-	return nil
-}
-
-func (s *Store) loadTables() error {
-	return scanRange(s.database, []byte{namespaceTables}, []byte{namespaceTables + 1}, func(key, value []byte) bool {
-		id := binary.BigEndian.Uint32(key[1:])
-		s.tables[id] = newTable(s, id, slot(value[0]))
-		return true
-	})
-}
-
 // OpenTable returns the table with the given ID, creating it if necessary.
-func (s *Store) OpenTable(id uint32) (*Table, error) {
+func (s *Store) OpenTable(id uint32) *Table {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if table, exists := s.tables[id]; exists {
-		return table, nil
+	if s.tables[id] == nil {
+		s.tables[id] = newTable(s, id)
 	}
-	if err := s.database.Set(makeTableKey(id), []byte{0}, pebble.NoSync); err != nil {
-		return nil, err
-	}
-	s.tables[id] = newTable(s, id, 0)
-	return s.tables[id], nil
+	return s.tables[id]
 }
 
 // DropTable deletes a table and its rows, after waiting for its open batch.
 // Later use of the Table returns ErrClosed.
-func (s *Store) DropTable(id uint32) error {
+func (s *Store) DropTable(id uint32) {
 	s.mutex.Lock()
 	table, exists := s.tables[id]
 	s.mutex.Unlock()
 	if !exists {
-		return nil
+		return
 	}
-	batch := table.NewBatch()
-	table.state.Store(nil)
-	batch.deleteSlotRange(makePrefix(id, 0), nil, nil)
-	batch.deleteSlotRange(makePrefix(id, 1), nil, nil)
-	batch.recordError(batch.rows.Delete(makeTableKey(id), nil))
+	table.lock()
+	defer table.unlock()
+	table.staging, table.currentImport, table.stagingExpiry = nil, nil, time.Time{}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.tables[id] == table {
 		delete(s.tables, id)
+		s.trees.DropTree(getStagingTreeID(id))
+		s.trees.DropTree(getActiveTreeID(id))
+		s.counters.mutations.Add(1)
 	}
-	return batch.Commit()
 }
 
 // ListTables returns the IDs of all tables in ascending order.
@@ -229,32 +185,15 @@ func (s *Store) getTables() []*Table {
 	return slices.SortedFunc(maps.Values(s.tables), func(a, b *Table) int { return cmp.Compare(a.id, b.id) })
 }
 
-// GetMetadata returns a node-local value, which no snapshot includes.
-func (s *Store) GetMetadata(key string) (value []byte, found bool, err error) {
-	return getValue(s.database, makeNamedKey(namespaceMetadata, key))
-}
+// GetMetadata returns a node-local value, which no snapshot includes. The caller must not modify it.
+func (s *Store) GetMetadata(key string) (value []byte, found bool) { return s.trees.GetMetadata(key) }
 
-// SetMetadata stores a node-local value. It is durable after the next Flush.
-func (s *Store) SetMetadata(key string, value []byte) error {
-	return s.database.Set(makeNamedKey(namespaceMetadata, key), value, pebble.NoSync)
-}
+// SetMetadata stores a node-local value. It is durable after the next Flush, and
+// never before an earlier commit or log append.
+func (s *Store) SetMetadata(key string, value []byte) { s.trees.SetMetadata(key, value) }
 
 // Flush makes all earlier commits and log appends durable.
-func (s *Store) Flush() error {
-	if err := s.log.WaitDurable(); err != nil {
-		return err
-	}
-	flushed, err := s.database.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-s.lifetime.Done():
-		return context.Cause(s.lifetime)
-	}
-}
+func (s *Store) Flush() error { return s.trees.Flush() }
 
 // SetRetentionFloor lets compaction remove segments below segment. The caller
 // promises that it will not read or replay them, even after a crash, and that
@@ -264,7 +203,7 @@ func (s *Store) SetRetentionFloor(segment uint32) { s.retentionFloor.Store(segme
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() Statistics {
 	return Statistics{
-		IndexSizeBytes:      s.database.Metrics().DiskSpaceUsage(),
+		IndexSizeBytes:      s.trees.GetSizeBytes(),
 		CompactionCount:     s.counters.compactions.Load(),
 		RelocatedBytes:      s.counters.relocatedBytes.Load(),
 		RemovedSegmentCount: s.counters.removedSegments.Load(),
@@ -282,8 +221,5 @@ func (s *Store) GetStatistics() Statistics {
 func (s *Store) Close() error {
 	s.cancel(ErrClosed)
 	s.workers.Wait()
-	for _, table := range s.getTables() {
-		table.state.Store(nil)
-	}
-	return s.database.Close()
+	return s.trees.Close()
 }

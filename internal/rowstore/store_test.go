@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -55,9 +54,7 @@ func openReplica(t testing.TB, disk *vfs.MemFS, fs vfs.FS) *replica {
 	requireNoError(t, err)
 	store, err := Open(Options{FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
 	requireNoError(t, err)
-	table, err := store.OpenTable(testTableID)
-	requireNoError(t, err)
-	r := &replica{t: t, disk: disk, log: log, store: store, table: table}
+	r := &replica{t: t, disk: disk, log: log, store: store, table: store.OpenTable(testTableID)}
 	r.close = sync.OnceFunc(func() { requireNoError(t, errors.Join(store.Close(), log.Close())) })
 	t.Cleanup(r.close)
 	return r
@@ -149,8 +146,7 @@ func (r *replica) setPeers(peers ...*replica) {
 
 func TestTablesMatchModel(t *testing.T) {
 	r := newReplica(t)
-	neighbor, err := r.store.OpenTable(testTableID + 1)
-	requireNoError(t, err)
+	neighbor := r.store.OpenTable(testTableID + 1)
 	batch := neighbor.NewBatch()
 	batch.Set(nil, []byte("neighbor"), Body{})
 	requireNoError(t, batch.Commit())
@@ -162,17 +158,10 @@ func TestTablesMatchModel(t *testing.T) {
 		pending, batch := maps.Clone(committed), r.table.NewBatch()
 		for range 4 {
 			switch key := getRandomKey(); random.IntN(8) {
-			case 0:
-				batch.DeleteRange([]byte(key), nil)
-				maps.DeleteFunc(pending, func(candidate, _ string) bool { return candidate >= key })
-			case 1:
+			case 0, 1:
 				batch.Delete([]byte(key))
 				delete(pending, key)
 			default:
-				if random.IntN(4) > 0 { // A row that is read and then written is cached.
-					_, _, err := batch.Get([]byte(key))
-					requireNoError(t, err)
-				}
 				pending[key] = fmt.Sprint(random.Uint32())
 				r.setRow(batch, key, pending[key])
 			}
@@ -193,61 +182,29 @@ func TestTablesMatchModel(t *testing.T) {
 		r.requireRows(committed)
 	}
 
-	requireNoError(t, r.store.DropTable(testTableID))
+	r.store.DropTable(testTableID)
 	if _, _, err := r.table.Get(nil); !errors.Is(err, ErrClosed) {
 		t.Errorf("Get on a dropped table: error = %v", err)
 	}
-	r.table, err = r.store.OpenTable(testTableID)
-	requireNoError(t, err)
+	r.table = r.store.OpenTable(testTableID)
 	r.requireRows(nil)
 	if row, _, err := neighbor.Get(nil); err != nil || string(row.Value) != "neighbor" {
 		t.Errorf("the neighboring table's row = %q, %v", row.Value, err)
 	}
 }
 
-// TestGetOutlivesCacheAndFilter writes enough keys to wrap the row cache, to
-// rebuild the key filter and finally to saturate it.
-func TestGetOutlivesCacheAndFilter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplica(t)
-		random := rand.New(rand.NewPCG(1, 0))
-		var versions []int
-		filters := map[*keyFilter]bool{}
-		for range 80 {
-			batch := r.table.NewBatch()
-			for range 3000 {
-				index := len(versions) - random.IntN(len(versions)+1)>>random.IntN(64)
-				if index == len(versions) {
-					versions = append(versions, 0)
-				}
-				key := fmt.Append(nil, index)
-				if row, _, err := batch.Get(key); err != nil || len(row.Value) != versions[index] {
-					t.Fatalf("row %d has version %d, expected %d; error %v", index, len(row.Value), versions[index], err)
-				}
-				versions[index]++
-				batch.Set(key, make([]byte, versions[index]), Body{})
-			}
-			requireNoError(t, batch.Commit())
-			time.Sleep(filterPollInterval)
-			filters[r.store.filters.Load().current] = true
-		}
-		if len(filters) < 3 || !filters[nil] {
-			t.Errorf("saw %d filters and disabled = %t; expected a rebuild and then saturation", len(filters), filters[nil])
-		}
-	})
-}
-
 func TestFlushMakesRowsAndMetadataDurable(t *testing.T) {
 	r := newReplica(t)
 	rows := makeRows(0, 10, "flushed")
 	r.putRows(rows)
-	requireNoError(t, errors.Join(r.store.SetMetadata("name", []byte("value")), r.store.Flush()))
+	r.store.SetMetadata("name", []byte("value"))
+	requireNoError(t, r.store.Flush())
 	r.putRows(makeRows(5, 10, "unflushed"))
 
 	r = r.losePower()
 	r.requireRows(rows)
-	if value, _, err := r.store.GetMetadata("name"); err != nil || string(value) != "value" {
-		t.Errorf("GetMetadata = %q, %v", value, err)
+	if value, _ := r.store.GetMetadata("name"); string(value) != "value" {
+		t.Errorf("GetMetadata = %q", value)
 	}
 }
 
@@ -256,7 +213,6 @@ func TestFlushReturnsAfterFailedFsync(t *testing.T) {
 		var isFailing atomic.Bool
 		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if strings.HasSuffix(operation.Path, ".sst") && operation.Kind == errorfs.OpFileSyncData && isFailing.Load() {
-				time.Sleep(time.Millisecond) // Pebble retries without a pause, which would stop virtual time.
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -280,7 +236,11 @@ func TestRowsNeverReachDiskBeforeTheirBodies(t *testing.T) {
 		r := newReplica(t)
 		rows := makeRows(0, 10, "v1")
 		r.putRows(rows)
-		requireNoError(t, r.store.database.Flush()) // As Pebble does when a memtable is full.
+		for range 10 { // Fills the memtables, so that they are flushed without a call of Flush.
+			batch := r.store.OpenTable(testTableID + 1).NewBatch()
+			batch.Set(nil, make([]byte, 1<<20), Body{})
+			requireNoError(t, batch.Commit())
+		}
 		r.losePower().requireRows(rows)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/atomicfile"
 )
 
 // CreateDirectory creates directory and any missing parents so that they
@@ -23,13 +25,5 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(fileSystem, parent)
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/atomicfile"
 )
 
 const (
@@ -118,7 +120,7 @@ func (s *segmentSet) create(id uint32, header []byte) (vfs.File, error) {
 		err = s.fs.Rename(temporaryPath, s.getPath(id))
 	}
 	if err == nil {
-		err = syncDirectory(s.fs, s.directory)
+		err = atomicfile.SyncDirectory(s.fs, s.directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

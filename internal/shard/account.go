@@ -79,7 +79,9 @@ func findAccount(accounts *[]Account, epoch object.Epoch) *Account {
 // there are too many.
 func (tx *transaction) openAccount(epoch object.Epoch) *Account {
 	if accounts := tx.state.Accounts; len(accounts) > MaxAccounts && accounts[0].BacklogObjects == 0 && accounts[0].Epoch != epoch {
-		tx.batch.DeleteRange(makeSupersededKey(accounts[0].Epoch, 0), makeSupersededKey(accounts[0].Epoch+1, 0))
+		for index := range min(accounts[0].SupersededObjects, MaxSupersededKeys) {
+			tx.batch.Delete(makeSupersededKey(accounts[0].Epoch, uint64(index)))
+		}
 		tx.state.Accounts = slices.Delete(accounts, 0, 1)
 	}
 	return findAccount(&tx.state.Accounts, epoch)

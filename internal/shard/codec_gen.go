@@ -2302,9 +2302,8 @@ func (z *blobState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z queue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Trimmed)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Head)
 	o = msgp.AppendUint64(o, z.Tail)
 	return
@@ -2318,13 +2317,8 @@ func (z *queue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Trimmed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Trimmed")
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Head, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2343,7 +2337,7 @@ func (z *queue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z queue) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2570,9 +2564,8 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Revision)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Dirty.Trimmed)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Dirty.Head)
 	o = msgp.AppendUint64(o, z.Dirty.Tail)
 	o = msgp.AppendUint64(o, z.Claimed)
@@ -2593,9 +2586,8 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Tombstones.Trimmed)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Tombstones.Head)
 	o = msgp.AppendUint64(o, z.Tombstones.Tail)
 	o, err = z.Stable.MarshalMsg(o)
@@ -2639,13 +2631,8 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dirty")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Dirty.Trimmed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dirty", "Trimmed")
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
 	z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2716,13 +2703,8 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tombstones")
 		return
 	}
-	if zb0005 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-		return
-	}
-	z.Tombstones.Trimmed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones", "Trimmed")
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 		return
 	}
 	z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2751,11 +2733,11 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Accounts {
 		s += z.Accounts[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize()
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize()
 	return
 }
 

@@ -16,7 +16,7 @@ import (
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.UserID with:string
 //msgp:limit arrays:1048576
-//msgp:ignore commandKind regex:^test
+//msgp:ignore commandKind commandDecoder regex:^test
 //msgp:tuple Write RequestID Condition WriteResult StageChunk FenceBucket AdvanceEpoch
 
 // Command is one entry of a shard's log. Its encoding is a kind byte, the
@@ -89,10 +89,31 @@ func EncodeCommand(command Command, bodies ...[]byte) []byte {
 // DecodeCommand returns the command in data and the bodies that follow it,
 // which alias data.
 func DecodeCommand(data []byte) (command Command, bodies []byte, err error) {
+	return new(commandDecoder).decode(data)
+}
+
+// commandDecoder reuses the memory of the previous Write or Merge, which is then no longer valid.
+type commandDecoder struct{ write, merge Command }
+
+func (d *commandDecoder) getTarget(kind commandKind) Command {
+	target := new(Command)
+	switch kind { //nolint:exhaustive // The other kinds are rare.
+	case kindWrite:
+		target = &d.write
+	case kindMerge:
+		target = &d.merge
+	}
+	if *target == nil {
+		*target = commandConstructors[kind]()
+	}
+	return *target
+}
+
+func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, err error) {
 	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
 		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
 	}
-	command = commandConstructors[data[0]]()
+	command = d.getTarget(commandKind(data[0]))
 	if bodies, err = command.UnmarshalMsg(data[1:]); err != nil {
 		return nil, nil, fmt.Errorf("decode command of kind %d: %w", data[0], err)
 	}

@@ -33,7 +33,9 @@ func (m *MarkForCopy) apply(tx *transaction) (any, error) {
 		return nil, nil
 	}
 	for _, entry := range m.Entries {
-		tx.enqueueDirty(entry)
+		if err := tx.enqueueDirty(entry); err != nil {
+			return nil, err
+		}
 		progress.NextKey = object.Key{Bucket: entry.Key.Bucket, Name: entry.Key.Name + "\x00"}
 	}
 	progress.IsScanning, progress.EndPosition = !m.IsLast, tx.state.Dirty.Tail

@@ -75,7 +75,11 @@ func (s *Shard) ListDeferred(priority Priority, from uint64, limit int) ([]Dirty
 	floor, prefix := &s.deferredFloors[priority], priority.getPrefix()
 	// Every entry that is deferred after this point has a position from head on.
 	head, start := s.published.Load().Dirty.Head, floor.Load()
-	entries, err := s.listEntries(prefix, max(from, start), []byte{prefix + 1}, limit)
+	var entries []DirtyEntry
+	err := scanValues(s.table.Load(), appendPositionKey(nil, prefix, max(from, start)), []byte{prefix + 1}, func(_ []byte, entry *DirtyEntry) bool {
+		entries = append(entries, *entry)
+		return len(entries) < limit
+	})
 	if err == nil && from <= start {
 		if len(entries) > 0 {
 			head = entries[0].Position

@@ -40,33 +40,42 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 		size = change.Content.Size
 	}
 	if row.DirtyPosition < tx.state.Claimed {
-		row.DirtyPosition = tx.enqueueDirty(DirtyEntry{Key: row.key, Mark: Mark{Version: tx.state.Version, Time: time}, Size: size})
-		return nil
+		row.DirtyPosition = tx.state.Dirty.Tail
+		return tx.enqueueDirty(DirtyEntry{Key: row.key, Mark: Mark{Version: tx.state.Version, Time: time}, Size: size})
 	}
 	if !changesContent || max(size, row.Record.Content.Size) <= sizeTolerance {
 		return nil
 	}
-	var entry DirtyEntry
-	if err := tx.getPosition(prefixDirty, row.DirtyPosition, &entry); err != nil {
+	return tx.resizeDirty(row.DirtyPosition, size)
+}
+
+// resizeDirty rewrites the page of the entry at position.
+func (tx *transaction) resizeDirty(position uint64, size int64) error {
+	page, start := &tx.buffers.dirtyPage, getPageStart(position)
+	tx.savePage(page)
+	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, start, min(start+queuePageLength, tx.state.Dirty.Tail))
+	if err != nil {
 		return err
 	}
+	entry := &entries[position-start]
 	tx.openAccount(entry.Mark.Version.Epoch).BacklogBytes += size - entry.Size
 	entry.Size = size
-	tx.setValue(tx.makePositionKey(prefixDirty, entry.Position), &entry)
+	page.start, page.data = start, page.data[:0]
+	for index := range entries {
+		tx.appendToPage(page, &entries[index])
+	}
 	return nil
 }
 
-func (tx *transaction) enqueueDirty(entry DirtyEntry) (position uint64) {
+func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
 	if tx.state.Dirty.isEmpty() {
 		tx.state.OldestDirty = entry.Mark
 	}
 	entry.Position = tx.state.Dirty.Tail
-	tx.state.Dirty.Tail++
 	account := tx.openAccount(entry.Mark.Version.Epoch)
 	account.BacklogObjects++
 	account.BacklogBytes += entry.Size
-	tx.setValue(tx.makePositionKey(prefixDirty, entry.Position), &entry)
-	return entry.Position
+	return tx.enqueue(&tx.state.Dirty, &tx.buffers.dirtyPage, &entry)
 }
 
 // Acknowledge clears the claimed entries in [From, To). The peer has durably
@@ -88,6 +97,7 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 		tx.addDeferred(&a.Deferred[index])
 	}
 	tx.addTally(&a.Tally)
+	tx.savePage(&tx.buffers.dirtyPage)
 	tx.advanceQueue(&state.Dirty, prefixDirty, a.To)
 	if a.To == state.Claimed {
 		state.Claimed = state.Dirty.Tail
@@ -95,9 +105,10 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	if a.To == a.From || state.Dirty.isEmpty() {
 		return nil, nil
 	}
-	var oldest DirtyEntry
-	err := tx.getPosition(prefixDirty, a.To, &oldest)
-	state.OldestDirty = oldest.Mark
+	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.To, a.To+1)
+	if err == nil {
+		state.OldestDirty = oldest[0].Mark
+	}
 	return nil, err
 }
 
@@ -108,16 +119,7 @@ func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
 	return state.Dirty.Head, state.Claimed, state.Dirty.Tail
 }
 
-// ListDirty returns the entries in [from, to).
+// ListDirty returns the entries in [from, to). It may fail if some are acknowledged already.
 func (s *Shard) ListDirty(from, to uint64) ([]DirtyEntry, error) {
-	return s.listEntries(prefixDirty, from, appendPositionKey(nil, prefixDirty, to), int(to-from))
-}
-
-func (s *Shard) listEntries(prefix byte, from uint64, upper []byte, limit int) ([]DirtyEntry, error) {
-	entries := make([]DirtyEntry, 0, limit)
-	err := scanValues(s.table.Load(), appendPositionKey(nil, prefix, from), upper, func(_ []byte, entry *DirtyEntry) bool {
-		entries = append(entries, *entry)
-		return len(entries) < limit
-	})
-	return entries, err
+	return readQueue[DirtyEntry](s.table.Load(), prefixDirty, from, to)
 }

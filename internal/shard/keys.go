@@ -12,7 +12,7 @@ const (
 	prefixState            = 'S' // -> state
 	prefixReferencedBlob   = 'b' // blob -> blobState
 	prefixChunk            = 'c' // blob, index -> the chunk as the body
-	prefixDirty            = 'd' // position -> DirtyEntry
+	prefixDirty            = 'd' // position -> a queue's page of DirtyEntry
 	prefixDeferredUrgent   = 'e' // position -> DirtyEntry
 	prefixDeferredNormal   = 'f' // position -> DirtyEntry
 	prefixFence            = 'g' // bucket -> FenceBucket
@@ -21,7 +21,7 @@ const (
 	prefixRecord           = 'o' // bucket, name -> storedRecord, with an inline body
 	prefixPart             = 'p' // upload, part number -> UploadedPart
 	prefixSession          = 's' // node -> sessionList
-	prefixTombstone        = 't' // position -> tombstoneEntry
+	prefixTombstone        = 't' // position -> a queue's page of tombstoneEntry
 	prefixUnreferencedBlob = 'u' // blob -> blobState
 )
 

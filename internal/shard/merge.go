@@ -47,12 +47,11 @@ type Verdict struct {
 	Changed object.Registers // If empty, the offer needs no log write.
 }
 
-// judgeOffer decides the effect of offer. It returns the local row and the
-// record to merge the offer into.
-func (m *Merge) judgeOffer(reader rowReader, stable object.Version, offer *Offer) (Verdict, *recordRow, object.Record, error) {
-	row, err := loadRecord(reader, offer.Key)
+// judgeOffer loads row, and decides the effect of offer. It also returns the record to merge the offer into.
+func (m *Merge) judgeOffer(reader rowReader, row *recordRow, stable object.Version, offer *Offer) (Verdict, object.Record, error) {
+	err := row.load(reader, offer.Key)
 	if err != nil {
-		return Verdict{}, nil, object.Record{}, err
+		return Verdict{}, object.Record{}, err
 	}
 	local := row.Record
 	if !row.exists && !m.RestoreMissing {
@@ -70,14 +69,14 @@ func (m *Merge) judgeOffer(reader rowReader, stable object.Version, offer *Offer
 			verdict = Verdict{Outcome: OutcomeNeedContent}
 		}
 	}
-	return verdict, row, local, err
+	return verdict, local, err
 }
 
 // JudgeOffer returns the effect that an offer of merge would have on the
 // applied state. Registers only rise, so a register that it does not report as
 // changed is settled for good, even on a replica that lags.
 func (s *Shard) JudgeOffer(merge *Merge, offer *Offer) (Verdict, error) {
-	verdict, _, _, err := merge.judgeOffer(s.table.Load(), s.published.Load().Stable, offer)
+	verdict, _, err := merge.judgeOffer(s.table.Load(), new(recordRow), s.published.Load().Stable, offer)
 	return verdict, err
 }
 
@@ -111,7 +110,8 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 			return 0, err
 		}
 	}
-	verdict, row, local, err := m.judgeOffer(tx.batch, tx.state.Stable, offer)
+	row := &tx.buffers.row
+	verdict, local, err := m.judgeOffer(tx.batch, row, tx.state.Stable, offer)
 	if err != nil || verdict.Changed == 0 {
 		return verdict.Outcome, err
 	}

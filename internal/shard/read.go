@@ -25,10 +25,9 @@ func (s *Shard) ReadObject(key object.Key, needsBody func(*object.Record) bool) 
 
 // ReadObjectInto is ReadObject that returns the body in buffer if its capacity suffices.
 func (s *Shard) ReadObjectInto(key object.Key, buffer []byte, needsBody func(*object.Record) bool) (*object.Record, []byte, error) {
-	table := s.table.Load()
+	table, row := s.table.Load(), new(recordRow)
 	for {
-		row, err := loadRecord(table, key)
-		if err != nil || !row.exists {
+		if err := row.load(table, key); err != nil || !row.exists {
 			return nil, nil, err
 		}
 		if row.body == (rowstore.Body{}) || !needsBody(&row.Record) {
@@ -57,7 +56,7 @@ type Cursor struct {
 	Record *object.Record
 
 	bucket   object.BucketID
-	iterator *rowstore.Iterator
+	iterator rowstore.Iterator
 	err      error
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/rowstore"
 )
@@ -23,14 +25,20 @@ type recordRow struct {
 	exists bool
 }
 
-func loadRecord(reader rowReader, key object.Key) (*recordRow, error) {
-	loaded := &recordRow{key: key, rowKey: makeRecordKey(key)}
-	row, found, err := reader.Get(loaded.rowKey)
-	if err != nil || !found {
-		return loaded, err
+// load replaces r by the row of key, and reuses the memory of the previous row.
+func (r *recordRow) load(reader rowReader, key object.Key) error {
+	r.key, r.rowKey = key, appendObjectKey(slices.Grow(r.rowKey[:0], objectKeyHeaderSize+len(key.Name)), prefixRecord, key)
+	row, found, err := reader.Get(r.rowKey)
+	if r.exists, r.body = found, row.Body; err != nil || !found {
+		r.storedRecord = storedRecord{}
+		return err
 	}
-	loaded.exists, loaded.body = true, row.Body
-	return loaded, decodeValue(loaded.rowKey, row, &loaded.storedRecord)
+	return decodeValue(r.rowKey, row, &r.storedRecord)
+}
+
+// loadRecord returns a row that is valid until the next call.
+func (tx *transaction) loadRecord(key object.Key) (*recordRow, error) {
+	return &tx.buffers.row, tx.buffers.row.load(tx.batch, key)
 }
 
 // replaceRecord stores record in row. If that changes the content, it releases
@@ -42,10 +50,11 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		}
 		row.body = body
 	}
-	row.Record = *record
-	if record.Content.Deleted {
-		tx.enqueueTombstone(row.key, record.GetLatestVersion())
+	// record may share memory with the command, so row, which the next load overwrites, must not get it.
+	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition}
+	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
+	if !record.Content.Deleted {
+		return nil
 	}
-	tx.setRow(row.rowKey, &row.storedRecord, row.body)
-	return nil
+	return tx.enqueue(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: row.key, Version: record.GetLatestVersion()})
 }

@@ -46,10 +46,8 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 		requireNoError(t, store.Close())
 		requireNoError(t, log.Close())
 	})
-	table, err := store.OpenTable(0)
-	requireNoError(t, err)
 	replica := &testReplica{Shard: New(cluster), t: t, log: log}
-	requireNoError(t, replica.Load(table))
+	requireNoError(t, replica.Load(store.OpenTable(0)))
 	replica.run(&AdvanceEpoch{Epoch: 1})
 	return replica
 }
@@ -57,13 +55,20 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 // run applies one command and returns its result.
 func (r *testReplica) run(command Command, bodies ...[]byte) any {
 	r.t.Helper()
-	data := EncodeCommand(command, bodies...)
-	commands := []multiraft.Command{{Data: data, Location: r.log.Append(1, data)}}
+	return r.runBatch(EncodeCommand(command, bodies...))[0].Result
+}
+
+// runBatch applies encoded commands in one batch.
+func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command) {
+	r.t.Helper()
+	for _, data := range encoded {
+		commands = append(commands, multiraft.Command{Data: data, Location: r.log.Append(1, data)})
+	}
 	batch := r.table.Load().NewBatch()
 	requireNoError(r.t, r.Apply(batch, commands))
 	requireNoError(r.t, batch.Commit())
 	r.Publish()
-	return commands[0].Result
+	return commands
 }
 
 // reload discards the state cached in memory, as a restart does.

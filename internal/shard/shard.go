@@ -43,6 +43,7 @@ type Shard struct {
 // New returns a replica in cluster. Load must be called before any other method.
 func New(cluster topology.Site) *Shard {
 	shard := &Shard{cluster: cluster}
+	shard.buffers.dirtyPage.prefix, shard.buffers.tombstonePage.prefix = prefixDirty, prefixTombstone
 	shard.published.Store(new(newState()))
 	return shard
 }
@@ -67,7 +68,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 	tx := transaction{Shard: s, batch: batch}
 	for index := range commands {
 		entry := &commands[index]
-		command, bodies, err := DecodeCommand(entry.Data)
+		command, bodies, err := s.buffers.commands.decode(entry.Data)
 		if err != nil {
 			return err
 		}
@@ -77,6 +78,8 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		}
 	}
 	tx.saveSessions()
+	tx.savePage(&s.buffers.dirtyPage)
+	tx.savePage(&s.buffers.tombstonePage)
 	tx.setValue(stateKey, &s.state)
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple state queue
+//msgp:tuple state
 
 // state is the fixed-size part of a shard, rewritten with every batch.
 type state struct {
@@ -28,20 +28,8 @@ type state struct {
 	Copy CopyProgress
 }
 
-// queue is a sequence of rows at consecutive positions, starting from 1.
-// Invariant: Trimmed <= Head <= Tail.
-type queue struct {
-	Trimmed uint64 // Rows below it have been deleted.
-	Head    uint64 // The first live position.
-	Tail    uint64 // The next position to assign.
-}
-
-// trimInterval is the number of consumed rows that one range deletion removes.
-// Every range deletion slows reads until it is compacted, so they are rare.
-const trimInterval = 1 << 15
-
 func newState() state {
-	empty := queue{Trimmed: 1, Head: 1, Tail: 1}
+	empty := queue{Head: 1, Tail: 1}
 	return state{Dirty: empty, Claimed: 1, Tombstones: empty}
 }
 
@@ -62,15 +50,4 @@ func (s *state) observe(epoch object.Epoch, revision uint64) {
 func (c *AdvanceEpoch) apply(tx *transaction) (any, error) {
 	tx.state.observe(c.Epoch, 0)
 	return nil, nil
-}
-
-func (q *queue) isEmpty() bool { return q.Head == q.Tail }
-
-// advanceQueue consumes the rows of q below head.
-func (tx *transaction) advanceQueue(q *queue, prefix byte, head uint64) {
-	q.Head = head
-	if q.Head-q.Trimmed >= trimInterval {
-		tx.batch.DeleteRange(appendPositionKey(nil, prefix, q.Trimmed), appendPositionKey(nil, prefix, q.Head))
-		q.Trimmed = q.Head
-	}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -16,11 +18,6 @@ type tombstoneEntry struct {
 	Version object.Version // The record's latest version at the time.
 }
 
-func (tx *transaction) enqueueTombstone(key object.Key, version object.Version) {
-	tx.setValue(tx.makePositionKey(prefixTombstone, tx.state.Tombstones.Tail), &tombstoneEntry{Key: key, Version: version})
-	tx.state.Tombstones.Tail++
-}
-
 // CollectTombstones raises the stable version, and removes a bounded number of
 // the tombstones whose four registers are all at or below it. It has no result.
 type CollectTombstones struct {
@@ -30,22 +27,24 @@ type CollectTombstones struct {
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.Stable = object.MaxVersion(state.Stable, c.Stable)
-	head, end := state.Tombstones.Head, min(state.Tombstones.Tail, state.Tombstones.Head+MaxTombstonesPerCommand)
-	for ; head < end; head++ {
-		var entry tombstoneEntry
-		if err := tx.getPosition(prefixTombstone, head, &entry); err != nil {
-			return nil, err
-		}
+	head := state.Tombstones.Head
+	tx.savePage(&tx.buffers.tombstonePage)
+	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+MaxTombstonesPerCommand))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
 		if entry.Version.After(state.Stable) {
 			break
 		}
-		row, err := loadRecord(tx.batch, entry.Key)
+		row, err := tx.loadRecord(entry.Key)
 		if err != nil {
 			return nil, err
 		}
 		if row.Record.Content.Deleted && !row.Record.GetLatestVersion().After(state.Stable) {
 			tx.batch.Delete(row.rowKey)
 		}
+		head++
 	}
 	tx.advanceQueue(&state.Tombstones, prefixTombstone, head)
 	return nil, nil
@@ -64,7 +63,9 @@ func (s *Shard) HasCollectableTombstones(stable object.Version) (bool, error) {
 	if state.Tombstones.isEmpty() {
 		return false, nil
 	}
-	var entry tombstoneEntry
-	found, err := getValue(s.table.Load(), appendPositionKey(nil, prefixTombstone, state.Tombstones.Head), &entry)
-	return found && !entry.Version.After(object.MaxVersion(stable, state.Stable)), err
+	entries, err := readQueue[tombstoneEntry](s.table.Load(), prefixTombstone, state.Tombstones.Head, state.Tombstones.Head+1)
+	if errors.Is(err, errQueueEntryMissing) { // A collection is committed and not yet published.
+		return false, nil
+	}
+	return err == nil && !entries[0].Version.After(object.MaxVersion(stable, state.Stable)), err
 }

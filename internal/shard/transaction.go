@@ -21,9 +21,14 @@ type transaction struct {
 	changedSessions []topology.NodeID
 }
 
-// buffers are reused for encoding, because a batch copies what it is given.
+// buffers are reused from one command to the next, because a batch copies what it is given.
 type buffers struct {
-	key, value []byte
+	key, value  []byte
+	commands    commandDecoder
+	row         recordRow
+	replacement storedRecord
+	// The last pages of the queues.
+	dirtyPage, tombstonePage queuePage
 }
 
 // rowReader is a table, or a batch that also sees its own writes.
@@ -45,15 +50,6 @@ func decodeValue(key []byte, row rowstore.Row, value msgp.Unmarshaler) error {
 		return fmt.Errorf("decode row %q: %w", key, err)
 	}
 	return nil
-}
-
-// getPosition decodes the row of a queue at position, which must exist.
-func (tx *transaction) getPosition(prefix byte, position uint64, value msgp.Unmarshaler) error {
-	found, err := getValue(tx.batch, tx.makePositionKey(prefix, position), value)
-	if err == nil && !found {
-		return fmt.Errorf("queue %c has no row at position %d", prefix, position)
-	}
-	return err
 }
 
 // makePositionKey returns a key that is valid until the next call.

@@ -48,7 +48,7 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 // changeRecord issues the next version to a put, delete or edit. A write is a
 // merge with a record whose written registers carry that version.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
-	row, err := loadRecord(tx.batch, w.Key)
+	row, err := tx.loadRecord(w.Key)
 	if err != nil {
 		return 0, err
 	}

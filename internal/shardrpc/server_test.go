@@ -73,9 +73,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 			host.SetGroups([]multiraft.Assignment{{Replicas: []topology.NodeID{replicas[1], replicas[0], replicas[2]}}})
 		}
 		time.Sleep(2 * time.Second)
-		table, err := stores[1].OpenTable(0)
-		requireNoError(t, err)
-		defer table.NewBatch().Abort() // Stalls the new leader's applier.
+		defer stores[1].OpenTable(0).NewBatch().Abort() // Stalls the new leader's applier.
 		hosts[1].GetGroup(0).Propose(shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: 5}), func(any, error) {})
 		time.Sleep(time.Second)
 

@@ -47,7 +47,7 @@ func TestChaosCatchesDefects(t *testing.T) {
 			"local := row.Record\n",
 			`local := row.Record
 			if local.IsVisible() && offer.Record.IsVisible() && local.Headers.ModifiedAt > offer.Record.Headers.ModifiedAt {
-				return Verdict{Outcome: Outcome(object.AllRegisters)}, row, local, nil
+				return Verdict{Outcome: Outcome(object.AllRegisters)}, local, nil
 			}
 			`,
 		}, []string{"failback", "jump-clock"}},

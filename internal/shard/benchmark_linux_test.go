@@ -1,0 +1,288 @@
+package shard
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+var (
+	testRecordCount = flag.Int("record-count", 750_000, "records that a benchmark's node starts with")
+	testChangeRate  = flag.Float64("change-rate", 25_000, "changes a second in a benchmark")
+	testMemoryBytes = flag.Int("memory-bytes", 0, "rowstore.Options.MemoryBytes in a benchmark")
+)
+
+const (
+	testShardCount = 6
+	// The hot set has a million keys, of which a shard owns one in 40.
+	testHotKeyCount, testShardsPerCluster = 1_000_000, 40
+	testRoundLength                       = 1200
+	testOffersPerMerge                    = 100
+	testWritesPerAcknowledgement          = 400
+	testChangesPerCheckpoint              = 128 << 10
+)
+
+// testNode is the shards of one node on a real disk, with the failback benchmark's traffic and without Raft.
+type testNode struct {
+	b        *testing.B
+	log      *segmentlog.Log
+	store    *rowstore.Store
+	shards   [testShardCount]*Shard
+	random   *rand.Rand
+	body     []byte
+	sequence uint64 // The number of changes generated.
+	record   object.Record
+	encoded  []byte // The commands of the current round.
+}
+
+// testBatch is one call of Apply.
+type testBatch struct {
+	shard    *Shard
+	commands []multiraft.Command
+}
+
+func newTestNode(b *testing.B) *testNode {
+	directory, onFatal := b.TempDir(), func(err error) { b.Error(err) }
+	n := &testNode{b: b, random: rand.New(rand.NewPCG(1, 0)), body: make([]byte, 1)}
+	var err error
+	n.log, err = segmentlog.Open(segmentlog.Options{FS: vfs.Default, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
+	requireNoError(b, err)
+	n.store, err = rowstore.Open(rowstore.Options{
+		FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes,
+	})
+	requireNoError(b, err)
+	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
+	for index := range n.shards {
+		n.shards[index] = New(topology.GetOwner(1))
+		requireNoError(b, n.shards[index].Load(n.store.OpenTable(uint32(index))))
+	}
+
+	merge := &Merge{Epoch: 1}
+	// Like the failback benchmark, this loads the hot keys, which have the lowest numbers, last.
+	for number := *testRecordCount / testShardCount; number > 0; n.encoded = n.encoded[:0] {
+		for merge.Offers = merge.Offers[:0]; len(merge.Offers) < testOffersPerMerge; number-- {
+			merge.Offers = append(merge.Offers, n.makeOffer(makeTestKey(uint64(number)), OperationPut))
+		}
+		commands := []multiraft.Command{n.encodeCommand(merge, len(merge.Offers))}
+		for _, shard := range n.shards {
+			n.apply(testBatch{shard, commands})
+		}
+	}
+	requireNoError(b, n.store.Flush())
+	time.Sleep(5 * time.Second) // Lets the compactions of the preload end.
+	return n
+}
+
+func makeTestKey(number uint64) object.Key {
+	return object.Key{Bucket: 1, Name: fmt.Sprintf("photos/%016x.jpg", number*0x9e3779b97f4a7c15)}
+}
+
+// drawChange follows workload.Mix. A hot key's rank is log-uniform, which approximates Zipf 0.99.
+func (n *testNode) drawChange() (object.Key, Operation) {
+	key := makeTestKey(uint64(math.Pow(testHotKeyCount, n.random.Float64())) / testShardsPerCluster)
+	switch percent := n.random.IntN(100); {
+	case percent < 42:
+		return makeTestKey(n.random.Uint64()), OperationPut
+	case percent < 55:
+		return key, OperationPut
+	case percent < 65:
+		return key, OperationDelete
+	}
+	return key, OperationEdit
+}
+
+func (n *testNode) makeRecord() *object.Record {
+	n.sequence++
+	number := strconv.FormatUint(n.sequence, 10)
+	n.record = object.Record{
+		Content: object.Content{Size: int64(len(n.body)), InlineCRC: object.ComputeCRC(n.body), Owner: "root"},
+		Headers: object.Headers{ModifiedAt: 1 << 40, Values: []object.Pair{{Name: "x-amz-meta-write", Value: number}}},
+		Tags:    object.Tags{Values: []object.Pair{{Name: "write", Value: number}}},
+	}
+	return &n.record
+}
+
+func (n *testNode) makeOffer(key object.Key, operation Operation) Offer {
+	offer := Offer{Key: key, Record: *n.makeRecord(), HasBody: operation != OperationDelete}
+	if operation == OperationDelete {
+		offer.Record = object.NewTombstone(object.Version{})
+	}
+	offer.Record.SetVersions(object.AllRegisters, object.Version{Epoch: 1, Sequence: n.sequence})
+	return offer
+}
+
+// encodeCommand appends the command to the log only if it has real bodies, because Apply reads none.
+func (n *testNode) encodeCommand(command Command, bodyCount int) multiraft.Command {
+	start := len(n.encoded)
+	n.encoded = appendValue(append(n.encoded, byte(command.getKind())), command)
+	for range bodyCount {
+		n.encoded = append(n.encoded, n.body...)
+	}
+	data := n.encoded[start:]
+	if len(n.body) > 1 {
+		return multiraft.Command{Data: data, Location: n.log.Append(1, data)}
+	}
+	return multiraft.Command{Data: data, Location: segmentlog.Location{Segment: 1, Length: uint32(len(data))}}
+}
+
+func (n *testNode) makeWrites(count int) (commands []multiraft.Command) {
+	for range count {
+		write := Write{Epoch: 2, Time: 1 << 40, Record: n.makeRecord(), Registers: object.TagsRegister}
+		write.Request = RequestID{Node: topology.NodeID(1 + n.random.IntN(20)), Session: 1 << 63, Sequence: n.sequence, OldestPending: n.sequence}
+		write.Key, write.Operation = n.drawChange()
+		bodyCount := 0
+		if write.Operation == OperationPut {
+			bodyCount = 1
+		}
+		commands = append(commands, n.encodeCommand(&write, bodyCount))
+	}
+	return commands
+}
+
+// makeMerge draws fewer hot keys than makeWrites, because a backlog lists each object once.
+func (n *testNode) makeMerge(count int) []multiraft.Command {
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	for index := range merge.Offers {
+		key, operation := n.drawChange()
+		if n.random.IntN(100) < 60 {
+			key, operation = makeTestKey(n.random.Uint64()), OperationPut
+		}
+		merge.Offers[index] = n.makeOffer(key, operation)
+	}
+	return []multiraft.Command{n.encodeCommand(merge, count)}
+}
+
+func (n *testNode) apply(applied testBatch) {
+	batch := applied.shard.table.Load().NewBatch()
+	requireNoError(n.b, applied.shard.Apply(batch, applied.commands))
+	batch.Set([]byte("\x00applied"), make([]byte, 16), rowstore.Body{})
+	requireNoError(n.b, batch.Commit())
+	applied.shard.Publish()
+}
+
+func (n *testNode) getCPUTime() time.Duration {
+	var usage unix.Rusage
+	requireNoError(n.b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// makeRound returns the batches of testRoundLength changes, and the CPU time that making them took.
+func (n *testNode) makeRound(batchLength int, makeCommands func(*testNode, int) []multiraft.Command) ([]testBatch, time.Duration) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var start, end unix.Timespec
+	requireNoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+	n.encoded = n.encoded[:0]
+	batches := make([]testBatch, testRoundLength/batchLength)
+	for index := range batches {
+		batches[index] = testBatch{n.shards[n.random.IntN(testShardCount)], makeCommands(n, batchLength)}
+	}
+	requireNoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	return batches, time.Duration(end.Nano() - start.Nano())
+}
+
+// waitForSchedule sleeps until changeCount changes are due.
+func waitForSchedule(start time.Time, changeCount int) {
+	time.Sleep(time.Until(start.Add(time.Duration(float64(changeCount) / *testChangeRate * float64(time.Second)))))
+}
+
+func (n *testNode) reportCost(cpuTime time.Duration, changeCount int, latencies []time.Duration) {
+	process, err := procfs.Self()
+	requireNoError(n.b, err)
+	status, err := process.NewStatus()
+	requireNoError(n.b, err)
+	slices.Sort(latencies)
+	n.b.ReportMetric(0, "ns/op")
+	n.b.ReportMetric(float64(cpuTime)/float64(changeCount), "cpu-ns/change")
+	n.b.ReportMetric(float64(latencies[len(latencies)*999/1000].Microseconds()), "p99.9-µs/batch")
+	n.b.ReportMetric(float64(status.VmHWM>>20), "peak-MiB")
+}
+
+// BenchmarkApply measures the CPU time of the whole process per change, flushes and
+// compactions included. One iteration is testRoundLength changes. Run several processes
+// at once for cold caches, with a fixed -benchtime such as 500x.
+func BenchmarkApply(b *testing.B) {
+	for _, test := range []struct {
+		name         string
+		batchLength  int
+		makeCommands func(*testNode, int) []multiraft.Command
+	}{
+		{"leader", 4, (*testNode).makeWrites},
+		{"follower", 40, (*testNode).makeWrites},
+		{"merge", testOffersPerMerge, (*testNode).makeMerge},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			n := newTestNode(b)
+			var latencies []time.Duration
+			start, excludedTime, changeCount := time.Now(), n.getCPUTime(), 0
+			for b.Loop() {
+				batches, generationTime := n.makeRound(test.batchLength, test.makeCommands)
+				excludedTime += generationTime
+				for _, batch := range batches {
+					if head, claimed, tail := batch.shard.GetDirtyRange(); tail-claimed >= testWritesPerAcknowledgement {
+						batch.commands = append(batch.commands, n.encodeCommand(&Acknowledge{From: head, To: claimed}, 0))
+					}
+					batchStart := time.Now()
+					n.apply(batch)
+					latencies = append(latencies, time.Since(batchStart))
+				}
+				if changeCount += testRoundLength; changeCount%testChangesPerCheckpoint < testRoundLength {
+					requireNoError(b, n.store.Flush())
+				}
+				waitForSchedule(start, changeCount)
+			}
+			n.reportCost(n.getCPUTime()-excludedTime, changeCount, latencies)
+		})
+	}
+}
+
+// BenchmarkReadBacklog reads the records and 1 KiB bodies of a third of the node's
+// backlog, as the leader of two shards does in a drain. Use -benchtime 1x.
+func BenchmarkReadBacklog(b *testing.B) {
+	const batchLength, backlogChangeCount = 128, 600_000
+	n := newTestNode(b)
+	n.body = make([]byte, 1<<10)
+	for range backlogChangeCount / testRoundLength {
+		batches, _ := n.makeRound(4, (*testNode).makeWrites)
+		for _, batch := range batches {
+			n.apply(batch)
+		}
+		requireNoError(b, n.log.WaitDurable())
+	}
+	requireNoError(b, n.store.Flush())
+	time.Sleep(5 * time.Second)
+
+	var latencies []time.Duration
+	start, startTime, objectCount := time.Now(), n.getCPUTime(), 0
+	for b.Loop() {
+		for _, shard := range n.shards[:testShardCount/3] {
+			from, _, tail := shard.GetDirtyRange()
+			for reader := shard.NewDirtyReader(from, tail); from < tail; {
+				batchStart := time.Now()
+				objects, err := reader.Read(batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })
+				requireNoError(b, err)
+				latencies, objectCount, from = append(latencies, time.Since(batchStart)), objectCount+len(objects), from+uint64(len(objects))
+				waitForSchedule(start, objectCount)
+			}
+		}
+	}
+	n.reportCost(n.getCPUTime()-startTime, objectCount, latencies)
+}

@@ -1,0 +1,71 @@
+package writeback
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+)
+
+//go:generate go tool msgp -file catalog.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:tuple catalog treeInfo filterInfo
+
+// formatVersion is the first byte of the catalog's row. The catalog follows in MessagePack.
+const formatVersion = 2
+
+// catalog is the state of a store besides its rows. Every flush rewrites it.
+type catalog struct {
+	HashSeed       uint64 // Random, so that clients cannot choose keys that collide.
+	LastGeneration uint32
+	Metadata       map[string][]byte
+	Trees          []treeInfo
+}
+
+type treeInfo struct {
+	ID         uint64
+	Generation uint32
+	Filter     filterInfo
+}
+
+type filterInfo struct {
+	WordCount     int
+	KeyCount      int64
+	DeletionCount int64
+	DeltaCount    int
+}
+
+func (s *Store) loadCatalog() error {
+	data, found, err := getValue(s.database, catalogKey, new([]byte))
+	switch {
+	case err != nil:
+		return err
+	case !found:
+		s.hashSeed = rand.Uint64()
+		return s.checkEmpty()
+	case data[0] != formatVersion:
+		return fmt.Errorf("the catalog has format version %d; this build reads version %d", data[0], formatVersion)
+	}
+	var stored catalog
+	if _, err := stored.UnmarshalMsg(data[1:]); err != nil {
+		return fmt.Errorf("decode the catalog: %w", err)
+	}
+	s.hashSeed, s.lastGeneration = stored.HashSeed, generation(stored.LastGeneration)
+	maps.Copy(s.metadata, stored.Metadata)
+	for _, info := range stored.Trees {
+		filter, err := s.loadKeyFilter(generation(info.Generation), info.Filter)
+		if err != nil {
+			return err
+		}
+		s.trees[TreeID(info.ID)] = newTree(s, generation(info.Generation), filter)
+	}
+	return nil
+}
+
+func (s *Store) checkEmpty() error {
+	var formatError error
+	err := scanRange(s.database, nil, nil, func(_, _ []byte) bool {
+		formatError = fmt.Errorf("the database has rows but no catalog; this build reads format version %d", formatVersion)
+		return false
+	})
+	return errors.Join(err, formatError)
+}

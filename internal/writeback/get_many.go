@@ -1,0 +1,63 @@
+package writeback
+
+import (
+	"bytes"
+	"errors"
+	"runtime"
+)
+
+// seekStepLength is the number of keys that GetMany looks up without yielding the processor.
+const seekStepLength = 64
+
+// GetMany is Get for many keys. It calls visit for those that exist, in any order, with
+// a value that is valid during the call. It reads Pebble in key order, so the cost per key
+// falls as the keys become dense enough to share blocks.
+func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error {
+	v := t.acquireView()
+	if v == nil {
+		return ErrClosed
+	}
+	defer v.release()
+	var buffer []byte
+	var uncached []int
+	for index, key := range keys {
+		if found, isKnown := t.getFromMemory(v, v.memtables[0].getCommitted(), key, &buffer); found {
+			visit(index, buffer)
+		} else if !isKnown {
+			uncached = append(uncached, index)
+		}
+		if (index+1)%sortStepLength == 0 {
+			runtime.Gosched()
+		}
+	}
+	if len(uncached) == 0 {
+		return nil
+	}
+	var sorted sortedLists[int]
+	compareKeys := func(a, b int) int { return bytes.Compare(keys[a], keys[b]) }
+	sorted.add(uncached, compareKeys)
+
+	rows, err := t.generation.newRowIterator(t.store.database, nil, nil)
+	if err != nil {
+		return err
+	}
+	if t.view.Load() == nil { // A flush may have deleted the rows of a dropped tree.
+		return errors.Join(ErrClosed, rows.Close())
+	}
+	for count, index := range sorted.mergeAll(compareKeys) {
+		buffer = t.generation.appendKey(buffer[:0], kindRow, keys[index])
+		if rows.SeekPrefixGE(buffer) {
+			value, err := rows.ValueAndErr()
+			if err != nil {
+				break
+			}
+			visit(index, value)
+		} else if rows.Error() != nil {
+			break
+		}
+		if (count+1)%seekStepLength == 0 {
+			runtime.Gosched()
+		}
+	}
+	return rows.Close()
+}

@@ -1,0 +1,169 @@
+package writeback
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/atomicfile"
+)
+
+const (
+	// level0CompactionThreshold counts half-sublevels, and each flush adds one sublevel.
+	level0CompactionThreshold = 16
+	// From urgentSublevelCount on, background work yields the processor instead of sleeping.
+	urgentSublevelCount = level0CompactionThreshold
+	backgroundPause     = 500 * time.Microsecond
+	// writeSize is the amount of an sstable that is built between two pauses.
+	writeSize = 128 << 10
+
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
+)
+
+// makePebbleOptions returns the settings for point reads at the lowest CPU cost;
+// journal/row-store.md has the measurements.
+func (s *Store) makePebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseBackgroundWork},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
+		MemTableSize:          64 << 10, // Never written.
+		L0CompactionThreshold: level0CompactionThreshold,
+		L0StopWritesThreshold: 200,
+		LBaseMaxBytes:         256 << 20,
+		FlushSplitBytes:       64 << 20,
+		Logger:                pebbleLogger{s.options.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 32 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].IndexBlockSize = 64 << 10
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+// pauseBackgroundWork gives the processor to requests. Sleeping also lets the
+// runtime poll the network, which yielding does not.
+func (s *Store) pauseBackgroundWork() {
+	if s.isCompactionUrgent.Load() || s.lifetime.Err() != nil {
+		runtime.Gosched()
+	} else {
+		time.Sleep(backgroundPause)
+	}
+}
+
+// pebbleFS adapts the files that Pebble creates.
+type pebbleFS struct {
+	vfs.FS
+	pause func()
+}
+
+func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case category == compactionCategory:
+		return newPausingFile(file, f.pause), nil
+	case category == manifestCategory:
+		// Pebble syncs the directory only after it has created the marker that names this
+		// file, so a power loss could keep the marker and lose the manifest.
+		if err := atomicfile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
+}
+
+func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
+
+// pausingFile joins Pebble's writes of single blocks into writes of writeSize, and pauses after each.
+type pausingFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+type pausingWriter struct {
+	io.Writer
+	pause func()
+}
+
+func (w pausingWriter) Write(data []byte) (int, error) {
+	defer w.pause()
+	return w.Writer.Write(data)
+}
+
+func newPausingFile(file vfs.File, pause func()) *pausingFile {
+	return &pausingFile{File: file, buffer: bufio.NewWriterSize(pausingWriter{Writer: file, pause: pause}, writeSize)}
+}
+
+func (f *pausingFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *pausingFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *pausingFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *pausingFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *pausingFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+// getValue copies the value at key to *buffer, of which key may be a part.
+func getValue(reader pebble.Reader, key []byte, buffer *[]byte) (value []byte, found bool, err error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	*buffer = append((*buffer)[:0], value...)
+	return *buffer, true, closer.Close()
+}
+
+// scanRange calls visit for each key in [lower, upper) until it returns false.
+// The arguments of visit are valid only during the call.
+func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return iterator.Close()
+}

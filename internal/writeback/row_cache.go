@@ -1,0 +1,102 @@
+package writeback
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+)
+
+const (
+	// An entry is the lengths of its key and its value (2 bytes each), the key and the value.
+	cacheHeaderSize    = 4
+	maxCachedEntrySize = 4 << 10
+	// cacheBytesPerSlot sizes the index at more than one slot per typical entry.
+	cacheBytesPerSlot = 128
+	// A slot holds 12 bits of a key's hash above the position of its entry.
+	cachePositionBits = 52
+	cachePositionMask = 1<<cachePositionBits - 1
+)
+
+// cacheBucket is one cache line of slots. No two of them have the same hash bits.
+type cacheBucket [8]uint64
+
+// rowCache holds the most recently flushed rows of all trees, by Pebble key, in a ring
+// buffer without pointers. Only flushes fill it, and they replace or remove every key
+// that they write, so it never holds an older version than Pebble.
+type rowCache struct {
+	mutex   sync.Mutex
+	buckets []cacheBucket
+	ring    []byte
+	end     uint64 // Bytes ever added, plus len(ring): position zero is never valid.
+}
+
+func newRowCache(sizeBytes int) *rowCache {
+	sizeBytes = max(sizeBytes, maxCachedEntrySize)
+	return &rowCache{
+		buckets: make([]cacheBucket, sizeBytes/cacheBytesPerSlot/len(cacheBucket{})),
+		ring:    make([]byte, sizeBytes),
+		end:     uint64(sizeBytes) + 1,
+	}
+}
+
+// getAge returns the bytes added since the entry of slot.
+func (c *rowCache) getAge(slot uint64) uint64 { return c.end - slot&cachePositionMask }
+
+func (c *rowCache) getBucket(hash uint64) *cacheBucket {
+	return &c.buckets[hash&(1<<32-1)*uint64(len(c.buckets))>>32]
+}
+
+// findSlot returns the slot with the bits of hash and true, or else the oldest slot of its bucket.
+func (c *rowCache) findSlot(hash uint64) (*uint64, bool) {
+	bucket, oldest := c.getBucket(hash), 0
+	for index, slot := range bucket {
+		if (slot^hash)>>cachePositionBits == 0 {
+			return &bucket[index], true
+		}
+		if c.getAge(slot) > c.getAge(bucket[oldest]) {
+			oldest = index
+		}
+	}
+	return &bucket[oldest], false
+}
+
+// get copies the value of key to *buffer, of which key may be a part.
+func (c *rowCache) get(key []byte, hash uint64, buffer *[]byte) (found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	slot, found := c.findSlot(hash)
+	if !found || c.getAge(*slot) > uint64(len(c.ring)) {
+		return false
+	}
+	data := c.ring[*slot&cachePositionMask%uint64(len(c.ring)):]
+	keyEnd := cacheHeaderSize + int(binary.LittleEndian.Uint16(data))
+	if !bytes.Equal(data[cacheHeaderSize:keyEnd], key) {
+		return false
+	}
+	*buffer = append((*buffer)[:0], data[keyEnd:][:binary.LittleEndian.Uint16(data[2:])]...)
+	return true
+}
+
+// update records that latest is the flushed version of key.
+func (c *rowCache) update(key []byte, hash uint64, latest *entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	slot, found := c.findSlot(hash)
+	size, ringSize := uint64(cacheHeaderSize+len(key)+len(latest.value)), uint64(len(c.ring))
+	if latest.isDeletion || size > maxCachedEntrySize {
+		if found {
+			*slot = hash &^ cachePositionMask
+		}
+		return
+	}
+	if remaining := ringSize - c.end%ringSize; remaining < size {
+		c.end += remaining
+	}
+	data := c.ring[c.end%ringSize:]
+	binary.LittleEndian.PutUint16(data, uint16(len(key)))
+	binary.LittleEndian.PutUint16(data[2:], uint16(len(latest.value)))
+	copy(data[cacheHeaderSize:], key)
+	copy(data[cacheHeaderSize+len(key):], latest.value)
+	*slot = hash&^cachePositionMask | c.end
+	c.end += size
+}

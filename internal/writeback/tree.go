@@ -1,0 +1,127 @@
+package writeback
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Tree is an ordered map from keys to values. Reads may run concurrently with
+// each other and with the tree's one open batch.
+type Tree struct {
+	store      *Store
+	generation generation
+	// filter has every key of the tree that Pebble has.
+	filter atomic.Pointer[keyFilter]
+	// nextFilter is the filter that is being built, if any. Store.flushLock guards it.
+	nextFilter *keyFilter
+
+	// writeLock is a semaphore that the open batch holds. It guards batch, and the
+	// choice of the memtable that receives writes.
+	writeLock chan struct{}
+	batch     Batch
+
+	mutex sync.Mutex           // Held to replace view, or to take a reference to it.
+	view  atomic.Pointer[view] // Nil once the tree is closed.
+}
+
+func newTree(store *Store, generation generation, filter *keyFilter) *Tree {
+	t := &Tree{store: store, generation: generation, writeLock: make(chan struct{}, 1)}
+	t.filter.Store(filter)
+	t.view.Store(newView([]*memtable{newMemtable(store.chunkPool, 0)}))
+	return t
+}
+
+// acquireView returns a reference to the current view, or nil if the tree is closed.
+func (t *Tree) acquireView() *view {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	v := t.view.Load()
+	if v != nil {
+		v.referenceCount.Add(1)
+	}
+	return v
+}
+
+// updateView replaces the view by the result of update, unless the tree is closed.
+func (t *Tree) updateView(update func(current *view) *view) {
+	t.mutex.Lock()
+	previous := t.view.Load()
+	if previous != nil {
+		t.view.Store(update(previous))
+	}
+	t.mutex.Unlock()
+	if previous != nil {
+		previous.release()
+	}
+}
+
+// Get returns the committed value of key. The value is part of *buffer, which Get grows if necessary.
+func (t *Tree) Get(key []byte, buffer *[]byte) (value []byte, found bool, err error) {
+	v := t.acquireView()
+	if v == nil {
+		return nil, false, ErrClosed
+	}
+	defer v.release()
+	value, found, err = t.getInView(v, v.memtables[0].getCommitted(), key, buffer)
+	if !found && t.view.Load() == nil { // A flush may have deleted the rows of a dropped tree.
+		return nil, false, ErrClosed
+	}
+	return value, found, err
+}
+
+// getInView returns the value of key as of v and limit, or a later one that has been flushed.
+func (t *Tree) getInView(v *view, limit position, key []byte, buffer *[]byte) (value []byte, found bool, err error) {
+	if found, isKnown := t.getFromMemory(v, limit, key, buffer); isKnown {
+		return *buffer, found, nil
+	}
+	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
+	return getValue(t.store.database, *buffer, buffer)
+}
+
+// getFromMemory sets *buffer to the value of key, unless only Pebble knows it.
+func (t *Tree) getFromMemory(v *view, limit position, key []byte, buffer *[]byte) (found, isKnown bool) {
+	hash := t.store.hashKey(key)
+	if latest, found := v.find(key, hash, limit); found {
+		*buffer = append((*buffer)[:0], latest.value...)
+		return !latest.isDeletion, true
+	}
+	if !t.filter.Load().mayContain(hash) {
+		*buffer = (*buffer)[:0]
+		return false, true
+	}
+	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
+	found = t.store.rowCache.get(*buffer, t.generation.mixHash(hash), buffer)
+	return found, found
+}
+
+// rotateMemtableLocked directs writes to a new memtable. The caller holds writeLock.
+func (t *Tree) rotateMemtableLocked() {
+	t.updateView(func(current *view) *view {
+		active := newMemtable(t.store.chunkPool, len(current.memtables[0].keys))
+		return newView(slices.Concat([]*memtable{active}, current.memtables))
+	})
+}
+
+// freeze returns a reference to a view in which every committed batch is outside
+// the first memtable, or nil if the tree is closed.
+func (t *Tree) freeze() *view {
+	t.writeLock <- struct{}{}
+	defer func() { <-t.writeLock }()
+	t.rotateMemtableLocked()
+	return t.acquireView()
+}
+
+// dropMemtables removes the oldest count memtables, which Pebble has ingested.
+func (t *Tree) dropMemtables(count int) {
+	t.updateView(func(current *view) *view {
+		return newView(slices.Clone(current.memtables[:len(current.memtables)-count]))
+	})
+}
+
+// close waits for the open batch. Snapshots and iterators stay valid.
+func (t *Tree) close() {
+	t.writeLock <- struct{}{}
+	defer func() { <-t.writeLock }()
+	t.updateView(func(*view) *view { return nil })
+}

@@ -1,0 +1,71 @@
+package writeback
+
+import (
+	"encoding/binary"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// prefetchLength is the number of entries whose cache misses a flush overlaps.
+const prefetchLength = 32
+
+// treeWriter writes one tree's share of a flush.
+type treeWriter struct {
+	*Tree
+	writer      *sstable.Writer
+	filter      *keyFilter
+	filterDelta []byte
+	keyBuffer   []byte
+}
+
+// writeTree writes the latest version of each key in memtables, and the change to the key filter.
+func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error {
+	w := treeWriter{Tree: tree, writer: writer, filter: tree.filter.Load()}
+	source := merger{cursors: appendCommittedCursors(nil, memtables)}
+	var entries [prefetchLength]entry
+	var hashes [prefetchLength]uint64
+	for next := source.seek(nil); next != nil; {
+		count := 0
+		for ; next != nil && count < prefetchLength; next, count = source.next(), count+1 {
+			entries[count], hashes[count] = *next, tree.store.hashKey(next.key)
+		}
+		w.prefetch(hashes[:count])
+		for index := range count {
+			if err := w.writeEntry(&entries[index], hashes[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return w.filter.save(writer, tree.generation, w.filterDelta)
+}
+
+// prefetch loads what writeEntry will change. Only a flush changes it, so no lock is needed.
+func (w *treeWriter) prefetch(hashes []uint64) {
+	var sum uint64
+	for _, hash := range hashes {
+		word, _ := w.filter.locate(hash)
+		sum += word.Load() + w.store.rowCache.getBucket(w.generation.mixHash(hash))[0]
+	}
+	runtime.KeepAlive(byte(sum))
+}
+
+// writeEntry omits the deletion of a key that never reached Pebble.
+func (w *treeWriter) writeEntry(latest *entry, hash uint64) error {
+	w.keyBuffer = w.generation.appendKey(w.keyBuffer[:0], kindRow, latest.key)
+	w.store.rowCache.update(w.keyBuffer, w.generation.mixHash(hash), latest)
+	if latest.isDeletion {
+		if !w.filter.mayContain(hash) {
+			return nil
+		}
+		w.filter.deletionCount++
+		return w.writer.Delete(w.keyBuffer)
+	}
+	if w.filter.add(hash) {
+		w.filterDelta = binary.LittleEndian.AppendUint64(w.filterDelta, hash)
+	}
+	if w.nextFilter != nil {
+		w.nextFilter.add(hash)
+	}
+	return w.writer.Set(w.keyBuffer, latest.value)
+}

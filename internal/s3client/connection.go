@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -119,7 +118,10 @@ func (c *connection) readResponse(request *Request, response *Response) error {
 	}
 	switch {
 	case length >= 0 && output == nil:
-		response.Body = slices.Grow(response.Body, length)[:length]
+		if length > cap(response.Body) { // Unlike slices.Grow, make clears a large buffer preemptibly.
+			response.Body = make([]byte, length)
+		}
+		response.Body = response.Body[:length]
 		_, err := io.ReadFull(c.reader, response.Body)
 		return err
 	case length >= 0:

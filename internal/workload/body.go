@@ -76,6 +76,11 @@ func (r *BodyReader) ConsumeEqual(data []byte) bool {
 }
 
 func (p *BodyPattern) appendBody(buffer []byte, write history.Value, size int) []byte {
+	// Growing by append would copy megabytes without preemption, which stalls the
+	// garbage collector and with it every other request of the generator.
+	if length := len(buffer) + size; length > cap(buffer) {
+		buffer = append(make([]byte, 0, length), buffer...)
+	}
 	for reader := p.NewReader(write, int64(size)); !reader.IsAtEnd(); {
 		buffer = append(buffer, reader.takeBytes(size)...)
 	}

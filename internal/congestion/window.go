@@ -17,6 +17,8 @@ const (
 	maxGrowth, maxShrink = 1.25, 0.7
 	// baseRiseDivisor is the number of probes over which the base follows a longer route.
 	baseRiseDivisor = 32
+	// pauseFactor is the length of a pause as a multiple of the delay beyond the target.
+	pauseFactor = 8
 )
 
 // Options configures a Window. Sizes are in bytes.
@@ -30,6 +32,9 @@ type Options struct {
 	// round trip. Windows that share a resource then divide it by the lengths of
 	// their queues, and so have equal waits.
 	WaitingShare float64
+	// MaxPause lets a window of the smallest size yield further. After a round trip
+	// above the target, it keeps the bytes in flight for up to this much longer.
+	MaxPause time.Duration
 }
 
 // Priority orders the waiters of a Window.
@@ -105,6 +110,11 @@ func (w *Window) ReleaseWithRoundTrip(byteCount int64, roundTrip time.Duration) 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.resizeLocked(roundTrip, float64(byteCount)/float64(w.inFlight))
+	excess := roundTrip - w.baseRoundTrip - w.options.TargetQueueDelay
+	if pause := min(pauseFactor*excess, w.options.MaxPause); pause > 0 && w.size == minWindowSize {
+		time.AfterFunc(pause, func() { w.Release(byteCount) })
+		return
+	}
 	w.inFlight -= byteCount
 	w.admitWaitersLocked()
 }

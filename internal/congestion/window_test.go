@@ -73,6 +73,25 @@ func TestWindowRecoversOnLongerRoute(t *testing.T) {
 	}
 }
 
+func TestSmallestWindowPausesOnlyAboveTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const base, target = 2 * time.Millisecond, 10 * time.Millisecond
+		window := NewWindow(Options{InitialSize: minWindowSize, MaxSize: minWindowSize, InitialRoundTrip: base, TargetQueueDelay: target, MaxPause: time.Second})
+		_ = window.Acquire(t.Context(), PriorityNormal, minWindowSize)
+		for roundTrip, expectedPause := range map[time.Duration]time.Duration{
+			base + target:                    0,
+			base + target + time.Millisecond: pauseFactor * time.Millisecond,
+			time.Minute:                      time.Second,
+		} {
+			start := time.Now()
+			window.ReleaseWithRoundTrip(minWindowSize, roundTrip)
+			if err := window.Acquire(t.Context(), PriorityNormal, minWindowSize); err != nil || time.Since(start) != expectedPause {
+				t.Errorf("after a round trip of %v, Acquire returned %v in %v, expected a pause of %v", roundTrip, err, time.Since(start), expectedPause)
+			}
+		}
+	})
+}
+
 // simulatedDisk serves writes in order at a fixed rate.
 type simulatedDisk struct {
 	mutex          sync.Mutex

@@ -20,12 +20,18 @@ func newLinkWindow() *congestion.Window {
 	})
 }
 
-// newCommitWindow returns the limit on the received content that a shard has
-// proposed and not yet applied. Users' writes wait behind it in the log.
-func newCommitWindow() *congestion.Window {
-	return congestion.NewWindow(congestion.Options{
-		InitialSize: 256 << 10, MaxSize: 12 << 20, InitialRoundTrip: 10 * time.Millisecond, TargetQueueDelay: 10 * time.Millisecond,
-	})
+// commitWindows limit the received content that a shard has proposed and not yet applied.
+type commitWindows struct {
+	onPrimary *congestion.Window // Yields to users' writes, which wait behind it in the log.
+	onStandby *congestion.Window // Only keeps the log responsive.
+}
+
+func newCommitWindows() commitWindows {
+	options := congestion.Options{InitialSize: 256 << 10, MaxSize: 12 << 20, InitialRoundTrip: 10 * time.Millisecond}
+	onPrimary, onStandby := options, options
+	onPrimary.TargetQueueDelay, onPrimary.MaxPause = 10*time.Millisecond, 500*time.Millisecond
+	onStandby.TargetQueueDelay = 40 * time.Millisecond
+	return commitWindows{onPrimary: congestion.NewWindow(onPrimary), onStandby: congestion.NewWindow(onStandby)}
 }
 
 func (w *worker) acquireLink(ctx context.Context, s shipment, byteCount int64) error {
@@ -37,15 +43,19 @@ func (w *worker) acquireLink(ctx context.Context, s shipment, byteCount int64) e
 
 // proposeContent is propose for a command from the peer's content lane.
 func (w *worker) proposeContent(ctx context.Context, data []byte) (any, error) {
-	if err := w.commitWindow.Acquire(ctx, congestion.PriorityNormal, int64(len(data))); err != nil {
+	window := w.commitWindows.onStandby
+	if w.options.GetConfiguration().GetPrimary() == w.cluster {
+		window = w.commitWindows.onPrimary
+	}
+	if err := window.Acquire(ctx, congestion.PriorityNormal, int64(len(data))); err != nil {
 		return nil, err
 	}
 	start := time.Now()
 	result, err := w.propose(ctx, data)
 	if err != nil {
-		w.commitWindow.Release(int64(len(data)))
+		window.Release(int64(len(data)))
 		return nil, err
 	}
-	w.commitWindow.ReleaseWithRoundTrip(int64(len(data)), time.Since(start))
+	window.ReleaseWithRoundTrip(int64(len(data)), time.Since(start))
 	return result, nil
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -32,9 +31,9 @@ type worker struct {
 	logger   *slog.Logger
 	cancel   context.CancelFunc
 
-	commitWindow *congestion.Window
-	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
-	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
+	commitWindows commitWindows
+	peerProbe     chan struct{}                      // Held by the goroutine that probes an unreachable peer.
+	deferredWake  [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
 
 	mutex         sync.Mutex
 	isPeerDown    bool
@@ -46,17 +45,17 @@ type worker struct {
 func (s *Service) startWorker(group *multiraft.Group, term uint64, identity header) *worker {
 	id := topology.ShardID(group.GetID())
 	w := &worker{
-		Service:      s,
-		id:           id,
-		group:        group,
-		shard:        group.GetStateMachine().(*shard.Shard),
-		term:         term,
-		identity:     identity,
-		logger:       s.options.Logger.With("shard", id),
-		commitWindow: newCommitWindow(),
-		peerProbe:    make(chan struct{}, 1),
-		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		shippingKeys: map[object.Key]chan struct{}{},
+		Service:       s,
+		id:            id,
+		group:         group,
+		shard:         group.GetStateMachine().(*shard.Shard),
+		term:          term,
+		identity:      identity,
+		logger:        s.options.Logger.With("shard", id),
+		commitWindows: newCommitWindows(),
+		peerProbe:     make(chan struct{}, 1),
+		deferredWake:  [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		shippingKeys:  map[object.Key]chan struct{}{},
 	}
 	ctx, cancel := context.WithCancel(s.context)
 	w.cancel = cancel

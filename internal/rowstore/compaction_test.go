@@ -136,6 +136,7 @@ func TestCompactionFindsBodyMovedBehindItsScan(t *testing.T) {
 		})))
 		r.putSparseRows(map[string]string{"z": "moved"})
 		r.log.AppendBody(make([]byte, 2*testSegmentSize))
+		requireNoError(t, r.log.WaitDurable()) // The next sync evicts the body from the log's cache.
 		r.compact()
 		if r.store.GetStatistics().RemovedSegmentCount == 0 {
 			t.Fatal("no segment was removed")

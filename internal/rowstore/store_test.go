@@ -117,7 +117,7 @@ func (r *replica) readRows() map[string]string {
 func (r *replica) requireRows(expected map[string]string) {
 	r.t.Helper()
 	if rows := r.readRows(); !maps.Equal(rows, expected) {
-		r.t.Fatalf("the table's %d rows differ from the %d expected", len(rows), len(expected))
+		r.t.Fatalf("the table's %d rows differ from the %d expected: %.200s", len(rows), len(expected), fmt.Sprint(rows))
 	}
 }
 

@@ -20,22 +20,25 @@ func (l *Log) recoverSegments() error {
 	if len(existing) == 0 {
 		return nil
 	}
-	image, err := segments.load(existing[len(existing)-1], nil)
+	newest := existing[len(existing)-1]
+	var tail int
+	var salt uint32
+	err = segments.scanSegment(newest, func(scanner *segmentScanner) (err error) {
+		salt = scanner.salt
+		tail, err = scanner.findTail()
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	tail, err := image.findTail()
-	if err != nil {
-		return err
-	}
-	l.firstNewSegment = image.id + 1
+	l.firstNewSegment = newest.ID + 1
 
-	file, err := l.options.FS.OpenReadWrite(segments.getPath(image.id), vfs.WriteCategoryUnspecified)
+	file, err := l.options.FS.OpenReadWrite(segments.getPath(newest.ID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	segments.setSize(image.id, uint32(tail+recordHeaderSize))
-	return errors.Join(writeEndRecord(file, image.salt, uint32(tail)), file.Close())
+	segments.setSize(newest.ID, uint32(tail+recordHeaderSize))
+	return errors.Join(writeEndRecord(file, salt, uint32(tail)), file.Close())
 }
 
 // writeEndRecord ends a recovered segment at offset. It first syncs the records
@@ -59,7 +62,6 @@ func writeEndRecord(file vfs.File, salt, offset uint32) error {
 // is ErrCorrupt.
 func (l *Log) Replay(fromSegment uint32, visit func(kind uint8, location Location, payload []byte) error) error {
 	expectedID := fromSegment
-	var buffer []byte
 	for _, segment := range l.segments.list() {
 		if segment.ID < fromSegment {
 			continue
@@ -70,14 +72,10 @@ func (l *Log) Replay(fromSegment uint32, visit func(kind uint8, location Locatio
 		if segment.ID >= l.firstNewSegment {
 			return nil
 		}
-		image, err := l.segments.load(segment, buffer)
-		if err != nil {
+		if err := l.segments.scanSegment(segment, func(scanner *segmentScanner) error { return scanner.visitEntries(visit) }); err != nil {
 			return err
 		}
-		if err := image.visitEntries(visit); err != nil {
-			return err
-		}
-		buffer, expectedID = image.data, segment.ID+1
+		expectedID = segment.ID + 1
 	}
 	return fmt.Errorf("%w: segment %d is missing from %s", ErrCorrupt, expectedID, l.options.Directory)
 }

@@ -128,20 +128,6 @@ func (s *segmentSet) create(id uint32, header []byte) (vfs.File, error) {
 	return file, nil
 }
 
-// load reads a whole segment, into buffer if its capacity suffices.
-func (s *segmentSet) load(segment Segment, buffer []byte) (segmentImage, error) {
-	file, err := s.fs.Open(s.getPath(segment.ID), vfs.SequentialReadsOption)
-	if err != nil {
-		return segmentImage{}, err
-	}
-	buffer = slices.Grow(buffer[:0], int(segment.Size))[:segment.Size]
-	_, err = io.ReadFull(file, buffer)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return segmentImage{}, fmt.Errorf("read segment %d: %w", segment.ID, err)
-	}
-	return parseSegment(segment.ID, buffer)
-}
-
 func (s *segmentSet) read(id, offset uint32, destination []byte) error {
 	reader, err := s.acquireReader(id)
 	if err != nil {

@@ -170,7 +170,7 @@ func (r *modelRun) openReaders(tree *Tree, rows map[string]string) {
 }
 
 func (r *modelRun) checkGetMany(tree *Tree, rows map[string]string) {
-	keys := make([][]byte, r.random.IntN(5000))
+	keys := make([][]byte, r.random.IntN(5000)>>r.random.IntN(10))
 	actual, expected := map[int]string{}, map[int]string{}
 	for index := range keys {
 		keys[index] = []byte(r.drawKey())

@@ -26,17 +26,28 @@ type cacheBucket [8]uint64
 type rowCache struct {
 	mutex   sync.Mutex
 	buckets []cacheBucket
-	ring    []byte
-	end     uint64 // Bytes ever added, plus len(ring): position zero is never valid.
+	// The ring's chunks are allocated on first use. A large heap at a start would postpone
+	// the first garbage collection, and every allocation until then costs a page fault.
+	ring [][]byte
+	end  uint64 // Bytes ever added, plus the ring's size: position zero is never valid.
 }
 
 func newRowCache(sizeBytes int) *rowCache {
-	sizeBytes = max(sizeBytes, maxCachedEntrySize)
+	chunkCount := max(sizeBytes/chunkSize, 1)
 	return &rowCache{
-		buckets: make([]cacheBucket, sizeBytes/cacheBytesPerSlot/len(cacheBucket{})),
-		ring:    make([]byte, sizeBytes),
-		end:     uint64(sizeBytes) + 1,
+		buckets: make([]cacheBucket, chunkCount*chunkSize/cacheBytesPerSlot/len(cacheBucket{})),
+		ring:    make([][]byte, chunkCount),
+		end:     uint64(chunkCount*chunkSize) + 1,
 	}
+}
+
+// getBytes returns the chunk of position from position on.
+func (c *rowCache) getBytes(position uint64) []byte {
+	chunk := &c.ring[position/chunkSize%uint64(len(c.ring))]
+	if *chunk == nil {
+		*chunk = make([]byte, chunkSize)
+	}
+	return (*chunk)[position%chunkSize:]
 }
 
 // getAge returns the bytes added since the entry of slot.
@@ -65,10 +76,10 @@ func (c *rowCache) get(key []byte, hash uint64, buffer *[]byte) (found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	slot, found := c.findSlot(hash)
-	if !found || c.getAge(*slot) > uint64(len(c.ring)) {
+	if !found || c.getAge(*slot) > uint64(len(c.ring))*chunkSize {
 		return false
 	}
-	data := c.ring[*slot&cachePositionMask%uint64(len(c.ring)):]
+	data := c.getBytes(*slot & cachePositionMask)
 	keyEnd := cacheHeaderSize + int(binary.LittleEndian.Uint16(data))
 	if !bytes.Equal(data[cacheHeaderSize:keyEnd], key) {
 		return false
@@ -82,17 +93,17 @@ func (c *rowCache) update(key []byte, hash uint64, latest *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	slot, found := c.findSlot(hash)
-	size, ringSize := uint64(cacheHeaderSize+len(key)+len(latest.value)), uint64(len(c.ring))
+	size := uint64(cacheHeaderSize + len(key) + len(latest.value))
 	if latest.isDeletion || size > maxCachedEntrySize {
 		if found {
 			*slot = hash &^ cachePositionMask
 		}
 		return
 	}
-	if remaining := ringSize - c.end%ringSize; remaining < size {
+	if remaining := chunkSize - c.end%chunkSize; remaining < size {
 		c.end += remaining
 	}
-	data := c.ring[c.end%ringSize:]
+	data := c.getBytes(c.end)
 	binary.LittleEndian.PutUint16(data, uint16(len(key)))
 	binary.LittleEndian.PutUint16(data[2:], uint16(len(latest.value)))
 	copy(data[cacheHeaderSize:], key)

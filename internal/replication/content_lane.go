@@ -33,7 +33,7 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 			w.logger.Error("cannot list deferred objects", "error", err)
 		}
 		for _, entry := range entries {
-			if acquire(ctx, slots) != nil {
+			if acquire(ctx, slots) != nil || priority == shard.PriorityNormal && w.waitForOfferLane(ctx) != nil {
 				return
 			}
 			shipments.Go(func() { w.shipDeferred(ctx, priority, &entry, slots) })
@@ -49,6 +49,20 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 			if w.shard.GetDeferredCount() > 0 {
 				break
 			}
+		}
+	}
+}
+
+// waitForOfferLane returns once the offer lane has no more to send than fits in
+// flight. Until then bodies would take the link and the receiver's pace from
+// deletes and revocations.
+func (w *worker) waitForOfferLane(ctx context.Context) error {
+	for {
+		if head, claimed, _ := w.shard.GetDirtyRange(); claimed-head <= maxOffersInFlight {
+			return nil
+		}
+		if err := wait.Sleep(ctx, acknowledgeInterval); err != nil {
+			return err
 		}
 	}
 }

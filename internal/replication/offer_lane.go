@@ -24,6 +24,7 @@ const (
 	maxBatchBodySize = 96 << 10
 	// maxBatchesInFlight keeps a link with a long round trip full.
 	maxBatchesInFlight = 16
+	maxOffersInFlight  = maxBatchesInFlight * batchLength
 	// maxAttachedBodySize is the largest body that travels with its first offer.
 	maxAttachedBodySize = 8 << 10
 	// acknowledgeInterval bounds the work that a new leader repeats.

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/transport"
 )
 
@@ -73,7 +74,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 	}
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	epoch, isDiskFull := w.shard.GetEpoch(), w.options.IsDiskFull()
-	if len(merge.Offers) > 0 && merge.Offers[0].Record.Content.Version.Epoch < epoch {
+	if len(merge.Offers) > 0 && topology.GetOwner(epoch) == w.cluster { // A primary receives only drains.
 		if err := w.pacer.wait(ctx, float64(len(merge.Offers))+float64(len(data))*costOfByte); err != nil {
 			return nil, err
 		}

@@ -97,7 +97,10 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 	_, _, paidTail := w.shard.GetDirtyRange()
 	// Shipping as fast as users write is part of the foreground load and is never
 	// paced, so the backlog cannot grow. Only catching up beyond that is.
-	credit := int64(maxBatchesInFlight * batchLength)
+	var credit int64
+	if to-from <= maxOffersInFlight { // A longer round follows an outage.
+		credit = maxOffersInFlight
+	}
 	for reader := w.shard.NewDirtyReader(from, to); from < to; {
 		batch, err := w.readBatch(reader)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"runtime"
 
 	"github.com/epochstore/epochstore/internal/history"
 )
@@ -76,13 +77,16 @@ func (r *BodyReader) ConsumeEqual(data []byte) bool {
 }
 
 func (p *BodyPattern) appendBody(buffer []byte, write history.Value, size int) []byte {
-	// Growing by append would copy megabytes without preemption, which stalls the
-	// garbage collector and with it every other request of the generator.
+	// The runtime cannot preempt a copy. One of megabytes stalls the garbage collector
+	// and with it every other request, so the buffer never grows and is filled in turns.
 	if length := len(buffer) + size; length > cap(buffer) {
 		buffer = append(make([]byte, 0, length), buffer...)
 	}
 	for reader := p.NewReader(write, int64(size)); !reader.IsAtEnd(); {
 		buffer = append(buffer, reader.takeBytes(size)...)
+		if len(buffer) > patternSize {
+			runtime.Gosched()
+		}
 	}
 	return buffer
 }

@@ -62,4 +62,5 @@ much more. The rate of those changes, about 50,000 a second, is set by the pacer
 The first version let the base round trip rise by only 10 µs a sample, so a route that became 50 ms longer held the window at its minimum for half
 an hour. The base now rises whenever sending less could not shorten the round trip.
 Alternating runs at 40 ms (three each) gave 1.11x to 1.22x of bytes / link rate before that fix, and 1.09x to 1.19x after it. Both showed a write
-p99 of seconds late in the drain, and one run of each had about 30 failed requests. The window was therefore not the cause of that stall, as we had guessed.
+p99 of seconds late in the drain, and one run of each had about 30 failed requests. The window's base was therefore not the cause of that stall, as we had guessed.
+[bulk-windows.md](bulk-windows.md) has the cause.

@@ -60,7 +60,18 @@ Both raise the number of fsyncs, which hurt with 40 logs on one disk ([segment-l
 In SeaweedFS's first run most PUTs failed after 15 s, when 256 clients wrote to a bucket that had no volumes yet. `bench s3` now
 writes one untimed object first, and the failures did not recur. That run is not in the results.
 
+## Large uploads are at the disk's limit
+
+Eight stand-alone writers that sync every 4 MiB reached 2,185 MB/s on a quiet machine (1,354 with O_DIRECT). Six copies of a body therefore allow
+364 MB/s: 2,780 PUTs of 128 KiB or 347 of 1 MiB a second. During 256-client runs at either size on 2 x 4 nodes, the disk took 1,650 to 2,080 MB/s and
+a third to a half of the cores were idle. Copying was 5 to 6% of those cores, TLS 6 to 7%, MD5 and SHA-256 4 to 6%, and CRC-32C 2 to 4%. A replica
+computes that CRC twice, for the log record and for the Raft entry, but removing CPU work cannot raise the rate, so none was removed.
+
+One way to a higher figure exists, and it is not a gain. While the standby's commit window was as strict as the primary's
+([bulk-windows.md](bulk-windows.md)), the standby yielded the shared disk, and 128 KiB reached 3,875 and 3,599 a second against 2,612 and 2,431. That is
+above the limit for six copies, so the standby was falling behind.
+
 ## Still behind
 
 A gateway without a replica allocates each reply, and the leader copies a body twice more after reading it. A copy moves its bytes,
-although on the same shard it could share them. With 256 uploads of 1 MiB on 4 nodes, two of three runs refused 15 to 25 with 503.
+although on the same shard it could share them.

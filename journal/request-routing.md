@@ -62,6 +62,35 @@ responding, and it lost its lease and its leaderships. Go's scheduler has no pri
 
 The two changes of the second row were not measured apart.
 
+## Overload: limits in time, not in size
+
+Every limit so far was a count or a size, so the slower the node, the longer its queue took.
+
+**Large bodies.** `bench steady --real-sizes --rate 1000` ran on 2 x 4 nodes whose logs shared a simulated disk of 90 MB/s, a fifth of the
+demand. The gateway now estimates its queue's delay from the rate at which shards take its uploads, and refuses before it reads a body. A leader
+queues uploads in front of its log ([bulk-windows.md](bulk-windows.md)), where a refusal still has no effect. One run each, both changes together:
+
+| | Acknowledged writes/s | Write p50 | Read p99 | Writes with an unknown outcome | Peak node memory |
+|---|---|---|---|---|---|
+| Before | 112 | 5.1 s | 10 s, the timeout | 4,673 | 640 MiB |
+| After | 744 | 0.2 s | 42 ms | 4 | 323 MiB |
+
+The estimate lags a sudden overload: uploads admitted in its first seconds waited up to 6 s. An admitted video takes as long as its share of the
+disk allows, which can exceed the generator's timeout.
+
+**Refusals at moderate load.** A leader refuses at once when one shard has too many bytes outstanding, and closed-loop clients gather on the
+slowest shard. Chunks were sent again after such a refusal, but bodies of up to 1 MiB were not. Now both are.
+
+**Small bodies on a starved node.** One node shared one core with six busy loops, and 6,000 clients connected at once. The long waits were all first
+requests, and the kernel counted overflows of the listen queue. The loop that accepts connections waited in the run queue behind every request of
+the connections that it had accepted, so the node's count of requests never reached its limit. A busy node now starts requests in turns, counts those
+that wait for a turn, and limits its queue to what it completes in a second. One run each:
+
+| Threads | First request: median, maximum before | The same after | Later refusals: median |
+|---|---|---|---|
+| 1 | 19.4, 38.3 s | 6.3, 8.9 s if served; 2.8, 3.9 s if refused | 76 ms |
+| 2 | 10.2, 15.4 s | 2.5, 7.1 s if served; 3.5, 6.1 s if refused | 111 ms |
+
 ## Listings
 
 Asking each of N nodes for a whole page costs N pages. Keys are hashed, so a node holds close to its share of any page. The first

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -77,7 +78,8 @@ type compactor struct {
 
 func (c *compactor) run(ctx context.Context) {
 	c.limiter = rate.NewLimiter(minRelocationBytesPerSecond, relocationBatchBytes)
-	c.lastStart = time.Now()
+	// After a start, the first cycle waits for growth or for idleCycleInterval like any other.
+	c.lastStart, c.lastMutationCount = time.Now(), math.MaxUint64
 	for wait.Sleep(ctx, compactionPollInterval) == nil {
 		if err := c.step(ctx); err != nil && ctx.Err() == nil {
 			c.store.options.Logger.Error("log compaction failed", "error", err)

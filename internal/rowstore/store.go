@@ -134,7 +134,8 @@ func Open(options Options) (*Store, error) {
 	for _, id := range trees.ListTrees() {
 		s.OpenTable(getTableID(id))
 	}
-	s.workers.Go(func() { (&compactor{store: s}).run(s.lifetime) })
+	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment()}
+	s.workers.Go(func() { logCompactor.run(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
 	return s, nil
 }

@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"bytes"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -82,13 +81,10 @@ func (t *Table) Get(key []byte) (row Row, found bool, err error) {
 	return row, found, err
 }
 
-// GetMany is Get for many keys, at a lower cost for each. A missing row has a nil Value.
-func (t *Table) GetMany(keys [][]byte) ([]Row, error) {
-	rows := make([]Row, len(keys))
-	return rows, t.readActive(func(tree *writeback.Tree) error {
-		clear(rows)
-		return tree.GetMany(keys, func(index int, encoded []byte) { rows[index] = decodeRow(bytes.Clone(encoded)) })
-	})
+// GetMany is Get for many keys, at a lower cost for each. It calls visit for the rows that exist, in
+// any order, with a Value that is valid during the call. A concurrent import may make it fail.
+func (t *Table) GetMany(keys [][]byte, visit func(index int, row Row)) error {
+	return t.active.Load().GetMany(keys, func(index int, encoded []byte) { visit(index, decodeRow(encoded)) })
 }
 
 // NewIterator returns an iterator over a point-in-time view of the keys in

@@ -42,15 +42,16 @@ const (
 
 // testNode is the shards of one node on a real disk, with the failback benchmark's traffic and without Raft.
 type testNode struct {
-	b        *testing.B
-	log      *segmentlog.Log
-	store    *rowstore.Store
-	shards   [testShardCount]*Shard
-	random   *rand.Rand
-	body     []byte
-	sequence uint64 // The number of changes generated.
-	record   object.Record
-	encoded  []byte // The commands of the current round.
+	b            *testing.B
+	log          *segmentlog.Log
+	store        *rowstore.Store
+	storeOptions rowstore.Options
+	shards       [testShardCount]*Shard
+	random       *rand.Rand
+	body         []byte
+	sequence     uint64 // The number of changes generated.
+	record       object.Record
+	encoded      []byte // The commands of the current round.
 }
 
 // testBatch is one call of Apply.
@@ -65,15 +66,9 @@ func newTestNode(b *testing.B) *testNode {
 	var err error
 	n.log, err = segmentlog.Open(segmentlog.Options{FS: vfs.Default, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
 	requireNoError(b, err)
-	n.store, err = rowstore.Open(rowstore.Options{
-		FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes,
-	})
-	requireNoError(b, err)
+	n.storeOptions = rowstore.Options{FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes}
+	n.openStore()
 	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
-	for index := range n.shards {
-		n.shards[index] = New(topology.GetOwner(1))
-		requireNoError(b, n.shards[index].Load(n.store.OpenTable(uint32(index))))
-	}
 
 	merge := &Merge{Epoch: 1}
 	// Like the failback benchmark, this loads the hot keys, which have the lowest numbers, last.
@@ -86,9 +81,26 @@ func newTestNode(b *testing.B) *testNode {
 			n.apply(testBatch{shard, commands})
 		}
 	}
-	requireNoError(b, n.store.Flush())
-	time.Sleep(5 * time.Second) // Lets the compactions of the preload end.
+	n.waitUntilIdle()
 	return n
+}
+
+func (n *testNode) openStore() {
+	var err error
+	n.store, err = rowstore.Open(n.storeOptions)
+	requireNoError(n.b, err)
+	for index := range n.shards {
+		n.shards[index] = New(topology.GetOwner(1))
+		requireNoError(n.b, n.shards[index].Load(n.store.OpenTable(uint32(index))))
+	}
+}
+
+// waitUntilIdle flushes the store and lets its compactions end.
+func (n *testNode) waitUntilIdle() {
+	requireNoError(n.b, n.store.Flush())
+	for previous := time.Duration(0); n.getCPUTime()-previous > 20*time.Millisecond; time.Sleep(time.Second) {
+		previous = n.getCPUTime()
+	}
 }
 
 func makeTestKey(number uint64) object.Key {
@@ -255,7 +267,7 @@ func BenchmarkApply(b *testing.B) {
 }
 
 // BenchmarkReadBacklog reads the records and 1 KiB bodies of a third of the node's
-// backlog, as the leader of two shards does in a drain. Use -benchtime 1x.
+// backlog, as the leader of two shards does after a restart. Use -benchtime 1x.
 func BenchmarkReadBacklog(b *testing.B) {
 	const batchLength, backlogChangeCount = 128, 600_000
 	n := newTestNode(b)
@@ -267,8 +279,9 @@ func BenchmarkReadBacklog(b *testing.B) {
 		}
 		requireNoError(b, n.log.WaitDurable())
 	}
-	requireNoError(b, n.store.Flush())
-	time.Sleep(5 * time.Second)
+	n.waitUntilIdle()
+	requireNoError(b, n.store.Close())
+	n.openStore()
 
 	var latencies []time.Duration
 	start, startTime, objectCount := time.Now(), n.getCPUTime(), 0

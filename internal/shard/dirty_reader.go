@@ -1,18 +1,21 @@
 package shard
 
 import (
+	"bytes"
 	"runtime"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/rowstore"
 )
 
-//msgp:ignore DirtyReader DirtyObject
+//msgp:ignore DirtyReader DirtyObject readAheadRow
 
 const (
 	// readAheadLength is the number of entries whose records are looked up together. The
 	// more there are, the more of them share a block of the index.
 	readAheadLength = 16 << 10
+	// maxReadAheadValueSize bounds the memory of a reader. Larger records are read again when they are due.
+	maxReadAheadValueSize = 1 << 10
 	// listStepLength is the number of entries that are decoded without yielding the processor.
 	listStepLength = 512
 )
@@ -26,7 +29,12 @@ type DirtyReader struct {
 	// The entries that are read ahead, and the key and the row of each.
 	entries []DirtyEntry
 	rowKeys [][]byte
-	rows    []rowstore.Row
+	rows    []readAheadRow
+}
+
+type readAheadRow struct {
+	rowstore.Row
+	exists, isOversized bool
 }
 
 // DirtyObject is a dirty entry with its object.
@@ -52,20 +60,26 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntr
 	}
 	maxCount = min(maxCount, len(r.entries))
 	objects, records, bodies := make([]DirtyObject, maxCount), make([]storedRecord, maxCount), make([]rowstore.Body, maxCount)
-	count := 0
+	table, count := r.shard.table.Load(), 0
 	for bodyBytes := 0; count < maxCount && bodyBytes < maxBodyBytes; count++ {
 		dirty, row := &objects[count], r.rows[count]
-		if dirty.Entry = &r.entries[count]; row.Value == nil {
+		if row.isOversized {
+			var err error
+			if row.Row, row.exists, err = table.Get(r.rowKeys[count]); err != nil {
+				return nil, err
+			}
+		}
+		if dirty.Entry = &r.entries[count]; !row.exists {
 			continue
 		}
-		if err := decodeValue(r.rowKeys[count], row, &records[count]); err != nil {
+		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
 			return nil, err
 		}
 		if dirty.Record = &records[count].Record; !row.Body.IsEmpty() && needsBody(dirty.Entry, dirty.Record) {
 			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.Location.Length)
 		}
 	}
-	for index, body := range r.shard.table.Load().ReadBodies(bodies[:count]) {
+	for index, body := range table.ReadBodies(bodies[:count]) {
 		dirty := &objects[index]
 		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
 			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(dirty.Entry.Key, func(record *object.Record) bool { return needsBody(dirty.Entry, record) })
@@ -91,7 +105,12 @@ func (r *DirtyReader) readAhead() error {
 			entries, rowKeys = append(entries, entry), append(rowKeys, makeRecordKey(entry.Key))
 		}
 	}
-	rows, err := r.shard.table.Load().GetMany(rowKeys)
+	rows := make([]readAheadRow, count)
+	err := r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
+		if rows[index].isOversized = len(row.Value) > maxReadAheadValueSize; !rows[index].isOversized {
+			rows[index].Row, rows[index].exists = rowstore.Row{Value: bytes.Clone(row.Value), Body: row.Body}, true
+		}
+	})
 	if err == nil {
 		r.from, r.entries, r.rowKeys, r.rows = r.from+uint64(count), entries, rowKeys, rows
 	}

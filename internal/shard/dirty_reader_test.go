@@ -43,6 +43,7 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 			bodies[name] = body
 			request := RequestID{Node: 1, Session: 1, Sequence: replica.sequence, OldestPending: replica.sequence}
 			write := &Write{Request: request, Epoch: 1, Operation: OperationPut, Key: object.Key{Bucket: 1, Name: name}, Record: makeInlineRecord(body)}
+			write.Record.Content.Owner = object.UserID(strings.Repeat("x", maxReadAheadValueSize>>random.IntN(64)))
 			batch = append(batch, EncodeCommand(write, []byte(body)))
 		}
 		replica.runBatch(batch...)

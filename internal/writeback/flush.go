@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -15,8 +14,12 @@ import (
 	"github.com/epochstore/epochstore/internal/wait"
 )
 
-// flushFileName is the sstable that a flush builds. Pebble links it under a name of its own.
-const flushFileName = "flush.sst"
+const (
+	// flushFileName is the sstable that a flush builds. Pebble links it under a name of its own.
+	flushFileName = "flush.sst"
+	// writebackBytes spreads the disk writes of that file, so that its fsync does not delay the log's.
+	writebackBytes = 1 << 20
+)
 
 // flush is the state of a store that one sstable makes durable.
 type flush struct {
@@ -84,7 +87,7 @@ func (s *Store) flushAbove(minBytes int64) error {
 	s.dropped = s.dropped[len(f.dropped):]
 	s.mutex.Unlock()
 	s.unflushedBytes.Add(-flushedBytes)
-	s.isCompactionUrgent.Store(s.database.Metrics().Levels[0].Sublevels >= urgentSublevelCount)
+	s.waitForCompactions()
 	wait.Notify(s.wakeFilterBuilder)
 	return nil
 }
@@ -125,7 +128,7 @@ func (f *flush) ingest() error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newPausingFile(file, runtime.Gosched), vfs.SyncingFileOptions{BytesPerSync: 8 * writeSize})
+	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseBackgroundWork), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(f.writeSSTable(writer), writer.Close()); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/atomicfile"
+	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
@@ -21,9 +22,12 @@ const (
 	level0CompactionThreshold = 16
 	// From urgentSublevelCount on, background work yields the processor instead of sleeping.
 	urgentSublevelCount = level0CompactionThreshold
-	backgroundPause     = 500 * time.Microsecond
+	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
+	maxSublevelCount       = 200
+	backgroundPause        = 500 * time.Microsecond
+	compactionPollInterval = 10 * time.Millisecond
 	// writeSize is the amount of an sstable that is built between two pauses.
-	writeSize = 128 << 10
+	writeSize = 64 << 10
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
@@ -39,7 +43,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
 		MemTableSize:          64 << 10, // Never written.
 		L0CompactionThreshold: level0CompactionThreshold,
-		L0StopWritesThreshold: 200,
+		L0StopWritesThreshold: maxSublevelCount,
 		LBaseMaxBytes:         256 << 20,
 		FlushSplitBytes:       64 << 20,
 		Logger:                pebbleLogger{s.options.Logger},
@@ -57,10 +61,21 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	return options
 }
 
-// pauseBackgroundWork gives the processor to requests. Sleeping also lets the
-// runtime poll the network, which yielding does not.
+// waitForCompactions returns once level 0 has room for another flush, or the store stops.
+func (s *Store) waitForCompactions() {
+	for {
+		sublevelCount := s.database.Metrics().Levels[0].Sublevels
+		s.isCompactionUrgent.Store(sublevelCount >= urgentSublevelCount)
+		if sublevelCount < maxSublevelCount || wait.Sleep(s.lifetime, compactionPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// pauseBackgroundWork gives the processor to requests. Unless flushes or compactions are
+// behind it sleeps, which also lets the runtime poll the network; yielding does not.
 func (s *Store) pauseBackgroundWork() {
-	if s.isCompactionUrgent.Load() || s.lifetime.Err() != nil {
+	if s.isCompactionUrgent.Load() || s.unflushedBytes.Load() >= (stallFactor-1)*s.flushBytes || s.lifetime.Err() != nil {
 		runtime.Gosched()
 	} else {
 		time.Sleep(backgroundPause)

@@ -90,7 +90,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:           options,
 		flushBytes:        int64(flushBytes),
-		chunkPool:         make(chunkPool, stallFactor*flushBytes/chunkSize),
+		chunkPool:         make(chunkPool, 2*flushBytes/chunkSize),
 		rowCache:          newRowCache(options.MemoryBytes / rowCacheDivisor),
 		wakeFlusher:       make(chan struct{}, 1),
 		wakeFilterBuilder: make(chan struct{}, 1),

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/testcluster"
 )
 
@@ -104,8 +107,15 @@ func (s shell) countProcesses() int {
 func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
 	s := newShell(t)
 	s.requireFailure(`epochstore dev up --dir "$D" --nodes 2 --detach`, "node count is 2")
+	// The reservation keeps other tests off the cluster's ports between dev down and the second dev up.
+	reservation, err := devcluster.ReserveFreePorts(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = reservation.Close() })
+	basePort := reservation.Addr().(*net.TCPAddr).Port + 1
 	s.stopClusterAtExit()
-	s.runLine(`epochstore dev up --dir "$D" --nodes 3 --https --manual-failover --detach`)
+	s.runLine(`epochstore dev up --dir "$D" --nodes 3 --https --manual-failover --detach --base-port ` + strconv.Itoa(basePort))
 	if count := s.countProcesses(); count != 8 {
 		t.Errorf("%d processes run, expected 6 nodes, the witness and the supervisor", count)
 	}

@@ -19,7 +19,7 @@ import (
 
 const (
 	// level0CompactionThreshold counts half-sublevels, and each flush adds one sublevel.
-	level0CompactionThreshold = 16
+	level0CompactionThreshold = 32
 	// From urgentSublevelCount on, background work yields the processor instead of sleeping.
 	urgentSublevelCount = level0CompactionThreshold
 	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
@@ -33,7 +33,7 @@ const (
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
 )
 
-// makePebbleOptions returns the settings for point reads at the lowest CPU cost;
+// makePebbleOptions favors cheap compactions, because few reads get as far as Pebble;
 // journal/row-store.md has the measurements.
 func (s *Store) makePebbleOptions() *pebble.Options {
 	options := &pebble.Options{
@@ -54,6 +54,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 32 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize = 16 << 10 // Pebble's writer hands every block to another goroutine.
 	options.Levels[0].IndexBlockSize = 64 << 10
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

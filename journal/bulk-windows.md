@@ -7,7 +7,7 @@ three had about 30 failed requests. The disk was seen to take 660 MB/s at that p
 
 ## Finding the cause
 
-Two hours later the same command showed no such stall, and the disk took 2.2 GB/s. So each guess was tested by itself, with
+Later the same command showed no such stall, and the disk took 2.2 GB/s. So each guess was tested by itself, with
 `/proc/diskstats`, pressure stall information and `/proc/meminfo` sampled every second.
 
 | Guess | Evidence | Verdict |

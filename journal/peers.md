@@ -71,6 +71,13 @@ One way to a higher figure exists, and it is not a gain. While the standby's com
 ([bulk-windows.md](bulk-windows.md)), the standby yielded the shared disk, and 128 KiB reached 3,875 and 3,599 a second against 2,612 and 2,431. That is
 above the limit for six copies, so the standby was falling behind.
 
+The kept windows ran alternately with the commit before them, 3 s each. The later build also holds unrelated changes to the row store.
+
+| PUTs per second, and p99 in ms | Before | After |
+|---|---|---|
+| 128 KiB | 2,453 (216), 2,573 (186), 2,818 (174) | 3,319 (178), 2,507 (241), 2,970 (225) |
+| 1 MiB | 400 (946), 412 (1,008), 459 (905); one refusal | 406 (811), 375 (868), 490 (717) |
+
 ## Still behind
 
 A gateway without a replica allocates each reply, and the leader copies a body twice more after reading it. A copy moves its bytes,

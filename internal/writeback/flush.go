@@ -18,7 +18,7 @@ const (
 	// flushFileName is the sstable that a flush builds. Pebble links it under a name of its own.
 	flushFileName = "flush.sst"
 	// writebackBytes spreads the disk writes of that file, so that its fsync does not delay the log's.
-	writebackBytes = 1 << 20
+	writebackBytes = 256 << 10
 )
 
 // flush is the state of a store that one sstable makes durable.
@@ -128,7 +128,7 @@ func (f *flush) ingest() error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseBackgroundWork), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(f.writeSSTable(writer), writer.Close()); err != nil {
 		return err

@@ -165,7 +165,7 @@ func (t *Tree) rebuildFilterIfDue() error {
 	err := scanRange(s.database, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindRow+1, nil), func(key, _ []byte) bool {
 		next.add(s.hashKey(key[keyPrefixSize:]))
 		if scannedCount++; scannedCount%filterScanStepLength == 0 {
-			s.pauseBackgroundWork()
+			s.pauseCompaction()
 			return s.lifetime.Err() == nil
 		}
 		return true

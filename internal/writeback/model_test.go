@@ -112,7 +112,7 @@ func (r *modelRun) runStep() {
 	case draw < 100:
 		r.openReaders(tree, state[id])
 	case draw < 200:
-		time.Sleep(backgroundPause * time.Duration(r.random.IntN(10)))
+		time.Sleep(maxFlushPause * time.Duration(r.random.IntN(10)))
 	default:
 		state[id] = r.runBatch(tree, state[id])
 	}

@@ -1,33 +1,23 @@
 package writeback
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"runtime"
-	"time"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/atomicfile"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
 	// level0CompactionThreshold counts half-sublevels, and each flush adds one sublevel.
 	level0CompactionThreshold = 32
-	// From urgentSublevelCount on, background work yields the processor instead of sleeping.
-	urgentSublevelCount = level0CompactionThreshold
 	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
-	maxSublevelCount       = 200
-	backgroundPause        = 500 * time.Microsecond
-	compactionPollInterval = 10 * time.Millisecond
-	// writeSize is the amount of an sstable that is built between two pauses.
-	writeSize = 64 << 10
+	maxSublevelCount = 200
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
@@ -37,7 +27,7 @@ const (
 // journal/row-store.md has the measurements.
 func (s *Store) makePebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseBackgroundWork},
+		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseCompaction},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		DisableWAL:            true,
 		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
@@ -62,25 +52,16 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	return options
 }
 
-// waitForCompactions returns once level 0 has room for another flush, or the store stops.
-func (s *Store) waitForCompactions() {
-	for {
-		sublevelCount := s.database.Metrics().Levels[0].Sublevels
-		s.isCompactionUrgent.Store(sublevelCount >= urgentSublevelCount)
-		if sublevelCount < maxSublevelCount || wait.Sleep(s.lifetime, compactionPollInterval) != nil {
-			return
+// removeEmptyLogs deletes the log files that Pebble creates although its log is disabled.
+// It would replay and flush them, and then wait in Open for any compaction that is due.
+func removeEmptyLogs(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		}
 	}
-}
-
-// pauseBackgroundWork gives the processor to requests. Unless flushes or compactions are
-// behind it sleeps, which also lets the runtime poll the network; yielding does not.
-func (s *Store) pauseBackgroundWork() {
-	if s.isCompactionUrgent.Load() || s.unflushedBytes.Load() >= (stallFactor-1)*s.flushBytes || s.lifetime.Err() != nil {
-		runtime.Gosched()
-	} else {
-		time.Sleep(backgroundPause)
-	}
+	return err
 }
 
 // pebbleFS adapts the files that Pebble creates.
@@ -107,38 +88,6 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
-
-// pausingFile joins Pebble's writes of single blocks into writes of writeSize, and pauses after each.
-type pausingFile struct {
-	vfs.File
-	buffer *bufio.Writer
-}
-
-type pausingWriter struct {
-	io.Writer
-	pause func()
-}
-
-func (w pausingWriter) Write(data []byte) (int, error) {
-	defer w.pause()
-	return w.Writer.Write(data)
-}
-
-func newPausingFile(file vfs.File, pause func()) *pausingFile {
-	return &pausingFile{File: file, buffer: bufio.NewWriterSize(pausingWriter{Writer: file, pause: pause}, writeSize)}
-}
-
-func (f *pausingFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
-func (f *pausingFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *pausingFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *pausingFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
-
-func (f *pausingFile) SyncTo(length int64) (isFullSync bool, err error) {
-	if err := f.buffer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
-}
 
 type pebbleLogger struct{ logger *slog.Logger }
 

@@ -64,9 +64,9 @@ type Store struct {
 	chunkPool     chunkPool
 	rowCache      *rowCache
 
-	flushBytes         int64
-	unflushedBytes     atomic.Int64
-	isCompactionUrgent atomic.Bool
+	flushBytes     int64
+	unflushedBytes atomic.Int64
+	sublevelCount  atomic.Int32 // Of level 0, after the latest flush.
 
 	lifetime context.Context // Ends with Close or a fatal error.
 	cancel   context.CancelCauseFunc
@@ -87,6 +87,9 @@ type Store struct {
 // Open opens or creates a store and starts its background work.
 func Open(options Options) (*Store, error) {
 	flushBytes := min(options.MemoryBytes/flushDivisor, maxFlushBytes)
+	if err := removeEmptyLogs(options.FS, options.Directory); err != nil {
+		return nil, err
+	}
 	s := &Store{
 		options:           options,
 		flushBytes:        int64(flushBytes),

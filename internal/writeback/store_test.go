@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"maps"
 	"slices"
 	"strings"
@@ -237,4 +238,23 @@ func TestIteratorStopsAtReadError(t *testing.T) {
 		t.Errorf("the iterator is valid = %t, with error %v", isValid, iterator.Close())
 	}
 	requireNoError(t, store.Close())
+}
+
+func TestOpenDoesNotWaitForCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		store := openStore(t, fs)
+		for range level0CompactionThreshold {
+			setNumbers(t, store.OpenTree(1), 0, 100)
+			requireNoError(t, store.Flush())
+			// The clock advances only while a compaction pauses.
+			start := time.Now()
+			recovered := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
+			if elapsed := time.Since(start); elapsed > 0 {
+				t.Errorf("Open took %v, expected no wait", elapsed)
+			}
+			requireNoError(t, recovered.Close())
+		}
+		requireNoError(t, store.Close())
+	})
 }

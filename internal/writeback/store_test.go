@@ -103,7 +103,10 @@ func TestKeyFilterGrowsAndSurvivesRestarts(t *testing.T) {
 			if passedCount > 100 {
 				t.Fatalf("the filter of %d keys passes %d of 1000 absent keys", keyCount, passedCount)
 			}
-			setNumbers(t, tree, keyCount, keyCount+keysPerRound)
+			for from := keyCount; from < keyCount+keysPerRound; from += 200 { // Some of these flushes overlap a rebuild.
+				setNumbers(t, tree, from, from+200)
+				requireNoError(t, store.Flush())
+			}
 			time.Sleep(time.Second)
 			requireNoError(t, errors.Join(store.Flush(), store.Close()))
 		}

@@ -1,8 +1,10 @@
 # The cost of a row
 
+This is the first design. [write-back.md](write-back.md) replaced its key filter and row cache, and built the memtable that it rejected.
+
 ## Problem
 
-Six replicas apply every write, within a budget of 300 µs for the whole system. `BenchmarkApply` in `internal/rowstore` imitates
+Six replicas apply every write, within a budget of 300 µs for the whole system. `BenchmarkApply` in `internal/rowstore` (at commit 464780e) imitates
 one replica: a Get and three Sets per write. With Pebble alone it took 33.5 µs of CPU per write over 2 million writes, background
 work included. The profile put 39% in Get and 37% in flushes and compactions. A Get of a new key searched each memtable, then
 opened an iterator and probed a filter for each level.

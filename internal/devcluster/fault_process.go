@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -13,7 +14,18 @@ import (
 func (c *Cluster) StopCluster(site topology.Site) { c.killNodes(c.ListNodes(site)) }
 
 // StartCluster starts all stopped nodes at site at once, on their disks. It does not wait for them to boot.
-func (c *Cluster) StartCluster(site topology.Site) error { return c.startNodes(c.ListNodes(site)) }
+func (c *Cluster) StartCluster(site topology.Site) error {
+	interval := chooseCPUShare(len(c.GetConfig().Nodes), c.coreCount).startInterval
+	for index, id := range c.ListNodes(site) {
+		if index > 0 {
+			time.Sleep(interval)
+		}
+		if err := c.StartNode(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // KillNode kills node id with SIGKILL, if it is running, and waits for it to exit.
 func (c *Cluster) KillNode(id topology.NodeID) { c.killNodes([]topology.NodeID{id}) }

@@ -27,10 +27,10 @@ func TestMovingControlVotesToleratesTheLossOfAnySite(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		current, desired := newMembership(chooseControlVoters(random)), chooseControlVoters(random)
 		leader := current.voters[random.IntN(len(current.voters))]
-		// A voter that is being replaced may be lost. The others run.
-		lost := current.voters[random.IntN(len(current.voters))]
+		// Up to two of the voters that are being replaced are lost. The others run.
+		lost := []topology.NodeID{current.voters[random.IntN(len(current.voters))], current.voters[random.IntN(len(current.voters))]}
 		isRunning := func(node topology.NodeID) bool {
-			return node != lost || node == leader || slices.Contains(desired, node)
+			return !slices.Contains(lost, node) || node == leader || slices.Contains(desired, node)
 		}
 		survivesLoss := func(m membership, site topology.Site) bool {
 			return m.hasQuorum(func(node topology.NodeID) bool { return isRunning(node) && node.GetSite() != site })

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/atomicfile"
+	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/segmentlog"
 )
 
@@ -22,7 +23,8 @@ var errMarkedCorrupt = errors.New("the previous run found the index corrupt")
 
 // needsQuarantine reports whether a start failed because the replicas on the disk are damaged.
 func needsQuarantine(err error) bool {
-	return errors.Is(err, segmentlog.ErrCorrupt) || errors.Is(err, errMarkedCorrupt) || pebble.IsCorruptionError(err)
+	return errors.Is(err, segmentlog.ErrCorrupt) || errors.Is(err, errMarkedCorrupt) ||
+		errors.Is(err, rowstore.ErrFileMissing) || pebble.IsCorruptionError(err)
 }
 
 // corruptionMonitor turns a corrupt index block, whenever it is found, into a start that fails with needsQuarantine.

@@ -38,6 +38,8 @@ var (
 	ErrBodyCorrupt = errors.New("body is corrupt and was not repaired")
 	// ErrClosed reports the use of a dropped table or a closed store.
 	ErrClosed = writeback.ErrClosed
+	// ErrFileMissing reports that Open found the rows incomplete.
+	ErrFileMissing = writeback.ErrFileMissing
 )
 
 // Options configures a Store. FS, Directory, Log and OnFatal are required.
@@ -49,7 +51,7 @@ type Options struct {
 	Logger *slog.Logger
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
-	// MemoryBytes bounds the memtables and the block cache together.
+	// MemoryBytes bounds the memtables, the row cache and the block cache together.
 	MemoryBytes int
 	// ScrubInterval is the delay before each scrub pass.
 	ScrubInterval time.Duration

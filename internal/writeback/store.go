@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -34,8 +35,13 @@ const (
 	stallFactor = 3
 )
 
-// ErrClosed reports the use of a dropped tree or a closed store.
-var ErrClosed = errors.New("table is closed")
+var (
+	// ErrClosed reports the use of a dropped tree or a closed store.
+	ErrClosed = errors.New("table is closed")
+	// ErrFileMissing reports that Open did not find a file of the store. A damaged manifest causes
+	// it too: Pebble takes the damage for the end, and so expects tables that it has since deleted.
+	ErrFileMissing = errors.New("a file of the index is missing")
+)
 
 // Options configures a Store. All fields are required.
 type Options struct {
@@ -106,6 +112,9 @@ func Open(options Options) (*Store, error) {
 	var err error
 	if s.database, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
 		s.cancel(err)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", ErrFileMissing, err)
+		}
 		return nil, err
 	}
 	s.writerOptions = pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())

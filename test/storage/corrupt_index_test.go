@@ -8,6 +8,21 @@ import (
 )
 
 func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
+	checkIndexRecovery(t, func(path string) error {
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		content[0] ^= 0xff // In the table's first data block.
+		return os.WriteFile(path, content, 0o600)
+	})
+}
+
+// A damaged manifest has the same effect: Pebble reads the part before the damage, which names tables that it has since deleted.
+func TestNodeWithMissingIndexFilesRecoversFromPeers(t *testing.T) { checkIndexRecovery(t, os.Remove) }
+
+// checkIndexRecovery calls damageTable with the path of each sstable of a stopped node.
+func checkIndexRecovery(t *testing.T, damageTable func(path string) error) {
 	const bodySize = smallSegmentSize / 8
 	f := startFixture(t, smallSegmentSize)
 	damaged := f.nodes[1] // The client uses node 0.
@@ -17,7 +32,7 @@ func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
 		return paths
 	}
 	// A second table proves that the flush of the first has finished.
-	const tablePattern = "replicas/rows/*.sst"
+	const tablePattern = "replicas/rows/[0-9]*.sst"
 	keyCount := 0
 	f.WaitUntil("the index has two tables", func() bool {
 		f.RequireNoError(f.putObject(fmt.Sprint(keyCount), makeBody(keyCount, bodySize)))
@@ -26,12 +41,7 @@ func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
 	})
 	f.KillNode(damaged)
 	for _, path := range findFiles(tablePattern) {
-		content, err := os.ReadFile(path)
-		f.RequireNoError(err)
-		if len(content) > 0 {
-			content[0] ^= 0xff // In the table's first data block.
-		}
-		f.RequireNoError(os.WriteFile(path, content, 0o600))
+		f.RequireNoError(damageTable(path))
 	}
 
 	// The node exits if it reads the block only after its start. A service manager then starts it again.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// roundInterval is the shortest time between two claims. Changes coalesce and
+	// roundInterval is the shortest time between two rounds. Changes coalesce and
 	// batches grow with it, and it adds to the replication lag.
 	roundInterval = 100 * time.Millisecond
 	// batchLength limits how long one batch delays a user's write at the receiver.
@@ -35,12 +35,11 @@ const (
 
 // offerBatch is a run of consecutive dirty entries on its way to the peer.
 type offerBatch struct {
-	end      uint64 // The position after the last entry.
-	merge    shard.Merge
-	bodies   [][]byte
-	entries  []*shard.DirtyEntry // The entry of each offer.
-	deferred []shard.DeferredEntry
-	missing  []*shard.DirtyEntry // Entries whose records have been collected.
+	end     uint64 // The position after the last entry.
+	merge   shard.Merge
+	bodies  [][]byte
+	entries []*shard.DirtyEntry   // The entry of each offer.
+	objects []shard.OfferedObject // One per position, whether or not it is offered.
 
 	outcomes []shard.Outcome
 	answered chan struct{} // Closed when outcomes is set.
@@ -63,30 +62,24 @@ func (w *worker) runOfferLane(ctx context.Context) {
 	}
 }
 
-// runRound ships every claimed entry. Its last acknowledgement claims the
-// entries of the next round.
+// runRound ships every entry that the dirty list holds at its start.
 func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 	copyCommand, err := w.shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
 	if copyCommand != nil && err == nil {
 		isCopying, err = true, w.commit(ctx, copyCommand)
 	}
-	head, claimed, tail := w.shard.GetDirtyRange()
+	head, tail, version := w.shard.GetDirtyRange()
 	if err != nil || head == tail {
 		return isCopying, err
 	}
-	if head == claimed {
-		if err := w.commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
-			return isCopying, err
-		}
-		head, claimed, _ = w.shard.GetDirtyRange()
-	}
+	command := &shard.Acknowledge{From: head, ReadAfter: version, ReadTime: time.Now().UnixMilli()}
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	batches := make(chan *offerBatch, maxBatchesInFlight-1)
-	tasks.Go(func() error { return w.acknowledgeBatches(ctx, head, claimed, batches) })
+	tasks.Go(func() error { return w.acknowledgeBatches(ctx, command, tail, batches) })
 	tasks.Go(func() error {
 		defer close(batches)
-		return w.sendBatches(ctx, head, claimed, tasks, batches)
+		return w.sendBatches(ctx, head, tail, tasks, batches)
 	})
 	return isCopying, tasks.Wait()
 }
@@ -94,7 +87,7 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 // sendBatches reads the entries in [from, to) in order, and sends them without
 // waiting for earlier answers.
 func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
-	_, _, paidTail := w.shard.GetDirtyRange()
+	_, paidTail, _ := w.shard.GetDirtyRange()
 	// Shipping as fast as users write is part of the foreground load and is never
 	// paced, so the backlog cannot grow. Only catching up beyond that is.
 	var credit int64
@@ -106,7 +99,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 		if err != nil {
 			return err
 		}
-		_, _, tail := w.shard.GetDirtyRange()
+		_, tail, _ := w.shard.GetDirtyRange()
 		credit, paidTail = credit+int64(tail-paidTail)-int64(batch.end-from), tail
 		if credit < 0 {
 			if err := w.pacer.wait(ctx, float64(-credit)*costOfSending); err != nil {
@@ -137,16 +130,16 @@ func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 	}
 	batch := &offerBatch{end: objects[len(objects)-1].Entry.Position + 1, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(objects))}
 	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
-	for _, dirty := range objects {
+	batch.objects = make([]shard.OfferedObject, len(objects))
+	for index, dirty := range objects {
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
 		switch {
 		case dirty.Err != nil:
-			batch.deferred = append(batch.deferred, shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry})
-		case record == nil:
-			batch.missing = append(batch.missing, entry)
+			batch.objects[index] = shard.OfferedObject{IsDeferred: true, Priority: shard.PriorityNormal}
+		case record == nil: // It has been collected.
 		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && w.findChanges(entry, record).Has(object.ContentRegister):
 			// Nothing supersedes content of the current epoch, so the answer is known.
-			batch.deferred = append(batch.deferred, deferEntry(entry, record))
+			batch.objects[index] = deferObject(record)
 		default:
 			batch.entries = append(batch.entries, entry)
 			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
@@ -168,9 +161,9 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch) (err error) {
 	return nil
 }
 
-// acknowledgeBatches clears the entries in [from, to) as their answers arrive.
-func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batches <-chan *offerBatch) error {
-	command, lastCommit := &shard.Acknowledge{From: from}, time.Now()
+// acknowledgeBatches clears the entries in [command.From, to) as their answers arrive.
+func (w *worker) acknowledgeBatches(ctx context.Context, command *shard.Acknowledge, to uint64, batches <-chan *offerBatch) error {
+	lastCommit := time.Now()
 	for batch := range batches {
 		select {
 		case <-batch.answered:
@@ -184,36 +177,34 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batche
 		if err := w.commit(ctx, command); err != nil {
 			return err
 		}
-		for _, deferred := range command.Deferred {
-			wait.Notify(w.deferredWake[deferred.Priority])
+		for _, offered := range command.Objects {
+			if offered.IsDeferred {
+				wait.Notify(w.deferredWake[offered.Priority])
+			}
 		}
-		command, lastCommit = &shard.Acknowledge{From: batch.end}, time.Now()
+		command.From, command.Objects, lastCommit = batch.end, command.Objects[:0], time.Now()
 	}
 	return nil
 }
 
 // addBatch extends command over an answered batch.
 func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
-	command.To = batch.end
-	command.Deferred = append(command.Deferred, batch.deferred...)
-	for _, entry := range batch.missing {
-		command.Tally.Add(entry, shard.Settlement{})
-	}
+	command.Objects = append(command.Objects, batch.objects...)
 	for index, entry := range batch.entries {
-		record := &batch.merge.Offers[index].Record
+		record, offered := &batch.merge.Offers[index].Record, &command.Objects[entry.Position-command.From]
 		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
-			command.Deferred = append(command.Deferred, deferEntry(entry, record))
+			*offered = deferObject(record)
 		} else {
-			command.Tally.Add(entry, w.describeSettlement(entry, record, outcome))
+			*offered = shard.OfferedObject{Version: record.GetLatestVersion(), Settlement: w.describeSettlement(entry, record, outcome)}
 		}
 	}
 }
 
-func deferEntry(entry *shard.DirtyEntry, record *object.Record) shard.DeferredEntry {
+func deferObject(record *object.Record) shard.OfferedObject {
 	if record.ACL.Version.After(record.Content.Version) {
-		return shard.DeferredEntry{Priority: shard.PriorityUrgent, Entry: *entry}
+		return shard.OfferedObject{IsDeferred: true, Priority: shard.PriorityUrgent}
 	}
-	return shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry}
+	return shard.OfferedObject{IsDeferred: true, Priority: shard.PriorityNormal}
 }
 
 // findChanges returns the registers of record that entry stands for. The answer

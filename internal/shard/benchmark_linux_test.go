@@ -237,8 +237,8 @@ func BenchmarkApply(b *testing.B) {
 				batches, generationTime := n.makeRound(test.batchLength, test.makeCommands)
 				excludedTime += generationTime
 				for _, batch := range batches {
-					if head, claimed, tail := batch.shard.GetDirtyRange(); tail-claimed >= testWritesPerAcknowledgement {
-						batch.commands = append(batch.commands, n.encodeCommand(&Acknowledge{From: head, To: claimed}, 0))
+					if head, tail, _ := batch.shard.GetDirtyRange(); tail-head >= testWritesPerAcknowledgement {
+						batch.commands = append(batch.commands, n.encodeCommand(makeAcknowledge(head, tail), 0))
 					}
 					batchStart := time.Now()
 					n.apply(batch)
@@ -274,7 +274,7 @@ func BenchmarkReadBacklog(b *testing.B) {
 	start, startTime, objectCount := time.Now(), n.getCPUTime(), 0
 	for b.Loop() {
 		for _, shard := range n.shards[:testShardCount/3] {
-			from, _, tail := shard.GetDirtyRange()
+			from, tail, _ := shard.GetDirtyRange()
 			for reader := shard.NewDirtyReader(from, tail); from < tail; {
 				batchStart := time.Now()
 				objects, err := reader.Read(batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })

@@ -131,23 +131,20 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.From)
-	o = msgp.AppendUint64(o, z.To)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
-	for za0001 := range z.Deferred {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Deferred[za0001].Priority))
-		o, err = z.Deferred[za0001].Entry.MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0001 := range z.Objects {
+		o, err = z.Objects[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Deferred", za0001, "Entry")
+			err = msgp.WrapError(err, "Objects", za0001)
 			return
 		}
 	}
-	o, err = z.Tally.MarshalMsg(o)
+	o, err = z.ReadAfter.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Tally")
+		err = msgp.WrapError(err, "ReadAfter")
 		return
 	}
+	o = msgp.AppendInt64(o, z.ReadTime)
 	return
 }
 
@@ -168,55 +165,36 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
-	z.To, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Deferred")
+		err = msgp.WrapError(err, "Objects")
 		return
 	}
 	if zb0002 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Deferred) >= int(zb0002) {
-		z.Deferred = (z.Deferred)[:zb0002]
+	if cap(z.Objects) >= int(zb0002) {
+		z.Objects = (z.Objects)[:zb0002]
 	} else {
-		z.Deferred = make([]DeferredEntry, zb0002)
+		z.Objects = make([]OfferedObject, zb0002)
 	}
-	for za0001 := range z.Deferred {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0001 := range z.Objects {
+		bts, err = z.Objects[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deferred", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Deferred", za0001, "Priority")
-				return
-			}
-			z.Deferred[za0001].Priority = Priority(zb0004)
-		}
-		bts, err = z.Deferred[za0001].Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Deferred", za0001, "Entry")
+			err = msgp.WrapError(err, "Objects", za0001)
 			return
 		}
 	}
-	bts, err = z.Tally.UnmarshalMsg(bts)
+	bts, err = z.ReadAfter.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Tally")
+		err = msgp.WrapError(err, "ReadAfter")
+		return
+	}
+	z.ReadTime, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReadTime")
 		return
 	}
 	o = bts
@@ -225,11 +203,11 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Acknowledge) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Deferred {
-		s += 1 + msgp.Uint8Size + z.Deferred[za0001].Entry.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Objects {
+		s += z.Objects[za0001].Msgsize()
 	}
-	s += z.Tally.Msgsize()
+	s += z.ReadAfter.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -482,8 +460,8 @@ func (z *DeferredEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Position)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -499,6 +477,11 @@ func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Mark.Time)
 	o = msgp.AppendInt64(o, z.Size)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
 	return
 }
 
@@ -510,8 +493,8 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
@@ -549,13 +532,18 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Size")
 		return
 	}
+	bts, err = z.Floor.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirtyEntry) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.Mark.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.Mark.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size + z.Floor.Msgsize()
 	return
 }
 
@@ -1022,6 +1010,94 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OfferedObject) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Settlement.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Settlement.Superseded))
+	o = msgp.AppendBool(o, z.IsDeferred)
+	o = msgp.AppendUint8(o, uint8(z.Priority))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OfferedObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Settlement")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settlement", "Applied")
+			return
+		}
+		z.Settlement.Applied = object.Registers(zb0003)
+	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settlement", "Superseded")
+			return
+		}
+		z.Settlement.Superseded = object.Registers(zb0004)
+	}
+	z.IsDeferred, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDeferred")
+		return
+	}
+	{
+		var zb0005 uint8
+		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		z.Priority = Priority(zb0005)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OfferedObject) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + 1 + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -2568,7 +2644,17 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Dirty.Head)
 	o = msgp.AppendUint64(o, z.Dirty.Tail)
-	o = msgp.AppendUint64(o, z.Claimed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Floors)))
+	for za0001 := range z.Floors {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Floors[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Floors", za0001, "Version")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Floors[za0001].EndPosition)
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.OldestDirty.Version.MarshalMsg(o)
@@ -2579,10 +2665,10 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.OldestDirty.Time)
 	o = msgp.AppendUint64(o, z.DeferredCount)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
-	for za0001 := range z.Accounts {
-		o, err = z.Accounts[za0001].MarshalMsg(o)
+	for za0002 := range z.Accounts {
+		o, err = z.Accounts[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Accounts", za0002)
 			return
 		}
 	}
@@ -2645,19 +2731,51 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dirty", "Tail")
 		return
 	}
-	z.Claimed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claimed")
-		return
-	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floors")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Floors) >= int(zb0003) {
+		z.Floors = (z.Floors)[:zb0003]
+	} else {
+		z.Floors = make([]versionFloor, zb0003)
+	}
+	for za0001 := range z.Floors {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floors", za0001)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		bts, err = z.Floors[za0001].Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floors", za0001, "Version")
+			return
+		}
+		z.Floors[za0001].EndPosition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floors", za0001, "EndPosition")
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "OldestDirty")
 		return
 	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
 		return
 	}
 	bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
@@ -2675,36 +2793,36 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "DeferredCount")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Accounts")
 		return
 	}
-	if zb0004 > zf88ce922limitArrays {
+	if zb0006 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Accounts) >= int(zb0004) {
-		z.Accounts = (z.Accounts)[:zb0004]
+	if cap(z.Accounts) >= int(zb0006) {
+		z.Accounts = (z.Accounts)[:zb0006]
 	} else {
-		z.Accounts = make([]Account, zb0004)
+		z.Accounts = make([]Account, zb0006)
 	}
-	for za0001 := range z.Accounts {
-		bts, err = z.Accounts[za0001].UnmarshalMsg(bts)
+	for za0002 := range z.Accounts {
+		bts, err = z.Accounts[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Accounts", za0002)
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Tombstones")
 		return
 	}
-	if zb0005 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+	if zb0007 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 		return
 	}
 	z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2733,9 +2851,13 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Accounts {
-		s += z.Accounts[za0001].Msgsize()
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Floors {
+		s += 1 + z.Floors[za0001].Version.Msgsize() + msgp.Uint64Size
+	}
+	s += 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Accounts {
+		s += z.Accounts[za0002].Msgsize()
 	}
 	s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize()
 	return
@@ -2834,5 +2956,51 @@ func (z *tombstoneEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tombstoneEntry) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *versionFloor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendUint64(o, z.EndPosition)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *versionFloor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.EndPosition, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "EndPosition")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *versionFloor) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -1,17 +1,18 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:tuple Mark DirtyEntry Acknowledge
+//msgp:tuple Mark DirtyEntry Acknowledge OfferedObject versionFloor
 
 // The dirty list is a queue of objects in the order of their oldest unshipped
-// change. It is cleared by cursor, in rounds: a worker claims every entry, then
-// reads and offers the records, then acknowledges a prefix of the queue. A
-// change to an object whose entry is claimed adds a new entry, because the
-// offer may have been read already. An object therefore has at most two
-// entries, and an acknowledgement costs one command however many it clears.
+// change, with one entry per object. A worker reads and offers the records, and
+// its acknowledgement names the version that it offered of each. Applying it
+// clears each entry, and adds a new one for an object that has changed since.
 
 // Mark describes the oldest change that a dirty entry stands for.
 type Mark struct {
@@ -26,9 +27,27 @@ type DirtyEntry struct {
 	Key      object.Key
 	Mark     Mark
 	Size     int64 // Of the unshipped content, within sizeTolerance.
+	// Floor is set in a deferred entry. It is at or below every unshipped change
+	// at this and all later positions.
+	Floor object.Version
 }
 
-// sizeTolerance is the change in an object's size below which its unclaimed
+// versionFloor holds back the shipped version for entries that were added again,
+// because their changes can be older than those of the entries before them.
+type versionFloor struct {
+	Version     object.Version
+	EndPosition uint64 // The position after the last such entry.
+}
+
+// applyFloors returns the lowest of version and the floors of the dirty list.
+func (s *state) applyFloors(version object.Version) object.Version {
+	for _, floor := range s.Floors {
+		version = object.MinVersion(version, floor.Version)
+	}
+	return version
+}
+
+// sizeTolerance is the change in an object's size below which its dirty
 // entry is not rewritten. Size only feeds the backlog's byte count.
 const sizeTolerance = 64 << 10
 
@@ -39,7 +58,7 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 	if changesContent {
 		size = change.Content.Size
 	}
-	if row.DirtyPosition < tx.state.Claimed {
+	if row.DirtyPosition < tx.state.Dirty.Head {
 		row.DirtyPosition = tx.state.Dirty.Tail
 		return tx.enqueueDirty(DirtyEntry{Key: row.key, Mark: Mark{Version: tx.state.Version, Time: time}, Size: size})
 	}
@@ -78,45 +97,103 @@ func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
 	return tx.enqueue(&tx.state.Dirty, &tx.buffers.dirtyPage, &entry)
 }
 
-// Acknowledge clears the claimed entries in [From, To). The peer has durably
-// merged the record of each, as read after the claim, unless the entry is in
-// Deferred. Once no claimed entry remains, it claims all the others. It has no
-// effect unless From is the head of the list, and no result.
+// Acknowledge clears one entry per element of Objects, starting at position From.
+// It has no effect unless From is the head of the list, and no result.
 type Acknowledge struct {
-	From, To uint64
-	Deferred []DeferredEntry
-	Tally    Tally // Of the entries that are not deferred.
+	From    uint64
+	Objects []OfferedObject
+	// ReadAfter is a version that the shard had reached, with all these entries
+	// in its list, before the records were read.
+	ReadAfter object.Version
+	ReadTime  int64 // Unix milliseconds.
+}
+
+// OfferedObject says what became of one dirty entry. Unless IsDeferred is set,
+// the peer has durably merged the object's record at Version.
+type OfferedObject struct {
+	Version    object.Version // The record's latest version; zero if it had no record.
+	Settlement Settlement
+	IsDeferred bool
+	Priority   Priority
 }
 
 func (a *Acknowledge) apply(tx *transaction) (any, error) {
-	state := &tx.state
-	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed {
+	state, to := &tx.state, a.From+uint64(len(a.Objects))
+	if a.From != state.Dirty.Head || to == a.From || to > state.Dirty.Tail {
 		return nil, nil
 	}
-	for index := range a.Deferred {
-		tx.addDeferred(&a.Deferred[index])
-	}
-	tx.addTally(&a.Tally)
 	tx.savePage(&tx.buffers.dirtyPage)
-	tx.advanceQueue(&state.Dirty, prefixDirty, a.To)
-	if a.To == state.Claimed {
-		state.Claimed = state.Dirty.Tail
+	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.From, to)
+	if err != nil {
+		return nil, err
 	}
-	if a.To == a.From || state.Dirty.isEmpty() {
+	var tally Tally
+	previousTail := state.Dirty.Tail
+	for index := range entries {
+		entry, offered := &entries[index], &a.Objects[index]
+		if offered.IsDeferred { // The content lane reads the record again.
+			entry.Floor = state.applyFloors(entry.Mark.Version)
+			tx.addDeferred(&DeferredEntry{Priority: offered.Priority, Entry: *entry})
+			continue
+		}
+		tally.Add(entry, offered.Settlement)
+		if err := tx.requeueIfChanged(entry, offered.Version, a.ReadTime); err != nil {
+			return nil, err
+		}
+	}
+	tx.addTally(&tally)
+	tx.savePage(&tx.buffers.dirtyPage)
+	tx.advanceQueue(&state.Dirty, prefixDirty, to)
+
+	state.Floors = slices.DeleteFunc(state.Floors, func(floor versionFloor) bool { return floor.EndPosition <= to })
+	if state.Dirty.Tail > previousTail {
+		version := object.Version{Epoch: a.ReadAfter.Epoch, Sequence: a.ReadAfter.Sequence + 1}
+		state.Floors = slices.DeleteFunc(state.Floors, func(floor versionFloor) bool { return floor.Version == version })
+		state.Floors = append(state.Floors, versionFloor{Version: version, EndPosition: state.Dirty.Tail})
+	}
+	if state.Dirty.isEmpty() {
 		return nil, nil
 	}
-	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.To, a.To+1)
+	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, to, to+1)
 	if err == nil {
 		state.OldestDirty = oldest[0].Mark
 	}
 	return nil, err
 }
 
-// GetDirtyRange returns the positions that bound the dirty list: entries in
-// [head, claimed) may be offered, and those in [claimed, tail) are unclaimed.
-func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
+// requeueIfChanged adds a new entry if this cluster has changed the object of entry
+// after the version offered. An unchanged record is not rewritten: a DirtyPosition
+// below the head of the list means that it is clean.
+func (tx *transaction) requeueIfChanged(entry *DirtyEntry, offered object.Version, time int64) error {
+	row, err := tx.loadRecord(entry.Key)
+	if err != nil || row.DirtyPosition != entry.Position {
+		return err
+	}
+	next := DirtyEntry{Key: entry.Key, Mark: Mark{Time: time}}
+	for index, version := range row.Record.GetVersions() {
+		if !version.After(offered) || topology.GetOwner(version.Epoch) != tx.cluster {
+			continue
+		}
+		if next.Mark.Version == (object.Version{}) || next.Mark.Version.After(version) {
+			next.Mark.Version = version
+		}
+		if object.Registers(1<<index) == object.ContentRegister {
+			next.Size = row.Record.Content.Size
+		}
+	}
+	if next.Mark.Version == (object.Version{}) {
+		return nil
+	}
+	row.DirtyPosition = tx.state.Dirty.Tail
+	tx.setRow(row.rowKey, &row.storedRecord, row.body)
+	return tx.enqueueDirty(next)
+}
+
+// GetDirtyRange returns the positions [head, tail) of the dirty list, and the
+// shard's version at that time.
+func (s *Shard) GetDirtyRange() (head, tail uint64, version object.Version) {
 	state := s.published.Load()
-	return state.Dirty.Head, state.Claimed, state.Dirty.Tail
+	return state.Dirty.Head, state.Dirty.Tail, state.Version
 }
 
 // ListDirty returns the entries in [from, to). It may fail if some are acknowledged already.

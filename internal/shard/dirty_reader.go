@@ -17,7 +17,7 @@ const (
 	listStepLength = 512
 )
 
-// DirtyReader reads claimed entries of the dirty list in order, with their objects.
+// DirtyReader reads entries of the dirty list in order, with their objects.
 // A record may be seconds old, but is always read after the reader was created.
 type DirtyReader struct {
 	shard    *Shard

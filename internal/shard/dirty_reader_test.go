@@ -17,16 +17,13 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 	replica, random := newTestReplica(t, topology.GetOwner(1)), rand.New(rand.NewPCG(1, 0))
 	var entries []DirtyEntry // By position, from 1.
 	bodies, positions := map[string]string{}, map[string]int{}
-	head, claimed := 1, 1
+	head := 1
 	for len(entries)-head < readAheadLength+1000 {
 		var batch [][]byte
 		for range 1 + random.IntN(3*queuePageLength) {
 			if len(entries) < 3000 && random.IntN(50) == 0 {
-				to := min(claimed, head+random.IntN(100))
-				batch = append(batch, EncodeCommand(&Acknowledge{From: uint64(head), To: uint64(to)}))
-				if head = to; head == claimed {
-					claimed = len(entries) + 1
-				}
+				to := min(len(entries)+1, head+random.IntN(100))
+				batch, head = append(batch, EncodeCommand(makeAcknowledge(uint64(head), uint64(to)))), to
 				continue
 			}
 			replica.sequence++
@@ -34,7 +31,7 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 			if random.IntN(200) == 0 {
 				body += strings.Repeat("x", sizeTolerance)
 			}
-			if positions[name] < claimed {
+			if positions[name] < head {
 				entries = append(entries, DirtyEntry{Key: object.Key{Bucket: 1, Name: name}, Size: int64(len(body))})
 				positions[name] = len(entries)
 			} else if max(len(body), len(bodies[name])) > sizeTolerance {

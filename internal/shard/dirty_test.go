@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -10,29 +11,43 @@ import (
 func TestHotKeyKeepsItsOldestPosition(t *testing.T) {
 	replica := newTestReplica(t, topology.ClusterA)
 	first := replica.put(testKey, "0")
-	for round := range 3 { // The peer is unreachable: the claim is never acknowledged.
-		for range 10 {
-			replica.put(testKey, "1")
-		}
-		if round == 0 {
-			replica.run(&Acknowledge{From: 1, To: 1})
-		}
+	for range 30 {
+		replica.put(testKey, "1")
 	}
-	if status := replica.getStatus(); status.BacklogObjects != 2 || status.Shipped != first.Version.GetPrevious() {
-		t.Errorf("status = %+v, expected 2 entries and shipped version %v", status, first.Version.GetPrevious())
+	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != first.Version.GetPrevious() {
+		t.Errorf("status = %+v, expected 1 entry and shipped version %v", status, first.Version.GetPrevious())
+	}
+}
+
+// makeAcknowledge clears [from, to) as if each object's final version had been offered.
+func makeAcknowledge(from, to uint64) *Acknowledge {
+	return &Acknowledge{From: from, Objects: slices.Repeat([]OfferedObject{{Version: object.Epoch(1 << 20).GetEndVersion()}}, int(to-from))}
+}
+
+func TestChangeAfterTheOfferHoldsBackShippedVersion(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterA)
+	offered := replica.put(testKey, "offered").Version
+	replica.put(testKey, "changed")
+	replica.put(object.Key{Bucket: 1, Name: "later"}, "body")
+	for _, command := range []*Acknowledge{
+		{From: 1, Objects: []OfferedObject{{Version: offered}}, ReadAfter: offered},
+		{From: 2, Objects: []OfferedObject{{IsDeferred: true}, {IsDeferred: true}}},
+	} {
+		replica.run(command)
+		if status := replica.getStatus(); status.BacklogObjects != 2 || status.Shipped != offered {
+			t.Errorf("status = %+v, expected 2 entries and shipped version %v", status, offered)
+		}
 	}
 }
 
 func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	replica := newTestReplica(t, topology.ClusterA)
 	video := replica.put(object.Key{Bucket: 1, Name: "video"}, "large")
-	replica.put(testKey, "small")
-	replica.run(&Acknowledge{From: 1, To: 1})
-	entries, err := replica.ListDirty(1, 3)
-	requireNoError(t, err)
-	acknowledge := &Acknowledge{From: 1, To: 3, Deferred: []DeferredEntry{{Priority: PriorityNormal, Entry: entries[0]}}}
-	acknowledge.Tally.Add(&entries[1], Settlement{Superseded: object.AllRegisters})
-	replica.run(acknowledge)
+	small := replica.put(testKey, "small")
+	replica.run(&Acknowledge{From: 1, Objects: []OfferedObject{
+		{IsDeferred: true, Priority: PriorityNormal},
+		{Version: small.Version, Settlement: Settlement{Superseded: object.AllRegisters}},
+	}})
 	replica.run(&AdvanceEpoch{Epoch: 2})
 	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != video.Version.GetPrevious() {
 		t.Fatalf("status = %+v, expected 1 entry and shipped version %v", status, video.Version.GetPrevious())
@@ -71,8 +86,7 @@ func TestCopyMarksEveryRecordAndWithholdsShippedVersion(t *testing.T) {
 	if status := replica.getStatus(); !status.IsCopying || status.BacklogObjects != 3 || status.Shipped != (object.Version{}) {
 		t.Fatalf("status = %+v, expected a copy of 3 records and shipped version zero", status)
 	}
-	replica.run(&Acknowledge{From: 1, To: 1})
-	replica.run(&Acknowledge{From: 1, To: 4})
+	replica.run(makeAcknowledge(1, 4))
 	if status := replica.getStatus(); status.IsCopying || status.Shipped != object.Epoch(1).GetEndVersion() {
 		t.Errorf("status = %+v, expected a complete copy", status)
 	}

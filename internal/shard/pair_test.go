@@ -70,20 +70,14 @@ func (p *testPair) write(cluster topology.Site, operation Operation, registers o
 // send puts the shipped version on the link, with an offer if the key is dirty.
 func (p *testPair) send(cluster topology.Site) {
 	side := p.sides[cluster]
-	head, claimed, tail := side.GetDirtyRange()
-	if head == claimed && claimed < tail {
-		side.run(&Acknowledge{From: head, To: head})
-		claimed = tail
-	}
+	head, tail, version := side.GetDirtyRange()
 	message := &testMessage{sender: cluster, merge: Merge{Epoch: side.GetEpoch()}, shipped: side.getStatus().Shipped}
-	if head < claimed {
-		entries, err := side.ListDirty(head, claimed)
-		requireNoError(p.t, err)
-		message.acknowledge = &Acknowledge{From: head, To: claimed}
-		for index := range entries {
-			message.acknowledge.Tally.Add(&entries[index], Settlement{})
-		}
+	if head < tail {
+		message.acknowledge = &Acknowledge{From: head, Objects: make([]OfferedObject, tail-head), ReadAfter: version}
 		if record, body := side.read(testKey); record != nil {
+			for index := range message.acknowledge.Objects {
+				message.acknowledge.Objects[index].Version = record.GetLatestVersion()
+			}
 			message.merge.Offers, message.body = []Offer{{Key: testKey, Record: *record, HasBody: body != nil}}, body
 		}
 	}

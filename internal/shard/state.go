@@ -13,11 +13,8 @@ type state struct {
 	Version  object.Version // The logged epoch and the last sequence issued in it.
 	Revision uint64
 
-	Dirty queue
-	// Claimed divides the dirty list. Invariant: Dirty.Head <= Claimed <=
-	// Dirty.Tail. A worker may have read the record of an entry below Claimed,
-	// so only entries from Claimed on can absorb a new change.
-	Claimed       uint64
+	Dirty         queue
+	Floors        []versionFloor
 	OldestDirty   Mark   // Of the entry at Dirty.Head, if there is one.
 	DeferredCount uint64 // Entries that wait for their content to be shipped.
 	Accounts      []Account
@@ -30,12 +27,13 @@ type state struct {
 
 func newState() state {
 	empty := queue{Head: 1, Tail: 1}
-	return state{Dirty: empty, Claimed: 1, Tombstones: empty}
+	return state{Dirty: empty, Tombstones: empty}
 }
 
 func (s *state) clone() *state {
 	clone := *s
 	clone.Accounts = slices.Clone(s.Accounts)
+	clone.Floors = slices.Clone(s.Floors)
 	return &clone
 }
 

@@ -48,7 +48,7 @@ func (s *Shard) GetStatus() (Status, error) {
 		status.BacklogBytes += account.BacklogBytes
 	}
 
-	oldest := DirtyEntry{Position: state.Dirty.Head, Mark: state.OldestDirty}
+	oldest := DirtyEntry{Position: state.Dirty.Head, Mark: state.OldestDirty, Floor: state.applyFloors(state.OldestDirty.Version)}
 	for priority := Priority(0); priority < PriorityCount && state.DeferredCount > 0; priority++ {
 		entries, err := s.ListDeferred(priority, 0, 1)
 		if err != nil {
@@ -67,7 +67,7 @@ func (s *Shard) GetStatus() (Status, error) {
 	switch {
 	case status.IsCopying: // The peer may lack any record, so Shipped stays zero.
 	case hasBacklog:
-		status.Shipped = oldest.Mark.Version.GetPrevious()
+		status.Shipped = oldest.Floor.GetPrevious()
 	case topology.GetOwner(state.Version.Epoch) == s.cluster:
 		status.Shipped = state.Version
 	default:

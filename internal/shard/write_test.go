@@ -72,7 +72,7 @@ func TestConditions(t *testing.T) {
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(EncodeCommand(&Write{Operation: OperationPut, Key: testKey, Record: makeInlineRecord("body")}, []byte("body")))
 	f.Add(EncodeCommand(&Merge{Offers: []Offer{{Key: testKey}}}))
-	f.Add(EncodeCommand(&Acknowledge{Deferred: []DeferredEntry{{}}}))
+	f.Add(EncodeCommand(&Acknowledge{Objects: []OfferedObject{{}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		command, bodies, err := DecodeCommand(data)
 		if err != nil {

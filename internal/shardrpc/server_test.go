@@ -114,8 +114,8 @@ func TestForwardedReadWaitsUntilItsResultIsShipped(t *testing.T) {
 		}
 		expectResult(local, nil)
 		expectResult(remote, ErrOverloaded)
-		commit(&shard.Acknowledge{From: 1, To: 1})
-		time.AfterFunc(0, func() { commit(&shard.Acknowledge{From: 1, To: 2}) })
+		version := object.Version{Epoch: 1, Sequence: 1}
+		time.AfterFunc(0, func() { commit(&shard.Acknowledge{From: 1, Objects: []shard.OfferedObject{{Version: version}}}) })
 		expectResult(remote, nil)
 		time.Sleep(time.Second)
 	})

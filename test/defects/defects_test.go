@@ -53,8 +53,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"failback", "jump-clock"}},
 		"unconditional dirty clear": {patch{
 			"internal/shard/dirty.go",
-			"row.DirtyPosition < tx.state.Claimed",
-			"row.DirtyPosition < tx.state.Dirty.Head",
+			"row.DirtyPosition != entry.Position",
+			"row.DirtyPosition >= entry.Position",
 		}, []string{"slow-link"}},
 		"early tombstone collection": {patch{
 			"internal/replication/collection.go",

@@ -22,10 +22,11 @@ const (
 	// maxBatchBodySize ends a batch early. Users' writes queue behind its bodies on
 	// the way to the followers (journal/separate-machines.md).
 	maxBatchBodySize = 96 << 10
-	// maxBatchesInFlight keeps a link with a long round trip full.
-	maxBatchesInFlight = 16
-	maxOffersInFlight  = maxBatchesInFlight * batchLength
-	// maxAttachedBodySize is the largest body that travels with its first offer.
+	// maxBatchesInFlight keeps a link with a long round trip full. A batch takes two round trips.
+	maxBatchesInFlight = 32
+	maxOffersInFlight  = maxBatchesInFlight / 2 * batchLength
+	// maxAttachedBodySize is the largest body that travels in the offer lane: with its
+	// first offer if it is of the current epoch, and otherwise on request.
 	maxAttachedBodySize = 8 << 10
 	// acknowledgeInterval bounds the work that a new leader repeats.
 	acknowledgeInterval = 100 * time.Millisecond
@@ -38,7 +39,8 @@ type offerBatch struct {
 	end      uint64 // The position after the last entry.
 	merge    shard.Merge
 	bodies   [][]byte
-	entries  []*shard.DirtyEntry // The entry of each offer.
+	entries  []*shard.DirtyEntry  // The entry of each offer.
+	objects  []*shard.DirtyObject // The object of each offer.
 	deferred []shard.DeferredEntry
 	missing  []*shard.DirtyEntry // Entries whose records have been collected.
 
@@ -129,7 +131,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 // cannot be read is deferred, so that it blocks no other.
 func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 	epoch := w.shard.GetEpoch()
-	objects, err := reader.Read(batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
+	objects, err := reader.Read(batchLength, maxBatchBodySize, epoch, func(entry *shard.DirtyEntry, record *object.Record) bool {
 		return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
 	})
 	if err != nil {
@@ -137,7 +139,9 @@ func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 	}
 	batch := &offerBatch{end: objects[len(objects)-1].Entry.Position + 1, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(objects))}
 	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
-	for _, dirty := range objects {
+	batch.objects = make([]*shard.DirtyObject, 0, len(objects))
+	for index := range objects {
+		dirty := &objects[index]
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
 		switch {
 		case dirty.Err != nil:
@@ -148,7 +152,7 @@ func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 			// Nothing supersedes content of the current epoch, so the answer is known.
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		default:
-			batch.entries = append(batch.entries, entry)
+			batch.entries, batch.objects = append(batch.entries, entry), append(batch.objects, dirty)
 			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
 			if body != nil {
 				batch.bodies = append(batch.bodies, body)
@@ -164,8 +168,35 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch) (err error) {
 			return err
 		}
 	}
+	if err := w.sendRequestedBodies(ctx, batch); err != nil {
+		return err
+	}
 	close(batch.answered)
 	return nil
+}
+
+// sendRequestedBodies repeats, in one message, the offers of batch whose small bodies
+// the peer needs, and replaces their outcomes. An unreadable body is left to the content lane.
+func (w *worker) sendRequestedBodies(ctx context.Context, batch *offerBatch) error {
+	indexes, objects := make([]int, 0, len(batch.objects)), make([]*shard.DirtyObject, 0, len(batch.objects))
+	for index, dirty := range batch.objects {
+		if batch.outcomes[index] == shard.OutcomeNeedContent && dirty.HasPostponedBody() {
+			indexes, objects = append(indexes, index), append(objects, dirty)
+		}
+	}
+	if len(objects) == 0 {
+		return nil
+	}
+	bodies := w.shard.ReadPostponedBodies(objects)
+	merge := shard.Merge{Offers: make([]shard.Offer, len(objects))}
+	for index, dirty := range objects {
+		merge.Offers[index] = shard.Offer{Key: dirty.Entry.Key, Record: *dirty.Record, HasBody: bodies[index] != nil}
+	}
+	outcomes, err := w.sendOffers(ctx, transport.LaneReplication, &merge, bodies)
+	for index, outcome := range outcomes {
+		batch.outcomes[indexes[index]] = outcome
+	}
+	return err
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.

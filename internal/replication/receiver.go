@@ -75,7 +75,13 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	epoch, isDiskFull := w.shard.GetEpoch(), w.options.IsDiskFull()
 	if len(merge.Offers) > 0 && topology.GetOwner(epoch) == w.cluster { // A primary receives only drains.
-		if err := w.pacer.wait(ctx, float64(len(merge.Offers))+float64(len(data))*costOfByte); err != nil {
+		cost := float64(len(data)) * costOfByte
+		for index := range merge.Offers {
+			if !merge.Offers[index].HasBody { // An object is charged once, with its first offer.
+				cost++
+			}
+		}
+		if err := w.pacer.wait(ctx, cost); err != nil {
 			return nil, err
 		}
 	}
@@ -85,8 +91,8 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 	for index := range merge.Offers {
 		offer := &merge.Offers[index]
 		offer.HasBody = offer.HasBody && !isDiskFull // Deletes and edits still merge.
-		// A complete offer from the current epoch almost always wins.
-		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
+		// A complete offer almost always wins: it is from the current epoch, or its body was requested.
+		if content := &offer.Record.Content; !offer.HasBody && (content.Version.Epoch < epoch || !content.Deleted) {
 			verdict, err := w.shard.JudgeOffer(merge, offer)
 			if err != nil {
 				return nil, err
@@ -97,7 +103,6 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 				}
 				continue
 			}
-			offer.HasBody = offer.HasBody && verdict.Changed.Has(object.ContentRegister)
 		}
 		if !offer.HasBody && len(bodies[index]) > 0 {
 			bodies[index], payload = nil, nil

@@ -35,6 +35,21 @@ type DirtyObject struct {
 	Record *object.Record // Nil if the record has been collected.
 	Body   []byte         // The verified inline body, if it was requested.
 	Err    error          // Set if the body could not be read.
+
+	postponedBody rowstore.Body
+}
+
+// HasPostponedBody reports whether ReadPostponedBodies can read the object's body.
+func (o *DirtyObject) HasPostponedBody() bool { return !o.postponedBody.IsEmpty() }
+
+// ReadPostponedBodies returns the verified body of each object's Record, or nil
+// where it is no longer readable.
+func (s *Shard) ReadPostponedBodies(objects []*DirtyObject) [][]byte {
+	bodies := make([]rowstore.Body, len(objects))
+	for index, dirty := range objects {
+		bodies[index] = dirty.postponedBody
+	}
+	return s.table.Load().ReadBodies(bodies)
 }
 
 // NewDirtyReader returns a reader of the entries in [from, to).
@@ -43,8 +58,9 @@ func (s *Shard) NewDirtyReader(from, to uint64) *DirtyReader {
 }
 
 // Read returns up to maxCount further objects, and stops once their bodies reach
-// maxBodyBytes. It returns at least one, unless the range has ended.
-func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
+// maxBodyBytes. It returns at least one, unless the range has ended. Bodies of
+// epochs below postponeBelow count toward maxBodyBytes, but are not read.
+func (r *DirtyReader) Read(maxCount, maxBodyBytes int, postponeBelow object.Epoch, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
 			return nil, err
@@ -62,7 +78,12 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntr
 			return nil, err
 		}
 		if dirty.Record = &records[count].Record; !row.Body.IsEmpty() && needsBody(dirty.Entry, dirty.Record) {
-			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.Location.Length)
+			bodyBytes += int(row.Body.Location.Length)
+			if dirty.Record.Content.Version.Epoch < postponeBelow {
+				dirty.postponedBody = row.Body
+			} else {
+				bodies[count] = row.Body
+			}
 		}
 	}
 	for index, body := range r.shard.table.Load().ReadBodies(bodies[:count]) {

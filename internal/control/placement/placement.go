@@ -16,9 +16,9 @@ const ReplicaCount = 3
 // PlaceShards returns the replicas of each shard, preferred leader first, in
 // distinct failure domains.
 //
-// The nodes form a ring, and a shard's followers are its leader's successors.
-// A node therefore exchanges Raft messages with about four peers, which gives
-// large batches and few sets of three nodes whose loss destroys a shard.
+// The nodes form a ring, and each shard that a node leads takes the next pair of
+// its successors as followers. A node therefore exchanges Raft messages with four
+// peers per shard that it leads, and its failure spreads the load over all of them.
 func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, error) {
 	if err := CheckDomains(nodes); err != nil {
 		return nil, err
@@ -26,8 +26,10 @@ func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, er
 	ring := interleaveDomains(nodes)
 	shards := make([][]topology.NodeID, shardCount)
 	for shard := range shards {
-		var domains []string
-		for index := shard; len(domains) < ReplicaCount; index++ {
+		leader := ring[shard%len(ring)]
+		domains := []string{leader.FailureDomain}
+		shards[shard] = []topology.NodeID{leader.ID}
+		for index := shard + 1 + shard/len(ring)*(ReplicaCount-1); len(domains) < ReplicaCount; index++ {
 			if node := ring[index%len(ring)]; !slices.Contains(domains, node.FailureDomain) {
 				domains = append(domains, node.FailureDomain)
 				shards[shard] = append(shards[shard], node.ID)

@@ -41,9 +41,9 @@ func getSpread(counts map[topology.NodeID]int, nodes []topology.Node) int {
 	return slices.Max(values) - slices.Min(values)
 }
 
-func TestPlacementIsEvenWithFewPeers(t *testing.T) {
-	for _, test := range []struct{ nodeCount, domainCount, maxPeerCount, maxReplicaSpread int }{
-		{3, 3, 2, 0}, {20, 20, 4, 0}, {40, 40, 4, 0}, {40, 4, 4, 0}, {21, 3, 4, 0}, {20, 3, 6, 2}, {40, 3, 6, 2},
+func TestPlacementIsEvenWithManyPeers(t *testing.T) {
+	for _, test := range []struct{ nodeCount, domainCount, minPeerCount, maxReplicaSpread int }{
+		{3, 3, 2, 0}, {20, 20, 8, 0}, {40, 40, 8, 0}, {40, 4, 6, 0}, {21, 3, 6, 0}, {20, 3, 4, 2}, {40, 3, 4, 2},
 	} {
 		nodes := newNodes(topology.ClusterA, test.nodeCount, test.domainCount)
 		shards, err := PlaceShards(nodes, 2*test.nodeCount)
@@ -64,7 +64,7 @@ func TestPlacementIsEvenWithFewPeers(t *testing.T) {
 					}
 				}
 			}
-			if len(group)-1 > test.maxPeerCount {
+			if len(group)-1 < test.minPeerCount {
 				t.Errorf("%+v: node %s shares shards with %v", test, node.ID, slices.Collect(maps.Keys(group)))
 			}
 		}

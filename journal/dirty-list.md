@@ -10,7 +10,7 @@ clearing would have cost about as much as applying the write.
 
 | Option | Index operations per shipped object and replica | Finding |
 |---|---|---|
-| Clear per object (commit 2747f86) | 3 as first estimated; 1 read as built | Correct. The sender needs 45% more CPU in a drain, and the steady lag is 100 ms lower. |
+| Clear per object (commit 2747f86) | 3 as first estimated; 1 read as built | Correct. The sender needs about 40% more CPU in a drain, and the steady lag is 100 ms lower. |
 | A log of changes, with a cursor | 0 | Grows with changes, not objects, during an outage. |
 | A cursor, and move a changed object to the tail | 0, plus 1 per overwrite | Wrong. The cursor passes an upload that was never shipped, the stable version passes it too, and the peer then takes the missing record for a collected tombstone. |
 | A cursor and a committed claim (kept) | 0 | See below. |

@@ -13,7 +13,7 @@ import (
 // StopCluster kills every node at site with SIGKILL and waits for them to exit.
 func (c *Cluster) StopCluster(site topology.Site) { c.killNodes(c.ListNodes(site)) }
 
-// StartCluster starts all stopped nodes at site at once, on their disks. It does not wait for them to boot.
+// StartCluster starts all stopped nodes at site, on their disks. It does not wait for them to boot.
 func (c *Cluster) StartCluster(site topology.Site) error {
 	interval := chooseCPUShare(len(c.GetConfig().Nodes), c.coreCount).startInterval
 	for index, id := range c.ListNodes(site) {

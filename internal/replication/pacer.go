@@ -20,7 +20,7 @@ const (
 // measurements behind these constants.
 const (
 	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
-	referenceRate = 8000
+	referenceRate = 12000
 	// The tolerated delay is the larger of these.
 	absoluteDelay = 2500 * time.Microsecond
 	relativeDelay = 0.25
@@ -35,7 +35,7 @@ const (
 	minBaselineIntervals, maxBaselineIntervals = 20, 400
 	// maxLatencyRatio caps each latency at a multiple of the baseline, so that a
 	// stall with another cause, such as an election, has a bounded effect.
-	maxLatencyRatio = 4
+	maxLatencyRatio = 6
 
 	// idleTimeout is the time without writes after which nothing is paced, and the
 	// time without paced work after which latencies count toward the baseline.

@@ -69,15 +69,16 @@ type testCluster struct {
 func runCluster(t *testing.T, id GroupID, voters []topology.NodeID, scenario func(*testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		ids := slices.Compact(slices.Sorted(slices.Values(slices.Concat(allNodes, voters))))
 		c := &testCluster{
-			Network: transporttest.NewNetwork(t, allNodes...), t: t, nodes: map[topology.NodeID]*testNode{},
+			Network: transporttest.NewNetwork(t, ids...), t: t, nodes: map[topology.NodeID]*testNode{},
 			assignment: Assignment{ID: id, Replicas: voters, InitialReplicas: voters}, isControlReachable: true,
 			acknowledged: map[uint64]string{}, refused: map[string]bool{},
 		}
-		for _, node := range allNodes {
+		for _, node := range ids {
 			c.nodes[node] = &testNode{disk: vfs.NewCrashableMem(), marks: Marks{}}
 		}
-		defer c.crash(allNodes...)
+		defer c.crash(ids...)
 		c.start(voters...)
 		c.waitForLeader(voters[0])
 		// A replica that first hears of its peers after their election cannot vote until it has caught up.
@@ -193,7 +194,7 @@ func (c *testCluster) getGroup(id topology.NodeID) *Group {
 // findLeader returns the leader of the highest term, or zero.
 func (c *testCluster) findLeader() (leader topology.NodeID) {
 	var term uint64
-	for _, id := range allNodes {
+	for id := range c.nodes {
 		if group := c.getGroup(id); group != nil {
 			if status := group.GetStatus(); status.IsLeader && status.Term > term {
 				leader, term = id, status.Term
@@ -215,7 +216,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 
 func (c *testCluster) logStatuses() {
 	c.t.Logf("assignment: %+v", c.assignment)
-	for _, id := range allNodes {
+	for id := range c.nodes {
 		if group := c.getGroup(id); group != nil {
 			c.t.Logf("%v: %+v", id, group.GetStatus())
 		}

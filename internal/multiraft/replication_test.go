@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestConcurrentProposalsShareEntries(t *testing.T) {
@@ -128,6 +130,19 @@ func TestFollowerBehindTheRetainedLogInstallsSnapshot(t *testing.T) {
 		c.crash(node2)
 		c.start(node2)
 		c.verify(threeNodes...)
+	})
+}
+
+func TestControlVoterInstallsSnapshotThroughTheWitness(t *testing.T) {
+	leader := topology.NewNodeID(topology.ClusterB, 0)
+	voters := []topology.NodeID{leader, node0, topology.NewNodeID(topology.Witness, 0)}
+	runCluster(t, ControlGroup, voters, func(c *testCluster) {
+		c.write(100)
+		time.Sleep(10 * time.Minute) // Longer than retainedCheckpoints.
+		c.Partition([]topology.NodeID{node0}, []topology.NodeID{leader})
+		c.restartWithDisk(node0, vfs.NewCrashableMem())
+		c.waitUntil("node0 has installed one snapshot", func() bool { return c.getHost(node0).GetStatistics().SnapshotsInstalled == 1 })
+		c.verify(voters...)
 	})
 }
 

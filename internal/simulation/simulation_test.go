@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"testing/synctest"
@@ -41,6 +42,8 @@ func TestSeededFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
+			// A sync.Pool keeps its node reachable for two collections. At their usual pace, the heap would grow with every seed.
+			t.Cleanup(runtime.GC)
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				shape := drawLayout(random)

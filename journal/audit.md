@@ -83,7 +83,7 @@ A switchover with a round trip of 120 ms and continuous uploads did not start wi
 changed nothing and said so; `docs/operations.md` now mentions it. No defect was found in merging, the dirty list, tombstone
 collection, epoch leases, the row cache, the key filter, compaction or import.
 
-## Closing audit
+## Second audit
 
 A second model-run audit, by a model that had written none of the code, repeated the check after the last changes. It read the
 product changes since f992d8a, and also the local-replica reads and the copy's reused MD5. That reading found no defect. The chaos
@@ -129,3 +129,53 @@ sockets absorb a whole body. With small socket buffers and slow readers, it repo
 
 Not exercised: backlogs of millions, separate machines, the time limits in `docs/operations.md`, clock rates, key revocation, full
 disks, sustained overload, and power loss outside the simulation.
+
+## Closing audit
+
+A third model-run audit, by a model that had written none of the code, followed the write-back cache, joint consensus and the new
+admission limits. It read the product changes since 464780e, except the load generator and generated code, and compared the changed
+tests with their predecessors. It found no defect that loses data or gives a wrong answer. It wrote the fixes for findings 10 and 11,
+and nobody else has reviewed them.
+
+The recorder gained bodies of 150 KiB and five scenarios, for 18 in all. Its earlier runs were too light to flush often, so it can now
+run with segments of 1 MiB and the least index memory ("small"). In the last such run, each node wrote over 900 segments and removed at least 290.
+
+| Promise | Check |
+|---|---|
+| P1 to P4; 4xx and 503 have no effect; an unknown outcome applies at most once | The checker above, over all scenarios |
+| A crash keeps a prefix of the rows, and a replay restores the rest | New: nodes and whole clusters killed seconds apart, during flushes and replays |
+| A drain under load, a delete that races an upload, two failovers with skewed clocks | The earlier scenarios. New: a backlog of 20 s, with a node of each cluster killed during its drain |
+| A corrupt index is rebuilt from the peers | New: every sstable of a node of the primary is damaged while the link is cut |
+| A control vote moves without stopping the group | New: two votes move while the standby is killed. The kill is not aimed at the joint configuration; unit tests do that |
+| Overload gets a quick `SlowDown` that has no effect | New: 6,000 more clients on one node for 8 s |
+| Old, empty and corrupt disks; automatic and forced failover; switchover | The earlier scenarios |
+| Never wrong bytes | The checker, and the body check |
+| A cluster on old disks acknowledges no write before its marks arrive | Code review and its unit test only |
+
+| Commit | Nodes | Requests | Acknowledged writes | While undrained | Conflicts across a failover | Unknown outcomes | Result |
+|---|---|---|---|---|---|---|---|
+| a5bc6c6 | 2 x 4, small | 1,681,384 | 415,939 | 86,357 | 10,201 | 314 | No violation |
+| a5bc6c6 | 2 x 3 | 2,310,899 | 606,335 | 140,749 | 9,700 | 365 | No violation, but **failed**: finding 11 |
+| 4853617 | 2 x 3, the same fault order | 1,610,305 | 379,975 | 139,015 | 10,049 | 355 | No violation |
+| 4853617 | 2 x 4, small | 1,464,679 | 325,249 | 83,493 | 9,604 | 364 | No violation |
+
+At 4853617 the body check passed 17,051 downloads. The two floods got 101,362 refusals, with medians of 155 and 192 ms and a maximum
+of 636 ms; admitted requests took up to 3 s. The clients shared the nodes' eight cores, so those times include their own queueing.
+The checker caught both defects that were planted in the cache: a row cache that keeps an old version, and a key filter that forgets
+one key in 64 at a restart.
+
+10. **A damaged manifest or a missing sstable was not rebuilt.** Inverting bytes in each of Pebble's files showed that it takes most
+    damage to its manifest for the manifest's end. If that earlier state names a table that has since been deleted, the error is not a
+    corruption error, so every start failed. A missing file now quarantines the replicas too. The test failed before the fix.
+    A truncated sstable, or damage to the few names that Pebble compares in its options file, still fails the start with an error; the
+    operator then empties the disk.
+11. **A control voter with an empty disk could not catch up while the clusters were cut,** if the control leader was in the other
+    cluster. The witness relayed its Raft messages but not its snapshot, so it had no vote until the link returned, a minute later.
+    No answer was wrong. The control group's snapshot now takes the relayed connection. The test failed before the fix.
+
+Two changed tests were less strict than before. The test of moving votes lost one voter where its predecessor lost two; it now loses
+up to two. The test that closed-loop clients are never refused went from 1,000 to 3,000 requests a second. That follows the new rule,
+under which a node refuses a queue of more than a second, and a new test covers the slower node.
+
+Not exercised: power loss and real fsync delays (the data was on tmpfs), backlogs of millions, separate machines, the time limits in
+`docs/operations.md`, clock rates, key revocation, full disks, and memory under overload.

@@ -52,6 +52,28 @@ restart), and not collecting tombstones during a drain (2.8% of the machine).
 
 What is left is structural: fewer messages per write, for example clients that send each key to its leader.
 
+## After the index became cheaper
+
+The figures above predate [write-back.md](write-back.md) and [sharing-one-machine.md](sharing-one-machine.md). With those, the same law was run at
+three values of its reference rate, at full size. The first two alternated with each other, and the third with `baseline`, on a busier host.
+
+| Reference rate | Drain (s) | Write p99 before, during (ms) | A typical second's write p99 |
+|---|---|---|---|
+| 2,500 | 47.6, 38.3, 45.8 | 15, 24; 25, 104; 11, 21 | 16 to 20 |
+| 8,000 (a1e9241) | 39.3 (contended host), 27.5, 24.6 | 13, 502; 11, 39; 16, 33 | 19 to 25 on the quiet host |
+| 12,000 (a5bc6c6, kept) | 23.4, 26.9, 30.9 | 15, 46; 17, 47; 12, 56 | 24 to 35 |
+
+Halving the speed of the drain took about 3 ms off a typical second, and no run passed. The gate is 5 ms above a baseline in which the other
+cluster is down, and merely running that cluster uses most of it. Since no pace passes, we chose the short drain. The gain of 12,000 over 8,000
+is not established, and it costs tail latency.
+
+Three smaller changes were made on the evidence of the code, and not timed alone:
+
+- The receiver decided whether to pace a batch from its first offer, so a drain's batch that began with a record of the current epoch was not paced.
+- Every round of offers began with 2,048 unpaced ones. After an outage, 40 shards sent that burst to a cluster that was still booting.
+- Bodies now wait while a long run of offers is queued. Giving them a lower priority in the receiver's pacer was written first, and dropped: they would have
+  held the link's window and timed out.
+
 ## The content window
 
 A fixed window of 12 MiB per node is 240 MB on a 100 MB/s link: a queue of 2.4 s, in which offers wait too. The window now follows the round trip

@@ -104,3 +104,12 @@ the fourth, a flush that skips a filter under construction, needed a change to t
 
 It also found that a power loss can keep Pebble's manifest marker and lose the manifest that it names, because Pebble 2.1.7 syncs the directory only after creating both.
 We now sync the directory in between.
+
+## Pacing flushes and compactions
+
+Nodes with equal load flush and compact at the same time. With a pause of 0.5 ms, those waves took up to 4 cores, and coincided with the worst
+seconds of a drain. The pause now starts at 4 ms for a flush and 16 ms for a compaction, and halves as work accumulates. Its gain was not timed alone.
+
+The first run then took 22.8 s to restart. Pebble creates an empty log even when its log is disabled, flushes it at the next start, and waits in
+`Open` for the compaction that this flush triggers. Every restart had been paying for that compaction, and the slower pace made it visible. The store
+now deletes those files first (`TestOpenDoesNotWaitForCompaction`).

@@ -41,6 +41,26 @@ They were not measured one by one at full size. `settings --min-drain-rate` (3ca
   and the insert rate of 2 x 20 nodes fell from 140,000 to about 55,000 a second. With 16,000 closed-loop clients, one request was then refused for 10 s,
   which ended the run. A restart with `index_memory_bytes` at 2 GiB, and half as many clients, gave 100,000 a second.
 
+## After the write-back cache
+
+The plan for a5bc6c6 was 10,000 simulation seeds, 200 chaos runs, real power loss, the full failback and the capped link. The first three
+passed. The last two were not run, because two failures of the procedure used up the machine time:
+
+- Eight simulation processes of 50 seeds each exhausted machines of 32 GiB. A process kept about 140 MB per finished seed (fixed in 9ea09bc),
+  which a rehearsal with 8 seeds a process had not shown. 7,387 seeds had passed when the processes were killed. The other 2,613, including
+  those that were interrupted, then ran in one process each.
+- The failback on 2 x 40 machines waited about eight minutes at its first operator prompt, after the preload, and was abandoned.
+
+The only drain with the new index is a rehearsal at a9546b9, before the pacer's reference rate rose from 8,000 to 12,000. On 2 x 4 machines of 4 cores under
+1,500 writes/s a node, 600,000 changes drained in 30.5 s, which is 2,800 objects a second and node. The write p99 rose from 34 to 58 ms, and the median
+from 20 to 27 ms. The pacer follows that added delay, so a cheaper index alone does not make the drain faster here. At that rate 20 million changes
+on 40 nodes would take about 100 s. That is a projection, not a measurement.
+
+The longest request of a switchover at 60,000 writes/s was 1,827 ms, against 549 ms at f554eaf. Two things changed between the runs and were not
+separated: the code, including how reads are forwarded, and the generators, which had 3 cores and sent up to 647 ms late. Subtracting that delay still
+leaves more than 1 s. Server CPU stayed at 56 to 62 of 320 cores, and the write p99 of the four seconds after the command was 1,081, 1,171, 827 and 387 ms.
+The cause is unknown.
+
 ## Seen once and not explained
 
 - After a power loss of the whole primary with a saturated 80 Mbit/s link (92be912), a quarter of the requests timed out for 18 s

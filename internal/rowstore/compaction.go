@@ -43,6 +43,8 @@ const (
 	relocationBatchBytes         = 1 << 20
 	relocationBatchRowCount      = 128
 	minRelocationBytesPerSecond  = 4 << 20
+	// minRelocationCost is the size that a smaller body counts as, because each costs an update of its row.
+	minRelocationCost = 1 << 10
 )
 
 type segmentSet map[uint32]struct{}
@@ -293,7 +295,7 @@ func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writ
 		if s.log.IsFull() {
 			continue // Uploads wait for this cycle.
 		}
-		if err := c.limiter.WaitN(ctx, min(size, relocationBatchBytes)); err != nil {
+		if err := c.limiter.WaitN(ctx, min(max(size, len(bodies)*minRelocationCost), relocationBatchBytes)); err != nil {
 			return err
 		}
 	}

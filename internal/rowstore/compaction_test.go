@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/object"
 )
 
 // checkpoint does what the Raft host does to release the log.
@@ -93,6 +95,26 @@ func TestCompactionCopiesMoreAsSpaceRunsOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCompactionOfSmallBodiesIsPacedByCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, pollInterval = 4000, 100 * time.Millisecond
+		r := newReplica(t)
+		batch, body := r.table.NewBatch(), []byte("x")
+		for index := range rowCount {
+			batch.Set(fmt.Append(nil, index), nil, Body{Location: r.log.Append(1, body), CRC: object.ComputeCRC(body)})
+		}
+		requireNoError(t, batch.Commit())
+		r.checkpoint()
+		for deadline := time.Now().Add(2 * idleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 && time.Now().Before(deadline); {
+			time.Sleep(pollInterval)
+		}
+		// Each body is one byte.
+		if count := r.store.GetStatistics().RelocatedBytes; count == 0 || count > rowCount/2 {
+			t.Errorf("%d of %d bodies were relocated within %v, expected some and at most half", count, rowCount, pollInterval)
+		}
+	})
 }
 
 func TestReadFollowsRelocation(t *testing.T) {

@@ -54,3 +54,7 @@ The first rule emptied every segment that was half dead, at 32 MiB/s or more. Wi
 it is written, because records and edits are dead weight once applied. In a failback at the one-machine benchmark's size per node (2 x 10 nodes, 2 million
 changes), the two nodes that were sampled each copied about 30 MB within seconds of the drain's end, on a disk that was mostly free.
 The threshold now follows free space. Its effect on latency was not measured.
+
+The copy rate was at first limited in bytes only. After a preload of 7.5 million 64-byte objects, compaction then took 16 of 32 cores, because each copy costs
+about the same index work whatever its size. A body now counts as at least 1 KiB. Server CPU per write fell from 1,233 and 1,275 µs to 867, and the median write
+from 34 and 27 ms to 12 (two runs before and one after). The write p99 of the drain that followed stayed high, at 266 ms, and was not explained.

@@ -158,6 +158,7 @@ run with segments of 1 MiB and the least index memory ("small"). In the last suc
 | a5bc6c6 | 2 x 3 | 2,310,899 | 606,335 | 140,749 | 9,700 | 365 | No violation, but **failed**: finding 11 |
 | 4853617 | 2 x 3, the same fault order | 1,610,305 | 379,975 | 139,015 | 10,049 | 355 | No violation |
 | 4853617 | 2 x 4, small | 1,464,679 | 325,249 | 83,493 | 9,604 | 364 | No violation |
+| c41df54 | 2 x 4, small; the same recorder, run by the author of that commit | 1,319,307 | 309,709 | 69,602 | 9,693 | 339 | No violation |
 
 At 4853617 the body check passed 17,051 downloads. The two floods got 101,362 refusals, with medians of 155 and 192 ms and a maximum
 of 636 ms; admitted requests took up to 3 s. The clients shared the nodes' eight cores, so those times include their own queueing.

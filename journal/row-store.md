@@ -39,7 +39,7 @@ ring of rows that were read and then written for hot ones. The filter and the ca
 size, so the gain fades on a node with more than about 8 million rows.
 
 A memtable of our own, a hash table flushed by ingestion, would also have merged the repeated writes of session and state rows. The
-profile bounded its further gain at about 5 µs, for which it needed its own ordered, point-in-time iterators. It was not built.
+profile bounded its further gain at about 5 µs, for which it needed its own ordered, point-in-time iterators. It was built later, and gained more: see [write-back.md](write-back.md).
 
 ## Liveness by scanning
 

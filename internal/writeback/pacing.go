@@ -14,7 +14,7 @@ import (
 
 // Flushes and compactions run only as fast as they must. Nodes with equal load
 // start them together, and at full speed they delay users' requests on the
-// processor and on the disk (journal/row-store.md).
+// processor and on the disk (journal/write-back.md).
 const (
 	// writeSize is the amount of an sstable that is built between two pauses.
 	writeSize          = 64 << 10

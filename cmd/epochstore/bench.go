@@ -14,7 +14,7 @@ import (
 const generatorCoreDivisor = 3
 
 func newBenchCommand() *cobra.Command {
-	command := &cobra.Command{Use: "bench", Short: "Measure failback, steady load or any S3 endpoint"}
+	command := newGroupCommand("bench", "Measure failback, steady load or any S3 endpoint")
 	command.AddCommand(newBenchFailbackCommand(), newBenchSteadyCommand(), newBenchS3Command(), newBenchGeneratorCommand())
 	return command
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Add, remove and replace nodes and the witness"}
+	command := newGroupCommand("node", "Add, remove and replace nodes and the witness")
 	command.AddCommand(
 		newNodeListCommand(),
 		newNodeCreateCommand(),

@@ -16,7 +16,7 @@ import (
 )
 
 func newUserCommand() *cobra.Command {
-	command := &cobra.Command{Use: "user", Short: "Manage S3 users and their access keys"}
+	command := newGroupCommand("user", "Manage S3 users and their access keys")
 	command.AddCommand(
 		newKeyCommand("create NAME", "Create a user and print its first access key",
 			func(name string, key control.AccessKey) control.Command {

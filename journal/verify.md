@@ -24,6 +24,10 @@ The rule with the shipped version alone was not enough: with the link cut, every
 its tombstone collected, between the reads of the two clusters, which looks like a lost record. A second reading of both
 removes it, because a tombstone is collected only after both clusters have merged it.
 
+The judgement per key was not enough either. A record keeps only its latest version, so a key that was written before and again
+during the command was excused as a later change. With the link cut and one such key, `verify` printed "1 objects in a, 0 in b" and
+"The clusters agree". It now also requires every shard's shipped version to reach the version at which it started.
+
 ## Measured
 
 2 x 10 nodes, 20 shards, 567,045 objects per cluster, just after a drain and on a shared machine: 1.2 s, with 0.24 s

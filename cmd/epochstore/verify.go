@@ -49,7 +49,10 @@ deleted there, so --repair copies it only from a cluster named in --restore-from
 		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil || result.Agree {
 			return err
 		}
-		return fmt.Errorf("the clusters differ on %d keys", result.DifferenceCount-result.RepairedCount)
+		if count := result.DifferenceCount - result.RepairedCount; count > 0 {
+			return fmt.Errorf("the clusters differ on %d keys", count)
+		}
+		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
 	})
 	return command
 }
@@ -73,6 +76,9 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 	}
 	fmt.Fprintf(&text, "Compared %d shards: %s objects in a, %s in b.\n", result.ShardCount,
 		humanize.Comma(result.Objects[topology.ClusterA]), humanize.Comma(result.Objects[topology.ClusterB]))
+	if result.UnshippedShardCount > 0 {
+		fmt.Fprintf(&text, "%d shards have not shipped all earlier changes.\n", result.UnshippedShardCount)
+	}
 	if result.RepairedCount > 0 {
 		fmt.Fprintf(&text, "Repaired %s keys.\n", humanize.Comma(result.RepairedCount))
 	}

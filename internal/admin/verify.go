@@ -47,6 +47,9 @@ type VerifyResult struct {
 	DifferenceCount int64                   `json:"difference_count"`
 	RepairedCount   int64                   `json:"repaired_count"`
 	Differences     []Difference            `json:"differences"` // At most MaxListedDifferences.
+	// UnshippedShardCount counts the shards of both clusters that had not shipped their earlier changes
+	// within ShippingTimeout. Differences omits such a change if a later write has replaced it.
+	UnshippedShardCount int `json:"unshipped_shard_count"`
 }
 
 // Difference describes one key on which the clusters disagree.
@@ -86,7 +89,8 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	slices.SortFunc(v.result.Differences, func(x, y Difference) int {
 		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
 	})
-	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount
+	v.result.UnshippedShardCount = shipped.countUnshippedShards(started)
+	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount && v.result.UnshippedShardCount == 0
 	return &v.result, nil
 }
 
@@ -103,23 +107,23 @@ func (c *Client) waitForShipping(ctx context.Context, timeout time.Duration) (st
 		} else {
 			started, shipped = cmp.Or(started, taken), taken
 		}
-		if started != nil && (shipped.hasShipped(started) || time.Since(started.takenAt) >= timeout) {
+		if started != nil && (shipped.countUnshippedShards(started) == 0 || time.Since(started.takenAt) >= timeout) {
 			return started, shipped, nil
 		}
 	}
 	return nil, nil, err
 }
 
-// hasShipped reports whether every version that was issued before earlier has been shipped.
-func (s *snapshot) hasShipped(earlier *snapshot) bool {
+// countUnshippedShards returns how many shards of both clusters have yet to ship a version that they issued before earlier.
+func (s *snapshot) countUnshippedShards(earlier *snapshot) (count int) {
 	for cluster, shards := range earlier.shards {
 		for id, state := range shards {
 			if state.Status.Version.After(s.shards[cluster][id].Status.Shipped) {
-				return false
+				count++
 			}
 		}
 	}
-	return true
+	return count
 }
 
 // verification is the state of one Verify.

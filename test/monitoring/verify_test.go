@@ -88,3 +88,25 @@ func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {
 		t.Errorf("key0 on cluster a is %+v, expected the repaired tag", inspection.Clusters[clusterA])
 	}
 }
+
+// A later write to a key must not hide that an earlier one never reached the other cluster.
+func TestVerifyFailsWhileAnUnshippedKeyIsRewritten(t *testing.T) {
+	f := startFixture(t)
+	f.CutLink()
+	f.uploadObjects(clusterA, 1, "unshipped")
+
+	var output string
+	exitError := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = f.TryCommand("verify", "--wait=1s")
+		exitError <- err
+	}()
+	for len(exitError) == 0 {
+		f.uploadObjects(clusterA, 1, "rewritten")
+	}
+	if <-exitError == nil {
+		t.Error("verify succeeded although cluster b has no version of key0")
+	}
+	f.requireContains(output, "1 shards have not shipped")
+}

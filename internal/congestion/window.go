@@ -95,6 +95,22 @@ func (w *Window) Acquire(ctx context.Context, priority Priority, byteCount int64
 	return ctx.Err()
 }
 
+// AcquireTimed is Acquire at normal priority for one operation, whose result the caller
+// passes to release. The time until then counts as a round trip if the operation succeeded.
+func (w *Window) AcquireTimed(ctx context.Context, byteCount int64) (release func(error), err error) {
+	if err := w.Acquire(ctx, PriorityNormal, byteCount); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	return func(err error) {
+		if err != nil {
+			w.Release(byteCount)
+		} else {
+			w.releaseWithRoundTrip(byteCount, time.Since(start))
+		}
+	}, nil
+}
+
 // Release returns bytes whose round trip says nothing about the queue.
 func (w *Window) Release(byteCount int64) {
 	w.mutex.Lock()
@@ -103,10 +119,10 @@ func (w *Window) Release(byteCount int64) {
 	w.admitWaitersLocked()
 }
 
-// ReleaseWithRoundTrip returns bytes that the resource took roundTrip to serve.
+// releaseWithRoundTrip returns bytes that the resource took roundTrip to serve.
 // The sample counts by their share of the bytes in flight. It never raises the
 // base: windows that share a disk would each take the others' queue for it.
-func (w *Window) ReleaseWithRoundTrip(byteCount int64, roundTrip time.Duration) {
+func (w *Window) releaseWithRoundTrip(byteCount int64, roundTrip time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.resizeLocked(roundTrip, float64(byteCount)/float64(w.inFlight))

@@ -84,7 +84,7 @@ func TestSmallestWindowPausesOnlyAboveTarget(t *testing.T) {
 			time.Minute:                      time.Second,
 		} {
 			start := time.Now()
-			window.ReleaseWithRoundTrip(minWindowSize, roundTrip)
+			window.releaseWithRoundTrip(minWindowSize, roundTrip)
 			if err := window.Acquire(t.Context(), PriorityNormal, minWindowSize); err != nil || time.Since(start) != expectedPause {
 				t.Errorf("after a round trip of %v, Acquire returned %v in %v, expected a pause of %v", roundTrip, err, time.Since(start), expectedPause)
 			}
@@ -132,7 +132,7 @@ func TestWindowsShareDiskWithShortQueue(t *testing.T) {
 			for range writersPerWindow {
 				writers.Go(func() {
 					for ctx.Err() == nil && window.Acquire(ctx, PriorityNormal, writeSize) == nil {
-						window.ReleaseWithRoundTrip(writeSize, disk.writeBytes(writeSize))
+						window.releaseWithRoundTrip(writeSize, disk.writeBytes(writeSize))
 					}
 				})
 			}

@@ -47,15 +47,11 @@ func (w *worker) proposeContent(ctx context.Context, data []byte) (any, error) {
 	if w.options.GetConfiguration().GetPrimary() == w.cluster {
 		window = w.commitWindows.onPrimary
 	}
-	if err := window.Acquire(ctx, congestion.PriorityNormal, int64(len(data))); err != nil {
-		return nil, err
-	}
-	start := time.Now()
-	result, err := w.propose(ctx, data)
+	release, err := window.AcquireTimed(ctx, int64(len(data)))
 	if err != nil {
-		window.Release(int64(len(data)))
 		return nil, err
 	}
-	window.ReleaseWithRoundTrip(int64(len(data)), time.Since(start))
-	return result, nil
+	result, err := w.propose(ctx, data)
+	release(err)
+	return result, err
 }

@@ -58,17 +58,13 @@ func (q *uploadQueue) submitProposal(request Request) {
 	go func() {
 		ctx, cancel := context.WithTimeout(request.call.GetContext(), uploadQueueTimeout)
 		defer cancel()
-		if q.window.Acquire(ctx, congestion.PriorityNormal, size) != nil {
+		release, err := q.window.AcquireTimed(ctx, size)
+		if err != nil {
 			finishProposal(nil, ErrOverloaded)
 			return
 		}
-		start := time.Now()
 		request.Group.Propose(request.Payload, func(result any, err error) {
-			if err != nil {
-				q.window.Release(size)
-			} else {
-				q.window.ReleaseWithRoundTrip(size, time.Since(start))
-			}
+			release(err)
 			finishProposal(result, err)
 		})
 	}()

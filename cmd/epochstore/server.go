@@ -66,6 +66,10 @@ func runNode(ctx context.Context, options node.Options) error {
 		os.Exit(1)
 	}
 	running, err := node.Start(options)
+	if errors.Is(err, control.ErrRetired) { // A service manager would restart the node after a failure.
+		options.Logger.Warn("not starting", "reason", err)
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func (f *File) FindNode(id topology.NodeID) (Node, error) {
 func (f *File) GetEndpoints(cluster topology.Site) []string {
 	var endpoints []string
 	for _, node := range f.Nodes {
-		if node.Name.GetSite() == cluster && !hasSuccessor(f.Nodes, node.Name) {
+		if node.Name.GetSite() == cluster && !f.HasSuccessor(node.Name) {
 			endpoints = append(endpoints, f.GetS3Scheme()+"://"+node.S3Address)
 		}
 	}
@@ -177,6 +177,7 @@ func (f *File) GetUnusedID(site topology.Site) topology.NodeID {
 	return topology.NewNodeID(site, index)
 }
 
-func hasSuccessor(nodes []Node, id topology.NodeID) bool {
-	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Predecessor == id })
+// HasSuccessor reports whether another node has taken over the addresses of node id.
+func (f *File) HasSuccessor(id topology.NodeID) bool {
+	return slices.ContainsFunc(f.Nodes, func(node Node) bool { return node.Predecessor == id })
 }

@@ -49,16 +49,16 @@ func (f *File) Validate() error {
 	case (f.S3.CertificateFile == "") != (f.S3.KeyFile == ""):
 		return errors.New("s3.certificate_file and s3.key_file must be set together")
 	}
-	if err := validateNodes(f.Nodes); err != nil {
+	if err := f.validateNodes(); err != nil {
 		return err
 	}
 	return validateSites(f.GetInitialNodes())
 }
 
-func validateNodes(nodes []Node) error {
+func (f *File) validateNodes() error {
 	names := map[topology.NodeID]bool{}
 	settingByAddress := map[string]string{}
-	for index, node := range nodes {
+	for index, node := range f.Nodes {
 		switch {
 		case node.Name.GetSite() < topology.ClusterA || node.Name.GetSite() > topology.Witness:
 			return fmt.Errorf("[[node]] number %d needs a name such as a0, b12 or witness0", index+1)
@@ -68,7 +68,7 @@ func validateNodes(nodes []Node) error {
 			return fmt.Errorf("failure_domain of node %s is missing", node.Name)
 		}
 		names[node.Name] = true
-		if hasSuccessor(nodes, node.Name) {
+		if f.HasSuccessor(node.Name) {
 			continue
 		}
 

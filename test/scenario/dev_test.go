@@ -21,6 +21,8 @@ import (
 	"github.com/epochstore/epochstore/internal/testcluster"
 )
 
+const loadEnvironment = `eval "$(epochstore dev env --dir "$D")"; `
+
 // shell runs command lines as a user types them, with $D set to a directory whose name needs quoting.
 type shell struct {
 	t         *testing.T
@@ -104,18 +106,21 @@ func (s shell) countProcesses() int {
 	return strings.Count(s.runLine("ps -A -ww -o args="), s.directory)
 }
 
-func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
-	s := newShell(t)
-	s.requireFailure(`epochstore dev up --dir "$D" --nodes 2 --detach`, "node count is 2")
-	// The reservation keeps other tests off the cluster's ports between dev down and the second dev up.
-	reservation, err := devcluster.ReserveFreePorts(4)
+// reserveBasePort keeps other tests off a cluster's ports between dev down and the next dev up.
+func reserveBasePort(t *testing.T, nodeCount int) string {
+	reservation, err := devcluster.ReserveFreePorts(nodeCount + 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = reservation.Close() })
-	basePort := reservation.Addr().(*net.TCPAddr).Port + 1
+	return strconv.Itoa(reservation.Addr().(*net.TCPAddr).Port + 1)
+}
+
+func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
+	s := newShell(t)
+	s.requireFailure(`epochstore dev up --dir "$D" --nodes 2 --detach`, "node count is 2")
 	s.stopClusterAtExit()
-	s.runLine(`epochstore dev up --dir "$D" --nodes 3 --https --manual-failover --detach --base-port ` + strconv.Itoa(basePort))
+	s.runLine(`epochstore dev up --dir "$D" --nodes 3 --https --manual-failover --detach --base-port ` + reserveBasePort(t, 3))
 	if count := s.countProcesses(); count != 8 {
 		t.Errorf("%d processes run, expected 6 nodes, the witness and the supervisor", count)
 	}
@@ -124,7 +129,6 @@ func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
 	s.requireFailure(`epochstore dev fault --dir "$D" stop-cluster c`, `site "c"`)
 	s.requireFailure(`epochstore dev fault --dir "$D" no-such-fault`, "unknown command")
 
-	const loadEnvironment = `eval "$(epochstore dev env --dir "$D")"; `
 	file, err := config.Load(s.runLine(loadEnvironment + `printf %s "$EPOCHSTORE_CONFIG"`))
 	if err != nil {
 		t.Fatal(err)
@@ -155,6 +159,24 @@ func TestDevCommandsRunFailoverAndKeepData(t *testing.T) {
 	if err != nil || time.Since(stored.LastModified) < 600*time.Second {
 		t.Errorf("after a restart, the object has Last-Modified %v and error %v; expected the clock of b", stored.LastModified, err)
 	}
+}
+
+func TestDevClusterRestartsAfterMembershipChanges(t *testing.T) {
+	s := newShell(t)
+	s.stopClusterAtExit()
+	s.runLine(`epochstore dev up --dir "$D" --nodes 4 --shards 1 --detach --base-port ` + reserveBasePort(t, 4))
+	s.runLine(loadEnvironment + `epochstore node remove a3
+		epochstore dev fault --dir "$D" kill-node b 3
+		epochstore node create --succeed b3
+		epochstore dev fault --dir "$D" start-node b 4
+		epochstore node replace b3 b4
+		epochstore dev down --dir "$D"`)
+
+	// Any other exit status would make a service manager restart the node without end.
+	if output := s.runLine(loadEnvironment + `epochstore server --node a3`); !strings.Contains(output, "was removed") {
+		t.Errorf("the removed node printed %q, expected the reason for its exit", output)
+	}
+	s.runLine(`epochstore dev up --dir "$D" --detach; ` + loadEnvironment + `epochstore verify`)
 }
 
 func TestNoProcessOutlivesSupervisor(t *testing.T) {

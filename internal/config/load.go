@@ -79,7 +79,12 @@ func (f *File) Save() error {
 		return err
 	}
 	temporaryPath := f.Path + ".tmp"
-	if err := os.WriteFile(temporaryPath, text, 0o600); err != nil {
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, f.Path)

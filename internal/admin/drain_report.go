@@ -50,6 +50,9 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*Drain
 		return nil, fmt.Errorf("epoch %d was never activated; the current epoch is %d", epoch, taken.deployment.Epoch)
 	}
 	owner := topology.GetOwner(epoch)
+	if records[index].State == control.EpochAbandoned {
+		return nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
+	}
 	if err := taken.requireAllShards(owner); err != nil {
 		return nil, err
 	}

@@ -60,6 +60,7 @@ func TestRebuildADestroyedPrimary(t *testing.T) {
 	if output := cluster.RunCommand(rebuild...); !strings.Contains(output, "Abandoned epochs: [1]") {
 		t.Fatalf("rebuild printed %q", output)
 	}
+	expectRefusal(t, cluster, "abandoned", "drain-report", "1")
 	cluster.RunCommand("switchover", "--to", "a")
 	load.finish()
 	checkRebuiltHistory(cluster, load.Driver)

@@ -60,7 +60,7 @@ func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Sit
 			ageByEpoch[oldest.Version.Epoch] = max(ageByEpoch[oldest.Version.Epoch], state.BacklogAgeSeconds)
 		}
 	}
-	status.ShippedThroughEpoch = new(getLastEndedEpoch(shipped))
+	status.ShippedThroughEpoch = new(shipped.GetLastEndedEpoch())
 
 	epochs := slices.Sorted(maps.Keys(current.accounts))
 	status.Backlog = measureBacklog(earlier, current, epochs...)
@@ -74,14 +74,6 @@ func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Sit
 			status.BacklogByEpoch = append(status.BacklogByEpoch, entry)
 		}
 	}
-}
-
-// getLastEndedEpoch returns the highest epoch whose end is at or below version.
-func getLastEndedEpoch(version object.Version) object.Epoch {
-	if version.Epoch == 0 || version == version.Epoch.GetEndVersion() {
-		return version.Epoch
-	}
-	return version.Epoch - 1
 }
 
 // measureBacklog sums the given epochs, and derives rates from the change since earlier.

@@ -24,8 +24,8 @@ const (
 	DifferenceConflicting DifferenceKind = "conflicting"
 )
 
-// horizon holds two versions of one cluster's shard, both read before any record.
-type horizon struct {
+// versionBounds holds two versions of one cluster's shard, both read before any record.
+type versionBounds struct {
 	started object.Version // The last version issued before the verification began.
 	shipped object.Version
 }
@@ -41,10 +41,10 @@ type verdict struct {
 	isNewer   [2]bool // Whether each cluster has a register that the other lacks.
 }
 
-// judge compares two records that were read at different times while writes
+// classifyDifference compares two records that were read at different times while writes
 // continue. A register differs only if the higher version predates the
 // verification: a later one may simply not have existed at the earlier read.
-func (p recordPair) judge(horizons map[topology.Site]horizon) verdict {
+func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) verdict {
 	var result verdict
 	if !p[0].IsVisible && !p[1].IsVisible {
 		return result
@@ -58,7 +58,7 @@ func (p recordPair) judge(horizons map[topology.Site]horizon) verdict {
 			newer = 1
 		}
 		higher := p[newer].Versions[index]
-		issuer := horizons[topology.GetOwner(higher.Epoch)]
+		issuer := bounds[topology.GetOwner(higher.Epoch)]
 		switch {
 		case higher == p[1-newer].Versions[index]:
 			result.kind = DifferenceConflicting

@@ -77,9 +77,9 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(verifyConcurrency)
 	for id := range topology.ShardID(v.result.ShardCount) {
-		comparison := &shardComparison{verification: v, id: id, horizons: map[topology.Site]horizon{}}
+		comparison := &shardComparison{verification: v, id: id, bounds: map[topology.Site]versionBounds{}}
 		for _, cluster := range topology.Clusters {
-			comparison.horizons[cluster] = horizon{started.shards[cluster][id].Status.Version, shipped.shards[cluster][id].Status.Shipped}
+			comparison.bounds[cluster] = versionBounds{started.shards[cluster][id].Status.Version, shipped.shards[cluster][id].Status.Shipped}
 		}
 		group.Go(func() error { return comparison.compareShard(ctx) })
 	}
@@ -138,8 +138,8 @@ type verification struct {
 
 type shardComparison struct {
 	*verification
-	id       topology.ShardID
-	horizons map[topology.Site]horizon
+	id     topology.ShardID
+	bounds map[topology.Site]versionBounds
 }
 
 func (s *shardComparison) compareShard(ctx context.Context) error {
@@ -189,11 +189,11 @@ func (s *shardComparison) digestCommonRange(ctx context.Context, from object.Key
 // of the two clusters, an object can be deleted and its tombstone collected,
 // which looks like a lost record; the second reading then finds it in neither.
 func (s *shardComparison) comparePartitions(ctx context.Context, request listRequest) error {
-	suspects, err := s.findDifferences(ctx, request)
+	candidates, err := s.findDifferences(ctx, request)
 	if err != nil {
 		return err
 	}
-	confirmed, err := s.recheckDifferences(ctx, request.Range, suspects)
+	confirmed, err := s.recheckDifferences(ctx, request.Range, candidates)
 	if err != nil {
 		return err
 	}
@@ -226,7 +226,7 @@ func (s *shardComparison) findDifferences(ctx context.Context, request listReque
 			pairs[summary.Key] = pair
 		}
 	}
-	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.judge(s.horizons).kind == "" })
+	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.classifyDifference(s.bounds).kind == "" })
 	return pairs, nil
 }
 
@@ -247,9 +247,9 @@ func (s *shardComparison) recheckDifferences(ctx context.Context, keys keyRange,
 // repairDifferences ships the diverged records and returns the keys that still differ.
 func (s *shardComparison) repairDifferences(ctx context.Context, keys keyRange, pairs map[object.Key]recordPair) (map[object.Key]recordPair, error) {
 	for key, pair := range pairs {
-		judged := pair.judge(s.horizons)
+		classified := pair.classifyDifference(s.bounds)
 		for index, source := range topology.Clusters {
-			if !judged.isNewer[index] || judged.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
+			if !classified.isNewer[index] || classified.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
 				continue
 			}
 			if _, err := callShard[struct{}](ctx, s.client, shardAddress{source, s.id}, methodRepairKey, key); err != nil {
@@ -268,12 +268,12 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 		s.result.RepairedCount++
 	}
 	if len(s.result.Differences) < MaxListedDifferences {
-		judged := pair.judge(s.horizons)
+		classified := pair.classifyDifference(s.bounds)
 		s.result.Differences = append(s.result.Differences, Difference{
 			Bucket:     s.deployment.getBucketName(key.Bucket),
 			Key:        key.Name,
-			Kind:       judged.kind,
-			Registers:  listRegisterNames(judged.registers),
+			Kind:       classified.kind,
+			Registers:  listRegisterNames(classified.registers),
 			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].describe(), topology.ClusterB: pair[1].describe()},
 			IsRepaired: isRepaired,
 		})

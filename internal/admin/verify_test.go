@@ -28,8 +28,8 @@ func newRecord(version object.Version) *object.Record {
 	return record
 }
 
-func TestJudge(t *testing.T) {
-	horizons := map[topology.Site]horizon{
+func TestClassifyDifference(t *testing.T) {
+	bounds := map[topology.Site]versionBounds{
 		topology.ClusterA: {started: newVersion(2, 0), shipped: newVersion(1, 10)},
 		topology.ClusterB: {started: newVersion(2, 20), shipped: newVersion(2, 15)},
 	}
@@ -66,7 +66,7 @@ func TestJudge(t *testing.T) {
 				pair[index] = new(recordHasher).summarizeRecord(object.Key{Name: "key"}, record)
 			}
 		}
-		if actual := pair.judge(horizons); actual != test.expected {
+		if actual := pair.classifyDifference(bounds); actual != test.expected {
 			t.Errorf("%s: verdict is %+v, expected %+v", name, actual, test.expected)
 		}
 	}

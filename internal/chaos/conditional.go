@@ -51,7 +51,7 @@ func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) 
 	}
 	switch response.Header.StatusCode() {
 	case http.StatusOK:
-		current.expected, _ = strconv.ParseUint(string(response.Body), 10, 64) // Garbage gives a value that the check rejects.
+		current.expected, _ = strconv.ParseUint(string(response.Body), 10, 64) // A malformed body gives a value that the check rejects.
 		request.Headers = []s3client.Header{{Name: "if-match", Value: string(response.Header.Peek("ETag"))}}
 	case http.StatusNotFound:
 		request.Headers = []s3client.Header{{Name: "if-none-match", Value: "*"}}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -134,7 +135,7 @@ func CheckReplicated(status *admin.Status) error {
 			return fmt.Errorf("node %s has not left yet", node.ID)
 		}
 	}
-	if expected := len(topology.Clusters) * 3 * status.ShardCount; replicaCount < expected {
+	if expected := len(topology.Clusters) * placement.ReplicaCount * status.ShardCount; replicaCount < expected {
 		return fmt.Errorf("the nodes host %d replicas, expected %d", replicaCount, expected)
 	}
 	return nil

@@ -81,7 +81,7 @@ func (l *load) close() {
 	}
 }
 
-// getBodySize mixes small bodies with some that are too large to ride with an
+// getBodySize mixes small bodies with some that are too large to be attached to an
 // offer and a few that span chunks.
 func getBodySize(write history.Value) int {
 	random := rand.New(rand.NewPCG(uint64(write), 0))

@@ -142,8 +142,8 @@ func (c *keyChecker) matchRevealedCommits() {
 		if clear(visited); !revealed.isRevealed || assign(revealed) {
 			continue
 		}
-		if culprit := slices.IndexFunc(c.refused, revealed.canBe); culprit >= 0 {
-			c.addViolation(RuleProvenance, "version %v in %v can come only from a refused write, such as %v", revealed.version, revealed.operation, c.refused[culprit])
+		if refusedIndex := slices.IndexFunc(c.refused, revealed.canBe); refusedIndex >= 0 {
+			c.addViolation(RuleProvenance, "version %v in %v can come only from a refused write, such as %v", revealed.version, revealed.operation, c.refused[refusedIndex])
 		} else {
 			c.addViolation(RuleProvenance, "no write accounts for version %v in %v", revealed.version, revealed.operation)
 		}

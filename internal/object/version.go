@@ -47,6 +47,14 @@ func (v Version) GetPrevious() Version {
 	return Version{}
 }
 
+// GetLastEndedEpoch returns the highest epoch whose end is at or below v, or zero if there is none.
+func (v Version) GetLastEndedEpoch() Epoch {
+	if v.Epoch == 0 || v == v.Epoch.GetEndVersion() {
+		return v.Epoch
+	}
+	return v.Epoch - 1
+}
+
 // MaxVersion returns the higher of x and y.
 func MaxVersion(x, y Version) Version {
 	if y.After(x) {

@@ -21,7 +21,6 @@ const (
 	BucketAlreadyExists               Code = "BucketAlreadyExists"
 	BucketAlreadyOwnedByYou           Code = "BucketAlreadyOwnedByYou"
 	BucketNotEmpty                    Code = "BucketNotEmpty"
-	ConditionalRequestConflict        Code = "ConditionalRequestConflict"
 	ContentSHA256Mismatch             Code = "XAmzContentSHA256Mismatch"
 	EntityTooLarge                    Code = "EntityTooLarge"
 	EntityTooSmall                    Code = "EntityTooSmall"
@@ -76,7 +75,7 @@ func (c Code) GetStatus() int {
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
-	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, ConditionalRequestConflict, OperationAborted:
+	case BucketAlreadyExists, BucketAlreadyOwnedByYou, BucketNotEmpty, OperationAborted:
 		return http.StatusConflict
 	case MissingContentLength:
 		return http.StatusLengthRequired

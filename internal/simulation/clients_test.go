@@ -64,7 +64,7 @@ func (d *deployment) dialS3(ctx context.Context, address string) (net.Conn, erro
 	return d.network.GetHost(transport.Operator).DialAddress(ctx, id, address)
 }
 
-// drawBodySize mixes small bodies with some that are too large to ride with an
+// drawBodySize mixes small bodies with some that are too large to be attached to an
 // offer and a few that span chunks.
 func drawBodySize(write history.Value) int {
 	random := rand.New(rand.NewPCG(uint64(write), 0))

@@ -112,6 +112,21 @@ func (c *Cluster) finishTest() {
 	}
 }
 
+// NewContext returns a context that ends after Timeout.
+func (c *Cluster) NewContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// RequireNoError ends the test if err is not nil.
+func (c *Cluster) RequireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
 // TryCommand runs epochstore with arguments against the cluster and returns its standard output.
 // The error includes its standard error.
 func (c *Cluster) TryCommand(arguments ...string) (string, error) {

@@ -61,6 +61,9 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	return reply, err
 }
 
+// isDiskFull reports whether the disk of this node, or of another live voter of the shard, is full.
+func (w *worker) isDiskFull() bool { return w.options.IsDiskFull() || w.group.GetStatus().IsDiskFull }
+
 // receiveOffers answers a batch of offers. Those that would change nothing are
 // answered from the index, and cost no log write.
 func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, error) {
@@ -73,7 +76,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		return nil, err
 	}
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
-	epoch, isDiskFull := w.shard.GetEpoch(), w.options.IsDiskFull()
+	epoch, isDiskFull := w.shard.GetEpoch(), w.isDiskFull()
 	if len(merge.Offers) > 0 && topology.GetOwner(epoch) == w.cluster { // A primary receives only drains.
 		if err := w.pacer.wait(ctx, float64(len(merge.Offers))+float64(len(data))*costOfByte); err != nil {
 			return nil, err
@@ -156,7 +159,7 @@ func (w *worker) stageChunk(ctx context.Context, payload []byte) ([]byte, error)
 		return nil, err
 	case object.ComputeCRC(data) != chunk.CRC:
 		return nil, fmt.Errorf("chunk %d of blob %x does not match its checksum", chunk.Index, chunk.Blob)
-	case w.options.IsDiskFull():
+	case w.isDiskFull():
 		return nil, errDiskFull
 	}
 	if err := w.pacer.wait(ctx, float64(len(data))*costOfByte); err != nil {

@@ -21,6 +21,10 @@ func TestNodeWithCorruptIndexRecoversFromPeers(t *testing.T) {
 // A damaged manifest has the same effect: Pebble reads the part before the damage, which names tables that it has since deleted.
 func TestNodeWithMissingIndexFilesRecoversFromPeers(t *testing.T) { checkIndexRecovery(t, os.Remove) }
 
+func TestNodeWithTruncatedIndexFilesRecoversFromPeers(t *testing.T) {
+	checkIndexRecovery(t, func(path string) error { return os.Truncate(path, 100) })
+}
+
 // checkIndexRecovery calls damageTable with the path of each sstable of a stopped node.
 func checkIndexRecovery(t *testing.T, damageTable func(path string) error) {
 	const bodySize = smallSegmentSize / 8

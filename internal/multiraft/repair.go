@@ -17,7 +17,7 @@ func (h *Host) fetchBody(ctx context.Context, tableID uint32, request []byte, ac
 		if peer == h.options.Node {
 			continue
 		}
-		body, err := h.callBulk(ctx, group.id, peer, methodFetchBody, appendUvarints(nil, uint64(tableID)), request)
+		body, err := h.fetchGroupData(ctx, group.id, peer, methodFetchBody, appendUvarints(nil, uint64(tableID)), request)
 		if err == nil && accept(body) {
 			return
 		}

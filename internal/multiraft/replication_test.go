@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/topology"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestConcurrentProposalsShareEntries(t *testing.T) {

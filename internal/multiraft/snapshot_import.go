@@ -49,8 +49,8 @@ func (r *replica) startSnapshotImport(source topology.NodeID) {
 	})
 }
 
-// callBulk requests data of group. The control group's is small, and takes the one lane that the witness relays across a cut.
-func (h *Host) callBulk(ctx context.Context, group GroupID, to topology.NodeID, method transport.Method, parts ...[]byte) ([]byte, error) {
+// fetchGroupData requests data of group. The control group's is small, and takes the one lane that the witness relays across a cut.
+func (h *Host) fetchGroupData(ctx context.Context, group GroupID, to topology.NodeID, method transport.Method, parts ...[]byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, bulkCallTimeout)
 	defer cancel()
 	lane := transport.LaneBulk
@@ -63,12 +63,12 @@ func (h *Host) callBulk(ctx context.Context, group GroupID, to topology.NodeID, 
 // importSnapshot runs on a goroutine of its own and uses only the replica's immutable fields.
 func (r *replica) importSnapshot(source topology.NodeID) error {
 	host, startTime := r.group.host, time.Now()
-	sessionID, err := host.callBulk(r.ctx, r.group.id, source, methodOpenExport, appendUvarints(nil, uint64(r.group.id)))
+	sessionID, err := host.fetchGroupData(r.ctx, r.group.id, source, methodOpenExport, appendUvarints(nil, uint64(r.group.id)))
 	if err != nil {
 		return err
 	}
 	imported, err := r.group.table.Import(r.ctx, func(ctx context.Context, request []byte) ([]byte, error) {
-		return host.callBulk(ctx, r.group.id, source, methodReadExport, sessionID, request)
+		return host.fetchGroupData(ctx, r.group.id, source, methodReadExport, sessionID, request)
 	})
 	if err != nil {
 		return err

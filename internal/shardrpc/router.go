@@ -24,6 +24,10 @@ const (
 	// them: one for each replica.
 	immediateAttempts = 3
 	retryDelay        = 25 * time.Millisecond
+	// probeDelay is how long an attempt waits before it probes the other replicas. An
+	// election takes longer. With a short delay, every node probes every shard whenever
+	// requests queue, which adds more packets than the requests (journal/switchover.md).
+	probeDelay = 400 * time.Millisecond
 )
 
 var errLeaderChanged = errors.New("another replica became the leader")
@@ -170,7 +174,9 @@ func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, 
 			if r.getLeader(route) != call.node {
 				return nil, errLeaderChanged
 			}
-			r.probeLeader(route, call.node, current)
+			if time.Duration(tickCount)*tickInterval >= probeDelay {
+				r.probeLeader(route, call.node, current)
+			}
 		}
 	}
 }

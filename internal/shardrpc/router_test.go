@@ -26,6 +26,7 @@ type scriptedShard struct {
 	router       *Router
 	leader       atomic.Uint32
 	requestCount atomic.Int32 // That reached a leader.
+	probeCount   atomic.Int32
 }
 
 func startScriptedShard(t *testing.T, leader topology.NodeID, serve func(node topology.NodeID, request *transport.Request)) *scriptedShard {
@@ -42,6 +43,7 @@ func startScriptedShard(t *testing.T, leader topology.NodeID, serve func(node to
 			serve(node, request)
 		})
 		endpoint.Handle(methodFindLeader, func(request *transport.Request) {
+			s.probeCount.Add(1)
 			if s.leader.Load() == uint32(node) {
 				endpoint.Send(request.From, transport.LaneRequest, methodAnnounceLeader, request.Payload)
 			}
@@ -86,6 +88,17 @@ func TestRouterDoesNotRepeatSlowRequest(t *testing.T) {
 		})
 		if _, err := shard.call(t); err != nil || shard.requestCount.Load() != 1 {
 			t.Fatalf("the leader got %d requests and the error is %v, expected one successful request", shard.requestCount.Load(), err)
+		}
+	})
+}
+
+func TestRouterDoesNotProbeDuringShortQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {
+			time.AfterFunc(300*time.Millisecond, func() { request.Reply() })
+		})
+		if _, err := shard.call(t); err != nil || shard.probeCount.Load() != 0 {
+			t.Fatalf("the router sent %d probes and the error is %v, expected a success without probes", shard.probeCount.Load(), err)
 		}
 	})
 }

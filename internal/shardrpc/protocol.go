@@ -25,6 +25,7 @@ const (
 	methodReadChunk
 	methodReadUpload
 	methodList
+	methodConnectToStandby
 )
 
 // codeNotLeader is the code of a refusal whose message is the name of the

@@ -50,6 +50,7 @@ func NewRouter(t *transport.Transport, getConfiguration func() *control.Configur
 		r.routes[cluster] = newRoutes(cluster, getConfiguration().ShardCount)
 	}
 	t.Handle(methodAnnounceLeader, r.handleAnnouncement)
+	transport.HandleJSON(t, methodConnectToStandby, transport.AccessOperator, r.handleConnectToStandby)
 	return r
 }
 

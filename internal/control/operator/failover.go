@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/wait"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	// bootTimeout is how long the cluster to promote may take to elect its shard leaders.
 	bootTimeout = 10 * time.Second
-	// A switchover holds requests for about the replication lag. It starts at once
+	// A switchover holds writes for about the replication lag. It starts at once
 	// below targetSwitchoverLag. A long link sets a higher floor, so it also starts
 	// below maxSwitchoverLag once steadySampleCount samples show no further fall.
 	targetSwitchoverLag = 400 * time.Millisecond
@@ -143,7 +144,8 @@ func (o *Operator) Switchover(ctx context.Context, cluster topology.Site) (*cont
 	return configuration, err
 }
 
-// prepareSwitchover waits until both clusters are complete and the primary's backlog is small.
+// prepareSwitchover waits until both clusters are complete, every node is connected
+// to the standby's shards, and the primary's backlog is small.
 func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control.Configuration) error {
 	primary, shardCount := configuration.GetPrimary(), configuration.ShardCount
 	if configuration.Clusters[primary.GetPeer()].Rebuilding {
@@ -154,6 +156,10 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 			return fmt.Errorf("cluster %s serves %d of %d shards, and a switchover needs all of them", cluster, ledCount, shardCount)
 		}
 	}
+	// A node that fails to connect now does so at its first request.
+	control.CallNodes(configuration.ListNodeIDs(topology.Clusters[:]...), func(node topology.NodeID) error {
+		return shardrpc.ConnectToStandby(ctx, o.transport, node)
+	})
 	var trend lagTrend
 	for {
 		start := time.Now()

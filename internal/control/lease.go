@@ -70,19 +70,27 @@ func (s *leaseState) holdsLease(now time.Time) bool {
 	return s.leaseEpoch == s.configuration.Epoch && now.Before(s.expiresAt)
 }
 
-// admitsRequest reports whether a new request runs under the lease.
-func (s *leaseState) admitsRequest(now time.Time) bool { return s.isEligible && s.holdsLease(now) }
+// admitsWrite reports whether a new write runs under the lease.
+func (s *leaseState) admitsWrite(now time.Time) bool { return s.isEligible && s.holdsLease(now) }
+
+// admitsRead reports whether a new read runs under the lease. A pending switchover
+// stops writes at once, and the primary's reads only when the lease is voided or expires.
+func (s *leaseState) admitsRead(now time.Time) bool {
+	return (s.isEligible || s.isSwitchingOver() && s.site == s.configuration.GetPrimary()) && s.holdsLease(now)
+}
+
+func (s *leaseState) isSwitchingOver() bool { return s.hasData && s.configuration.IsSwitchingOver() }
 
 // expectsLease reports whether a request that is not admitted should wait.
 func (s *leaseState) expectsLease(now time.Time) bool {
-	return (s.isEligible || s.hasData && s.configuration.IsSwitchingOver()) && now.Before(s.waitUntil)
+	return (s.isEligible || s.isSwitchingOver()) && now.Before(s.waitUntil)
 }
 
 func (s *leaseState) getRole(now time.Time) RoleStatus {
 	c := s.configuration
 	status := RoleStatus{Role: RoleStandby, Cluster: s.site, Primary: c.GetPrimary(), Epoch: c.Epoch, Undrained: c.HasUndrainedEpoch()}
 	switch {
-	case s.admitsRequest(now):
+	case s.admitsRead(now):
 		status.Role, status.Cluster = RolePrimary, status.Primary
 	case s.site == status.Primary:
 		status.Role = RoleFenced
@@ -152,7 +160,7 @@ func (c *Client) IsPrimary() bool {
 	case state.configuration.Forwarding && !isOwner:
 		return state.hasData && now.Sub(state.epochSeenAt) < ForwardingPeriod/2
 	}
-	return state.admitsRequest(now)
+	return state.admitsWrite(now)
 }
 
 // AcquireWrite admits a write, or returns ErrNotPrimary. It waits out a short
@@ -163,7 +171,7 @@ func (c *Client) AcquireWrite(ctx context.Context) (object.Epoch, error) {
 		// Counting first makes a seal either wait for this write or be seen by it.
 		c.writesInFlight.Add(1)
 		state, now := c.lease.Load(), time.Now()
-		if state.admitsRequest(now) {
+		if state.admitsWrite(now) {
 			return state.leaseEpoch, nil
 		}
 		c.writesInFlight.Add(-1)
@@ -200,7 +208,7 @@ func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
 		if !state.hasData {
 			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", ErrNotPrimary)
 		}
-		if state.admitsRequest(now) || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
+		if state.admitsRead(now) || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
 			return state.getRole(now), nil
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -133,6 +134,41 @@ func TestSwitchoverHoldsAndForwardsWrites(t *testing.T) {
 			expectWithin(t, "the longest hold", stopWrites(), time.Second)
 			requireNoError(t, <-done)
 			expectRefusal(t, d.getNode(source, 0))
+		}
+	})
+}
+
+func TestPendingSwitchoverAdmitsReadsUntilTheNodeIsSealed(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		// The control leader needs 400 ms to learn that the shard of leaseHolder has drained.
+		d.network.SetDelay(leaseHolder, d.findControlLeader(), 400*time.Millisecond)
+		var submission sync.WaitGroup
+		defer submission.Wait()
+		submission.Go(func() {
+			if _, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonSwitchover}); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(200 * time.Millisecond)
+		node := d.getNode(a, 1)
+		noWait, cancel := context.WithCancel(t.Context())
+		cancel()
+		if epoch, err := node.AcquireWrite(noWait); err == nil {
+			t.Errorf("a write was admitted in epoch %d during the drain", epoch)
+		}
+		begun, err := node.BeginRead(noWait)
+		requireNoError(t, err)
+		if role := node.ConfirmRead(begun); role.Role != control.RolePrimary || role.Cluster != a {
+			t.Errorf("a read during the drain has the role %+v, expected primary on cluster a", role)
+		}
+
+		// The other nodes are now sealed, and the activation awaits the reply of leaseHolder.
+		time.Sleep(400 * time.Millisecond)
+		if role := node.ConfirmRead(begun); role.Role != control.RoleFenced || !node.GetConfiguration().IsSwitchingOver() {
+			t.Errorf("a read that outlived the seal has the role %+v, expected fenced before the activation", role)
+		}
+		if role, err := node.BeginRead(t.Context()); err != nil || role.Epoch != 2 || role.Cluster != b {
+			t.Errorf("a read after the seal has the role %+v and error %v, expected epoch 2 on cluster b", role, err)
 		}
 	})
 }

@@ -47,18 +47,16 @@ func (c *Coordinator) prepareTransition(ctx context.Context, observed observatio
 		}
 	})
 
-	pending := observed.configuration.Pending.Epoch
-	isSwitchover := observed.configuration.IsSwitchingOver()
-	leasesExpireAt := observed.pendingSince.Add(control.LeaseExpiry)
-	isSealed := isSwitchover && c.sealNodes(ctx, observed, leasesExpireAt)
-	if !isSealed && wait.Sleep(ctx, time.Until(leasesExpireAt)) != nil {
-		return nil
+	var command control.Command = control.ActivateEpoch{Epoch: observed.configuration.Pending.Epoch}
+	leasesEndAt := observed.pendingSince.Add(control.LeaseExpiry)
+	if observed.configuration.IsSwitchingOver() {
+		// The nodes are sealed last, so that they serve reads while the shards drain.
+		command = c.drainShards(ctx, observed)
+		if c.sealNodes(ctx, observed, leasesEndAt) {
+			leasesEndAt = time.Now()
+		}
 	}
-	if !isSwitchover {
-		return control.ActivateEpoch{Epoch: pending}
-	}
-	command := c.drainShards(ctx, observed)
-	if ctx.Err() != nil {
+	if wait.Sleep(ctx, time.Until(leasesEndAt)) != nil {
 		return nil
 	}
 	return command

@@ -166,10 +166,6 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if file.HasSuccessor(id) {
-				command.Printf("Node %s does not start, because its successor has its ports.\n", id)
-				return nil
-			}
 			go func() {
 				// The supervisor holds the other end of standard input.
 				_, _ = io.Copy(io.Discard, os.Stdin)

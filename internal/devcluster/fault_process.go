@@ -30,7 +30,7 @@ func (c *Cluster) StartCluster(site topology.Site) error {
 // KillNode kills node id with SIGKILL, if it is running, and waits for it to exit.
 func (c *Cluster) KillNode(id topology.NodeID) { c.killNodes([]topology.NodeID{id}) }
 
-// StartNode starts node id on its disk, unless it is running. It does not wait for it to boot.
+// StartNode starts node id on its disk, unless it is running or has a successor. It does not wait for it to boot.
 func (c *Cluster) StartNode(id topology.NodeID) error { return c.startNodes([]topology.NodeID{id}) }
 
 func (c *Cluster) killNodes(ids []topology.NodeID) {

@@ -71,7 +71,7 @@ func (p *process) requestKill() {
 	}
 }
 
-// startNodes starts, concurrently, those of ids that are not running.
+// startNodes starts, concurrently, those of ids that are not running and whose ports no successor has taken.
 func (c *Cluster) startNodes(ids []topology.NodeID) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -81,7 +81,7 @@ func (c *Cluster) startNodes(ids []topology.NodeID) error {
 	started := make([]*process, len(ids))
 	var group errgroup.Group
 	for index, id := range ids {
-		if current := c.processes[id]; current != nil && !current.hasExited() {
+		if current := c.processes[id]; current != nil && !current.hasExited() || c.file.HasSuccessor(id) {
 			continue
 		}
 		group.Go(func() error {

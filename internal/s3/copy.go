@@ -12,6 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/s3error"
 )
 
+var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")
+
 // copySource is the object that a copy reads, and the conditions on it.
 type copySource struct {
 	bucketName, key string
@@ -78,6 +80,9 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		if err != nil {
 			return gateway.WriteResult{}, err
 		}
+		if !options.replacesTags && len(record.Tags.Values) > 0 && !r.hasObjectPermission(r.bucket, record, tagPermission) {
+			return gateway.WriteResult{}, errSourceTagsDenied
+		}
 		if options.algorithm != nil && options.algorithm.Name != record.Content.Checksum.Algorithm {
 			return gateway.WriteResult{}, newNotImplementedError("Changing the checksum algorithm by copying an object onto itself")
 		}
@@ -97,7 +102,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	}
 	if !options.replacesTags {
 		if metadata.Tags = record.Tags.Values; len(metadata.Tags) > 0 && !canReadTags {
-			return gateway.WriteResult{}, s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")
+			return gateway.WriteResult{}, errSourceTagsDenied
 		}
 	}
 	algorithm := cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))

@@ -147,6 +147,19 @@ func checkGrants(c client) {
 	}
 }
 
+// A copy onto itself sets the ACL, so keeping the tags would let the copier grant itself access to them.
+func checkCopyOntoItselfHidesTags(c client) {
+	copier := issueKey(c.cluster, "create", "copier")
+	c.send("PUT", "?acl", "", "x-amz-grant-write", "id="+copier.ID).expectStatus(200)
+	c.putObject("key", "content", "x-amz-acl", "public-read", "x-amz-tagging", "label=private")
+	headers := []string{"x-amz-copy-source", c.bucket + "/key", "x-amz-metadata-directive", "REPLACE", "x-amz-grant-full-control", "id=" + copier.ID}
+	c = c.withUser(copier)
+	c.send("PUT", "key", "", headers...).expectError(403, "AccessDenied")
+	c.send("GET", "key?tagging", "").expectError(403, "AccessDenied")
+	c.send("PUT", "key", "", append(headers, "x-amz-tagging-directive", "REPLACE")...).expectStatus(200)
+	c.send("GET", "key?tagging", "").expectTexts("Value")
+}
+
 func checkKeyRotation(c client) {
 	first := issueKey(c.cluster, "create", "rotated")
 	c.putObject("key", "content", "x-amz-grant-read", "id="+first.ID)

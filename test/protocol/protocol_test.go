@@ -39,6 +39,7 @@ func TestProtocol(t *testing.T) {
 		{"DeleteBucketRace", checkDeleteBucketRace},
 		{"Permissions", checkPermissions},
 		{"Grants", checkGrants},
+		{"CopyOntoItselfHidesTags", checkCopyOntoItselfHidesTags},
 		{"KeyRotation", checkKeyRotation},
 	} {
 		t.Run(check.name, func(t *testing.T) { check.run(newClient(t, cluster)) })

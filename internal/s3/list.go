@@ -86,10 +86,8 @@ func (r *request) startObjectListing(root, startAfter string) (list listing, pag
 	if list, err = r.parseListing("max-keys", startAfter); err != nil {
 		return list, page, err
 	}
-	if list.Limit > 0 {
-		if page, err = r.server.gateway.ListObjects(r.server.ctx, r.bucket, list.ListQuery); err != nil {
-			return list, page, err
-		}
+	if page, err = r.server.gateway.ListObjects(r.server.ctx, r.bucket, list.ListQuery); err != nil {
+		return list, page, err
 	}
 	r.startXML(root).AddString("Name", r.bucketName)
 	list.addParameters("MaxKeys", page.IsTruncated)

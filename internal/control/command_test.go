@@ -33,7 +33,7 @@ type testState struct {
 
 func newTestState(t rapid.TB) *testState {
 	nodes := slices.Concat(newNodes(a, 0, 3), newNodes(b, 0, 3), newNodes(topology.Witness, 0, 1))
-	configuration, err := NewInitialConfiguration(InitialOptions{Nodes: nodes, RootKey: AccessKey{ID: "key", Secret: "secret"}})
+	configuration, err := NewInitialConfiguration(InitialOptions{Nodes: nodes, ShardCount: 6, RootKey: AccessKey{ID: "key", Secret: "secret"}})
 	if err != nil {
 		t.Fatal(err)
 	}

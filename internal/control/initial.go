@@ -19,15 +19,12 @@ const (
 	RootUserName = "root"
 	// DefaultRepairDelay outlasts a reboot, so that one does not move data.
 	DefaultRepairDelay = 5 * time.Minute
-
-	defaultShardsPerNode = 2
-	maxShardCount        = 4096
 )
 
 // InitialOptions describes a new deployment.
 type InitialOptions struct {
 	Nodes      []topology.Node // At least three in each cluster, and one witness.
-	ShardCount int             // Zero selects twice the node count of the larger cluster.
+	ShardCount int             // Positive. Package config chooses and checks it.
 	RootKey    AccessKey       // From GenerateAccessKey.
 	CreatedAt  time.Time
 
@@ -49,6 +46,7 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 		CatalogRevision: 1,
 		Epoch:           1,
 		Epochs:          []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
+		ShardCount:      options.ShardCount,
 		Clusters:        map[topology.Site]*Cluster{},
 		Buckets:         map[string]*Bucket{},
 		Users:           map[object.UserID]*User{root.ID: root},
@@ -64,11 +62,6 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 	}
 	if count := len(c.ListNodes(topology.Witness)); count != 1 {
 		return nil, fmt.Errorf("the deployment has %d witnesses, expected 1", count)
-	}
-	nodeCount := max(len(c.ListNodes(topology.ClusterA)), len(c.ListNodes(topology.ClusterB)))
-	c.ShardCount = cmp.Or(options.ShardCount, max(1, defaultShardsPerNode*nodeCount))
-	if c.ShardCount < 1 || c.ShardCount > maxShardCount {
-		return nil, fmt.Errorf("shard count %d is not between 1 and %d", c.ShardCount, maxShardCount)
 	}
 	for _, site := range topology.Clusters {
 		if err := c.placeCluster(site, 1); err != nil {

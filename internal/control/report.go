@@ -63,11 +63,7 @@ func (r ShardReports) GetShippedThrough(shardCount int) object.Epoch {
 	}
 	through := object.Epoch(math.MaxUint32)
 	for _, report := range r {
-		epoch := report.Shipped.Epoch
-		if epoch > 0 && report.Shipped != epoch.GetEndVersion() {
-			epoch--
-		}
-		through = min(through, epoch)
+		through = min(through, report.Shipped.GetLastEndedEpoch())
 	}
 	return through
 }

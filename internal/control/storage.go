@@ -35,7 +35,7 @@ func (s fileStore) load(name string, value any) (bool, error) {
 		return false, err
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
-		return false, fmt.Errorf("decode %s: %w", path, err)
+		return false, fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, err)
 	}
 	return true, nil
 }

@@ -24,7 +24,7 @@ var errMarkedCorrupt = errors.New("the previous run found the index corrupt")
 // needsQuarantine reports whether a start failed because the replicas on the disk are damaged.
 func needsQuarantine(err error) bool {
 	return errors.Is(err, segmentlog.ErrCorrupt) || errors.Is(err, errMarkedCorrupt) ||
-		errors.Is(err, rowstore.ErrFileMissing) || pebble.IsCorruptionError(err)
+		errors.Is(err, rowstore.ErrIncomplete) || pebble.IsCorruptionError(err)
 }
 
 // corruptionMonitor turns a corrupt index block, whenever it is found, into a start that fails with needsQuarantine.

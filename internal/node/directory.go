@@ -62,7 +62,7 @@ func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error
 	err = json.Unmarshal(encoded, &stored)
 	switch {
 	case err != nil:
-		return fmt.Errorf("parse %s: %w", identityFile, err)
+		return fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", identityFile, err)
 	case stored.FormatVersion != expected.FormatVersion:
 		return fmt.Errorf("its format version is %d, but this build reads only version %d", stored.FormatVersion, expected.FormatVersion)
 	case stored.DeploymentID != expected.DeploymentID:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/atomicfile"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -38,6 +39,10 @@ func TestDataDirectoryAdmitsOnlyItsOwner(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	if err := atomicfile.Write(fileSystem, directory+"/"+identityFile, []byte("{")); err != nil {
+		t.Fatal(err)
+	}
+	requireRefusal(owner, "move the data directory aside")
 	if err := fileSystem.Rename(directory+"/"+identityFile, directory+"/other"); err != nil {
 		t.Fatal(err)
 	}

@@ -38,8 +38,8 @@ var (
 	ErrBodyCorrupt = errors.New("body is corrupt and was not repaired")
 	// ErrClosed reports the use of a dropped table or a closed store.
 	ErrClosed = writeback.ErrClosed
-	// ErrFileMissing reports that Open found the rows incomplete.
-	ErrFileMissing = writeback.ErrFileMissing
+	// ErrIncomplete reports that Open found the rows incomplete.
+	ErrIncomplete = writeback.ErrIncomplete
 )
 
 // Options configures a Store. FS, Directory, Log and OnFatal are required.

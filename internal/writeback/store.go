@@ -39,9 +39,9 @@ const (
 var (
 	// ErrClosed reports the use of a dropped tree or a closed store.
 	ErrClosed = errors.New("table is closed")
-	// ErrFileMissing reports that a file of the store is missing or truncated. A damaged manifest causes
+	// ErrIncomplete reports that a file of the store is missing or truncated. A damaged manifest causes
 	// it too: Pebble takes the damage for the end, and so expects tables that it has since deleted.
-	ErrFileMissing = errors.New("a file of the index is missing or truncated")
+	ErrIncomplete = errors.New("a file of the index is missing or truncated")
 )
 
 // Options configures a Store. All fields are required.
@@ -115,7 +115,7 @@ func Open(options Options) (*Store, error) {
 		s.cancel(err)
 		// Pebble has no error value for a truncated table. ErrDBNotPristine means that its format marker is missing.
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
-			return nil, fmt.Errorf("%w: %w", ErrFileMissing, err)
+			return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
 		}
 		return nil, err
 	}

@@ -104,3 +104,17 @@ is about 50 ms worse, which three runs cannot separate from the random election 
   With the other two changes it gave 579, 677 and 689 ms, about the same as the plain delay, for more state.
 - **Looking for a window or a retry backoff in front of forwarded requests.** A 4 KiB write passes no window, and on an open connection it takes one round trip.
 - **Sizing the packet limit from the mean node.** At 80% and 85% of the mean, the busiest node is overloaded before the switchover, and neither run finished.
+
+## A large upload during the forwarding
+
+A forwarded read waited for its shard's shipped version, which one queued body holds back. It now waits for the offer lane, and then only
+for queued bodies of its key or its listing's prefix. On 2 x 4 nodes at 600 requests/s, the new primary got a 40 MB upload just after its
+activation, with 5 MB/s and 40 ms on the link:
+
+| Build | Failed requests, of about 1,900 | Longest read (ms) |
+|---|---|---|
+| 4ddd2af, one switchover | 6 | 5,242 |
+| Waiting by key, three switchovers | 0, 0, 0 | 342, 372, 439 |
+
+A forwarded read of that upload itself still fails after 5 s. Answering it at once would let the same endpoint return 404 afterwards, and
+answering from the old primary's shards would hide a write that the client has just made.

@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -14,12 +15,64 @@ import (
 const (
 	shippingPollInterval = 20 * time.Millisecond
 	shippingTimeout      = 5 * time.Second
+	// maxSearchedDeferredCount bounds the work of one read. With more deferred
+	// entries in its shard, it waits for the shipped version instead.
+	maxSearchedDeferredCount = 1024
+	deferredPageLength       = 32
 )
 
-// shardVersion is the highest version that a read saw in one shard.
-type shardVersion struct {
-	shard   *shard.Shard
-	version object.Version
+// observation is what a read saw in one shard, and how far its shipping has been checked.
+type observation struct {
+	shard       *shard.Shard
+	version     object.Version // The highest that the read saw.
+	includesKey func(object.Key) bool
+
+	dirtyTail    uint64 // Above every entry for a change up to version; zero until that is published.
+	nextDeferred [shard.PriorityCount]uint64
+}
+
+// isShipped reports whether the peer has merged the observed changes. A large body
+// holds back the whole shard's shipped version, so the entries of other keys are skipped.
+func (o *observation) isShipped() (bool, error) {
+	status, err := o.shard.GetStatus()
+	switch {
+	case err != nil:
+		return false, err
+	case !o.version.After(status.Shipped):
+		return true, nil
+	case status.IsCopying || o.version.After(status.Version):
+		return false, nil
+	}
+	head, _, tail := o.shard.GetDirtyRange()
+	o.dirtyTail = cmp.Or(o.dirtyTail, tail)
+	if head < o.dirtyTail || status.DeferredObjects > maxSearchedDeferredCount {
+		return false, nil
+	}
+	for priority := range shard.Priority(shard.PriorityCount) {
+		if isDeferred, err := o.isDeferred(priority); isDeferred || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isDeferred reports whether an observed change is in the deferred list of priority.
+func (o *observation) isDeferred(priority shard.Priority) (bool, error) {
+	for {
+		entries, err := o.shard.ListDeferred(priority, o.nextDeferred[priority], deferredPageLength)
+		for _, entry := range entries {
+			if entry.Mark.Version.After(o.version) {
+				return false, err
+			}
+			if o.includesKey(entry.Key) {
+				return true, err
+			}
+			o.nextDeferred[priority] = entry.Position + 1
+		}
+		if err != nil || len(entries) < deferredPageLength {
+			return false, err
+		}
+	}
 }
 
 // isForwarded reports whether a read comes from a node of the other cluster.
@@ -27,18 +80,18 @@ func (s *Server) isForwarded(from topology.NodeID) bool {
 	return from.GetSite() == s.transport.GetSelf().GetSite().GetPeer()
 }
 
-// replyOnceShipped calls reply on a worker when every version in observed has been
+// replyOnceShipped calls reply on a worker when everything in observed has been
 // shipped. It does not block, and fails with ErrOverloaded after shippingTimeout.
-func (s *Server) replyOnceShipped(request Request, observed []shardVersion, reply func() error) error {
+func (s *Server) replyOnceShipped(request Request, observed []observation, reply func() error) error {
 	deadline := time.Now().Add(shippingTimeout)
 	var poll func(Request) error
 	poll = func(request Request) error {
 		for ; len(observed) > 0; observed = observed[1:] {
-			status, err := observed[0].shard.GetStatus()
+			isShipped, err := observed[0].isShipped()
 			if err != nil {
 				return err
 			}
-			if observed[0].version.After(status.Shipped) {
+			if !isShipped {
 				break
 			}
 		}

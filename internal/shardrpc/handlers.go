@@ -54,7 +54,8 @@ func (s *Server) handleReadObject(request Request) error {
 		return request.replyWithBody(header, body)
 	}
 	body = bytes.Clone(body) // The reply may outlive buffer.
-	observed := []shardVersion{{request.Shard, record.GetLatestVersion()}}
+	readKey := input.Key
+	observed := []observation{{shard: request.Shard, version: record.GetLatestVersion(), includesKey: func(key object.Key) bool { return key == readKey }}}
 	return s.replyOnceShipped(request, observed, func() error { return request.replyWithBody(header, body) })
 }
 

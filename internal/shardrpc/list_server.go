@@ -89,14 +89,14 @@ func (l *nodeListing) sendPage(request Request) (err error) {
 			l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: read.Group.GetStatus().Leader})
 		}
 	}
-	var observed []shardVersion
+	var observed []observation
 	if l.server.isForwarded(l.call.From) {
 		for _, read := range l.reads {
 			version, err := read.Shard.ReadVersion()
 			if err != nil {
 				return err
 			}
-			observed = append(observed, shardVersion{read.Shard, version})
+			observed = append(observed, observation{shard: read.Shard, version: version, includesKey: query.matchesPrefix})
 		}
 	}
 	return l.server.replyOnceShipped(request, observed, func() error {

@@ -63,6 +63,10 @@ type ListQuery struct {
 	Limit int
 }
 
+func (q *ListQuery) matchesPrefix(key object.Key) bool {
+	return key.Bucket == q.Bucket && strings.HasPrefix(key.Name, q.Prefix)
+}
+
 // ListPosition orders the entries of a listing.
 type ListPosition struct {
 	Name   string

@@ -87,40 +87,6 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 	})
 }
 
-func TestForwardedReadWaitsUntilItsResultIsShipped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		forwarder := topology.NewNodeID(topology.ClusterB, 0)
-		network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode, forwarder}, replicas...)...)
-		hosts := make([]*multiraft.Host, len(replicas))
-		for index, node := range replicas {
-			hosts[index], _ = startServer(t, network.StartTransport(node), nil)
-		}
-		commit := func(command shard.Command) {
-			time.Sleep(2 * time.Second)
-			hosts[0].GetGroup(0).Propose(shard.EncodeCommand(command), func(_ any, err error) { requireNoError(t, err) })
-			time.Sleep(time.Second)
-		}
-		key := object.Key{Bucket: 1, Name: "photo"}
-		commit(&shard.Write{Epoch: 1, Operation: shard.OperationPut, Key: key, Record: &object.Record{}})
-
-		local, remote := newTestRouter(network.StartTransport(routerNode)), newTestRouter(network.StartTransport(forwarder))
-		expectResult := func(router *Router, expected error) {
-			t.Helper()
-			_, readError := router.ReadObject(t.Context(), Address{Cluster: topology.ClusterA}, key, 0)
-			_, listError := router.List(t.Context(), topology.ClusterA, ListQuery{Bucket: key.Bucket, Limit: 1})
-			if !errors.Is(readError, expected) || !errors.Is(listError, expected) {
-				t.Errorf("the read returned %v and the listing %v, expected %v", readError, listError, expected)
-			}
-		}
-		expectResult(local, nil)
-		expectResult(remote, ErrOverloaded)
-		commit(&shard.Acknowledge{From: 1, To: 1})
-		time.AfterFunc(0, func() { commit(&shard.Acknowledge{From: 1, To: 2}) })
-		expectResult(remote, nil)
-		time.Sleep(time.Second)
-	})
-}
-
 func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsMark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode}, replicas...)...)

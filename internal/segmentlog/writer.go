@@ -18,9 +18,10 @@ const confirmationDelay = time.Second
 // both latency and CPU use (journal/segment-log.md).
 const pacingFactor = 4
 
-// preallocationSteps is the number of steps in which a segment's disk space is
-// reserved, so that most commits allocate no blocks.
-const preallocationSteps = 16
+// A segment's disk space is reserved in two steps: 1/firstPreallocationDivisor of it,
+// which is all that an idle node needs, and then the rest. With more steps the file's
+// extents outgrow its inode, and every fsync writes another block (journal/segment-log.md).
+const firstPreallocationDivisor = 16
 
 // writer is the goroutine that performs group commits.
 type writer struct {
@@ -143,13 +144,17 @@ func (w *writer) writeExtents() error {
 }
 
 func (w *writer) preallocate(size int64) {
-	step := int64(w.log.options.SegmentSize/preallocationSteps + 1)
-	if size > w.allocatedSize {
-		length := max(step, size-w.allocatedSize)
-		// Only an optimization: the write itself reports a lack of space.
-		_ = w.file.Preallocate(w.allocatedSize, length)
-		w.allocatedSize += length
+	if size <= w.allocatedSize {
+		return
 	}
+	step := int64(w.log.options.SegmentSize)
+	if w.allocatedSize == 0 {
+		step /= firstPreallocationDivisor
+	}
+	size = max(size, step)
+	// Only an optimization: the write itself reports a lack of space.
+	_ = w.file.Preallocate(w.allocatedSize, size-w.allocatedSize)
+	w.allocatedSize = size
 }
 
 // startSegment completes the current segment before it creates the next, so

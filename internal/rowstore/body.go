@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/wait"
 	"github.com/epochstore/epochstore/internal/writeback"
 )
 
@@ -134,18 +134,23 @@ type bodyReference struct {
 	body Body
 }
 
-const scanPageRowCount = 2048
+const (
+	scanPageRowCount = 2048
+	// A scan runs for 1/scanDutyDivisor of the time. Its length grows with the index,
+	// and at full speed it would take a processor from the node's requests.
+	scanDutyDivisor = 16
+)
 
 // scanBodies calls visit with pages of the bodies that isSelected accepts, among
 // the rows from lower on. Each page is a separate view of the tree, so a slow visit
 // retains no Pebble files. resumeKey follows the page's last row, and is nil for the last page.
-func scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelected func(Body) bool,
+func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelected func(Body) bool,
 	visit func(page []bodyReference, resumeKey []byte) error,
 ) error {
 	for {
 		var page []bodyReference
 		var resumeKey []byte
-		rowCount := 0
+		rowCount, startedAt := 0, time.Now()
 		err := scanRows(tree, lower, nil, func(key []byte, row Row) bool {
 			if rowCount++; rowCount > scanPageRowCount {
 				resumeKey = bytes.Clone(key)
@@ -159,11 +164,17 @@ func scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelec
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
+		pause := (scanDutyDivisor - 1) * time.Since(startedAt)
+		if s.log.IsFull() {
+			pause = 0 // Uploads wait for compaction.
+		}
 		if err := visit(page, resumeKey); err != nil || resumeKey == nil {
 			return err
 		}
 		lower = resumeKey
-		runtime.Gosched()
+		if err := wait.Sleep(ctx, pause); err != nil {
+			return err
+		}
 	}
 }
 

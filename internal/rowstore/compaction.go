@@ -27,7 +27,7 @@ const (
 	// runs after idleCycleInterval, or sooner when the disk is full, but for at
 	// most 1/idleDutyDivisor of the time.
 	idleCycleInterval = time.Minute
-	idleDutyDivisor   = 50
+	idleDutyDivisor   = 3
 
 	// A segment is emptied if at most this share of it is live. Copying costs
 	// CPU and disk bandwidth, so the share rises only as free space runs out.
@@ -185,7 +185,7 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 			return nil, err
 		}
 		for _, tree := range table.getTrees() {
-			if err := scanBodies(ctx, tree, nil, countBody, func([]bodyReference, []byte) error { return nil }); ignoreClosed(err) != nil {
+			if err := s.scanBodies(ctx, tree, nil, countBody, func([]bodyReference, []byte) error { return nil }); ignoreClosed(err) != nil {
 				return nil, err
 			}
 		}
@@ -221,7 +221,7 @@ func (c *compactor) relocateTable(ctx context.Context, table *Table, retained se
 	s := c.store
 	table.takeCarriedRows() // Waits for a batch that started before the victims were published.
 	for _, tree := range table.getTrees() {
-		err := scanBodies(ctx, tree, nil, s.isVictim, func(page []bodyReference, _ []byte) error {
+		err := s.scanBodies(ctx, tree, nil, s.isVictim, func(page []bodyReference, _ []byte) error {
 			return c.relocateBodies(ctx, table, tree, page, retained)
 		})
 		if ignoreClosed(err) != nil {

@@ -41,7 +41,7 @@ func (s *Store) runScrubPass(ctx context.Context) error {
 			firstKey = nil
 		}
 		tree := table.active.Load()
-		err := scanBodies(ctx, tree, firstKey, func(Body) bool { return true }, func(page []bodyReference, resumeKey []byte) error {
+		err := s.scanBodies(ctx, tree, firstKey, func(Body) bool { return true }, func(page []bodyReference, resumeKey []byte) error {
 			err := table.scrubBodies(ctx, tree, page)
 			if err == nil && resumeKey != nil {
 				s.SetMetadata(scrubCursorKey, append(binary.BigEndian.AppendUint32(nil, table.id), resumeKey...))

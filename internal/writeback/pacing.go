@@ -18,7 +18,7 @@ import (
 const (
 	// writeSize is the amount of an sstable that is built between two pauses.
 	writeSize          = 64 << 10
-	maxFlushPause      = 4 * time.Millisecond
+	maxFlushPause      = 16 * time.Millisecond
 	maxCompactionPause = 16 * time.Millisecond
 	// minPause is the shortest pause that sleeps. A shorter one only yields.
 	minPause = 100 * time.Microsecond

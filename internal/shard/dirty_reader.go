@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"runtime"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -14,6 +15,9 @@ const (
 	// readAheadLength is the number of entries whose records are looked up together. The
 	// more there are, the more of them share a block of the index.
 	readAheadLength = 16 << 10
+	// A reader's first lookup has a random length from minReadAheadLength up. Shards drain at the
+	// same rate, so with equal lengths their lookups would coincide.
+	minReadAheadLength = 2 << 10
 	// maxReadAheadValueSize bounds the memory of a reader. Larger records are read again when they are due.
 	maxReadAheadValueSize = 1 << 10
 	// listStepLength is the number of entries that are decoded without yielding the processor.
@@ -23,8 +27,9 @@ const (
 // DirtyReader reads claimed entries of the dirty list in order, with their objects.
 // A record may be seconds old, but is always read after the reader was created.
 type DirtyReader struct {
-	shard    *Shard
-	from, to uint64 // The positions that are not yet read ahead.
+	shard      *Shard
+	from, to   uint64 // The positions that are not yet read ahead.
+	nextLength uint64
 
 	// The entries that are read ahead, and the key and the row of each.
 	entries []DirtyEntry
@@ -47,7 +52,7 @@ type DirtyObject struct {
 
 // NewDirtyReader returns a reader of the entries in [from, to).
 func (s *Shard) NewDirtyReader(from, to uint64) *DirtyReader {
-	return &DirtyReader{shard: s, from: from, to: to}
+	return &DirtyReader{shard: s, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
 }
 
 // Read returns up to maxCount further objects, and stops once their bodies reach
@@ -90,14 +95,15 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntr
 }
 
 func (r *DirtyReader) readAhead() error {
-	count := int(min(r.to-r.from, readAheadLength))
+	count := int(min(r.to-r.from, r.nextLength))
+	r.nextLength = readAheadLength
 	entries, rowKeys := make([]DirtyEntry, 0, count), make([][]byte, 0, count)
 	for len(entries) < count {
 		if len(entries) > 0 {
 			runtime.Gosched()
 		}
 		from := r.from + uint64(len(entries))
-		listed, err := r.shard.ListDirty(from, min(from+listStepLength, r.to))
+		listed, err := r.shard.ListDirty(from, min(from+listStepLength, r.from+uint64(count)))
 		if err != nil {
 			return err
 		}

@@ -109,7 +109,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 		_, _, tail := w.shard.GetDirtyRange()
 		credit, paidTail = credit+int64(tail-paidTail)-int64(batch.end-from), tail
 		if credit < 0 {
-			if err := w.pacer.wait(ctx, float64(-credit)*costOfSending); err != nil {
+			if err := w.pacer.wait(ctx, float64(-credit)); err != nil {
 				return err
 			}
 			credit = 0

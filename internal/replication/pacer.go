@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -10,24 +11,23 @@ import (
 	"github.com/epochstore/epochstore/internal/wait"
 )
 
-// The pacer's unit of cost is the merge of one small object.
-const (
-	costOfSending = 0.3
-	costOfByte    = 1.0 / (16 << 10)
-)
+// The pacer's unit of cost is one small object, sent or merged.
+const costOfByte = 1.0 / (16 << 10)
 
 // Rates are in units of cost per second and node. journal/pacing.md has the
 // measurements behind these constants.
 const (
 	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
-	referenceRate = 12000
+	referenceRate = 7000
 	// The tolerated delay is the larger of these.
 	absoluteDelay = 2500 * time.Microsecond
 	relativeDelay = 0.25
+	// A delay below 1/maxHeadroom of the tolerated one cannot be told from noise.
+	maxHeadroom = 16
 
 	controlInterval = 50 * time.Millisecond
 	// One interval changes the rate by at most these factors.
-	maxIncrease, maxDecrease = 1.15, 0.75
+	maxIncrease, maxDecrease = 1.04, 0.85
 	// recentWeight is the weight of one interval in the recent latency.
 	recentWeight = 0.25
 	// The baseline is the median over this many intervals. An average would learn
@@ -46,9 +46,8 @@ const (
 //
 // It learns the mean latency of writes while there is no such work. While there
 // is, the excess over that baseline is the delay that the work causes, and the
-// rate is inversely proportional to it. A gateway writes to every shard, so
-// all nodes see about the same delay, choose about the same rate, and finish
-// together without coordination.
+// rate falls as it grows. A gateway writes to every shard, so all nodes see about
+// the same delay, choose about the same rate, and finish together without coordination.
 type pacer struct {
 	firstWaiter chan struct{}
 
@@ -105,12 +104,20 @@ func (p *pacer) endIntervalLocked(now time.Time, mean float64) {
 		p.baseline = slices.Sorted(slices.Values(p.idleMeans))[len(p.idleMeans)/2]
 	}
 
-	tolerated := max(absoluteDelay.Seconds(), relativeDelay*p.baseline)
-	target := referenceRate * tolerated / max(p.recent-p.baseline, tolerated/16)
+	target := computeTargetRate(p.recent, p.baseline)
 	if p.nextStart.Before(now) { // The rate is not in use, so nothing shows that a higher one is safe.
 		target = min(target, max(p.rate, referenceRate/2))
 	}
 	p.rate = max(p.minRate, min(max(target, p.rate*maxDecrease), p.rate*maxIncrease))
+}
+
+// computeTargetRate maps mean latencies, in seconds, to a rate. Up to four times the
+// tolerated delay the rate follows only the square root of the delay: while few shards
+// drain, the mean hardly shows how slow they are. Beyond that it is inversely proportional.
+func computeTargetRate(recent, baseline float64) float64 {
+	tolerated := max(absoluteDelay.Seconds(), relativeDelay*baseline)
+	headroom := tolerated / max(recent-baseline, tolerated/maxHeadroom)
+	return referenceRate * min(math.Sqrt(headroom), 2*headroom)
 }
 
 // getRate returns the current limit, or 0 if no user is writing and there is none.

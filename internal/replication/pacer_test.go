@@ -45,11 +45,13 @@ func TestPacerFollowsAddedDelay(t *testing.T) {
 		getDelay func(rate float64) time.Duration
 		expected float64
 	}{
-		"the tolerated delay":       {func(float64) time.Duration { return absoluteDelay }, referenceRate},
-		"twice the tolerated delay": {func(float64) time.Duration { return 2 * absoluteDelay }, referenceRate / 2},
+		"the tolerated delay":         {func(float64) time.Duration { return absoluteDelay }, referenceRate},
+		"4 times the tolerated delay": {func(float64) time.Duration { return 4 * absoluteDelay }, referenceRate / 2},
+		"8 times the tolerated delay": {func(float64) time.Duration { return 8 * absoluteDelay }, referenceRate / 4},
+		"no delay":                    {func(float64) time.Duration { return 0 }, 4 * referenceRate},
 		"a delay that grows with the rate": {
 			func(rate float64) time.Duration {
-				return time.Duration(rate / (4 * referenceRate) * float64(absoluteDelay))
+				return time.Duration(rate / (8 * referenceRate) * float64(absoluteDelay))
 			}, 2 * referenceRate,
 		},
 		"overload, at the floor": {func(float64) time.Duration { return time.Second }, control.DefaultMinDrainRate},

@@ -20,7 +20,7 @@ func chooseCPUShare(processCount, coreCount int) cpuShare {
 	// The cores are divided among one cluster's nodes, because only the primary serves reads.
 	share := cpuShare{threadCount: max(2, coreCount/max(1, processCount/2))}
 	if processCount > coreCount {
-		share.timerSlack, share.startInterval = 3*time.Millisecond, 100*time.Millisecond
+		share.timerSlack, share.startInterval = 3*time.Millisecond, 150*time.Millisecond
 	}
 	return share
 }

@@ -59,7 +59,7 @@ on 40 nodes would take about 100 s. That is a projection, not a measurement.
 The longest request of a switchover at 60,000 writes/s was 1,827 ms, against 549 ms at f554eaf. Two things changed between the runs and were not
 separated: the code, including how reads are forwarded, and the generators, which had 3 cores and sent up to 647 ms late. Subtracting that delay still
 leaves more than 1 s. Server CPU stayed at 56 to 62 of 320 cores, and the write p99 of the four seconds after the command was 1,081, 1,171, 827 and 387 ms.
-The cause is unknown.
+A model reproduces [a similar tail](switchover.md#the-18-s-request).
 
 ## Seen once and not explained
 

@@ -17,6 +17,8 @@ const (
 	// roundInterval is the shortest time between two claims. Changes coalesce and
 	// batches grow with it, and it adds to the replication lag.
 	roundInterval = 100 * time.Millisecond
+	// urgentRoundInterval replaces roundInterval while requests wait for shipping.
+	urgentRoundInterval = 20 * time.Millisecond
 	// batchLength limits how long one batch delays a user's write at the receiver.
 	batchLength = 128
 	// maxBatchBodySize ends a batch early. Users' writes queue behind its bodies on
@@ -56,11 +58,20 @@ func (w *worker) runOfferLane(ctx context.Context) {
 			delay = retryDelay
 		} else if isCopying {
 			delay = 0
+		} else if w.isShippingUrgent() {
+			delay = urgentRoundInterval - time.Since(start)
 		}
 		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
+}
+
+// isShippingUrgent reports whether requests wait for the offer lane: writes that a
+// switchover holds, or reads that are forwarded after it.
+func (w *worker) isShippingUrgent() bool {
+	configuration := w.options.GetConfiguration()
+	return configuration.IsSwitchingOver() || configuration.Forwarding
 }
 
 // runRound ships every claimed entry. Its last acknowledgement claims the

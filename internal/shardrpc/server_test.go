@@ -65,8 +65,13 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 		}
 		client := network.StartTransport(routerNode)
 		time.Sleep(2 * time.Second)
-		delayedRead, err := client.Start(replicas[0], transport.LaneRequest, methodTest, encodeHeader(0))
-		requireNoError(t, err)
+		var first []byte
+		delayedError := make(chan error)
+		go func() {
+			var err error
+			first, err = client.Call(t.Context(), replicas[0], transport.LaneRequest, methodTest, encodeHeader(0))
+			delayedError <- err
+		}()
 		time.Sleep(time.Second)
 
 		for _, host := range hosts {
@@ -78,7 +83,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 		time.Sleep(time.Second)
 
 		close(resumed)
-		first, firstError := delayedRead.Wait(t.Context(), 0)
+		firstError := <-delayedError
 		second, err := client.Call(t.Context(), replicas[1], transport.LaneRequest, methodTest, encodeHeader(0))
 		requireNoError(t, err)
 		if !errors.Is(firstError, newNotLeaderError(0)) {

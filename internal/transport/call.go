@@ -23,48 +23,20 @@ func (t *Transport) Call(ctx context.Context, to topology.NodeID, lane Lane, met
 	if err := ctx.Err(); err != nil {
 		return nil, newNotSentError(err)
 	}
-	call, err := t.Start(to, lane, method, parts...)
+	results := make(chan callResult, 1)
+	done := func(payload []byte, err error) { results <- callResult{payload, err} }
+	handle, err := t.submit(to, lane, method, pendingCall{done: done}, parts)
 	if err != nil {
 		return nil, err
-	}
-	return call.Wait(ctx, 0)
-}
-
-// StartedCall is a call whose reply one goroutine can wait for repeatedly.
-type StartedCall struct {
-	handle  callHandle
-	results chan callResult // Holds at most one ErrStillPending and the result.
-}
-
-// Start sends a request without waiting. An error wraps ErrNotSent. Otherwise
-// the caller must Wait until the call ends, or Cancel it.
-func (t *Transport) Start(to topology.NodeID, lane Lane, method Method, parts ...[]byte) (*StartedCall, error) {
-	results := make(chan callResult, 2)
-	handle, err := t.submit(to, lane, method, pendingCall{done: sendResultTo(results), waiter: results}, parts)
-	if err != nil {
-		return nil, err
-	}
-	return &StartedCall{handle: handle, results: results}, nil
-}
-
-// Wait returns the call's result. If timeout is positive and elapses first, it
-// returns ErrStillPending at most 100 ms later and the call stays valid. Any
-// other return ends the call.
-func (c *StartedCall) Wait(ctx context.Context, timeout time.Duration) ([]byte, error) {
-	if timeout > 0 {
-		c.handle.table.setDeadline(c.handle.id, time.Now().Add(timeout))
 	}
 	select {
-	case result := <-c.results:
+	case result := <-results:
 		return result.payload, result.err
 	case <-ctx.Done():
-		c.Cancel()
+		handle.table.remove(handle.id)
 		return nil, ctx.Err()
 	}
 }
-
-// Cancel ends the call and discards its reply. The request may still take effect.
-func (c *StartedCall) Cancel() { c.handle.table.remove(c.handle.id) }
 
 // CallAsync is Call with a callback, and without the cost of a context and a timer. It
 // reports ErrTimeout at most 100 ms after timeout has elapsed. done runs exactly once, possibly
@@ -121,8 +93,4 @@ func (t *Transport) submitLocal(method Method, call pendingCall, parts [][]byte)
 type callResult struct {
 	payload []byte
 	err     error
-}
-
-func sendResultTo(results chan<- callResult) func([]byte, error) {
-	return func(payload []byte, err error) { results <- callResult{payload, err} }
 }

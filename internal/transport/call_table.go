@@ -8,8 +8,6 @@ import (
 type pendingCall struct {
 	done     func(reply []byte, err error)
 	deadline time.Time // Zero if the call has no timeout.
-	// waiter, if set, receives ErrStillPending at the deadline, and the call continues.
-	waiter chan<- callResult
 }
 
 type callHandle struct {
@@ -49,15 +47,6 @@ func (t *callTable) remove(id uint64) (pendingCall, bool) {
 	return call, found
 }
 
-func (t *callTable) setDeadline(id uint64, deadline time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if call, found := t.calls[id]; found {
-		call.deadline = deadline
-		t.calls[id] = call
-	}
-}
-
 // complete delivers a reply frame, unless the call has already ended.
 func (t *callTable) complete(id uint64, kind frameKind, payload []byte) {
 	if call, found := t.remove(id); found {
@@ -70,15 +59,7 @@ func (t *callTable) expire(now time.Time) int {
 	var expired []pendingCall
 	t.mutex.Lock()
 	for id, call := range t.calls {
-		switch {
-		case call.deadline.IsZero() || now.Before(call.deadline):
-		case call.waiter != nil:
-			call.deadline = time.Time{}
-			t.calls[id] = call
-			if len(call.waiter) == 0 {
-				call.waiter <- callResult{err: ErrStillPending}
-			}
-		default:
+		if !call.deadline.IsZero() && !now.Before(call.deadline) {
 			expired = append(expired, call)
 			delete(t.calls, id)
 		}

@@ -14,8 +14,6 @@ var (
 	ErrQueueFull = fmt.Errorf("%w: the send queue is full", ErrNotSent)
 	// ErrTimeout reports that no reply arrived within the call's timeout.
 	ErrTimeout = errors.New("call timed out")
-	// ErrStillPending reports that StartedCall.Wait timed out and may be repeated.
-	ErrStillPending = errors.New("call is still pending")
 	// ErrClosed reports that the transport was closed.
 	ErrClosed = errors.New("transport is closed")
 

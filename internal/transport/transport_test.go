@@ -223,13 +223,7 @@ func TestTimeouts(t *testing.T) {
 			requireElapsedAtMost(t, start, 350*time.Millisecond)
 		}
 
-		call, err := caller.Start(a1, transport.LaneRequest, methodUnderTest)
-		requireNoError(t, err)
-		for range 3 {
-			_, err = call.Wait(t.Context(), time.Second)
-			requireErrorIs(t, err, transport.ErrStillPending)
-		}
-		_, err = call.Wait(t.Context(), 0) // A slow handler is not a silent peer.
+		_, err := caller.Call(t.Context(), a1, transport.LaneRequest, methodUnderTest) // A slow handler is not a silent peer.
 		requireNoError(t, err)
 	})
 }
@@ -239,12 +233,14 @@ func TestCloseFailsPendingCalls(t *testing.T) {
 		startNode(network, a1)
 		for _, to := range []topology.NodeID{a0, a1} {
 			caller := startNode(network, a0)
-			call, err := caller.Start(to, transport.LaneRequest, methodIgnore)
-			requireNoError(t, err)
+			callError := make(chan error)
+			go func() {
+				_, err := caller.Call(t.Context(), to, transport.LaneRequest, methodIgnore)
+				callError <- err
+			}()
 			synctest.Wait()
 			requireNoError(t, caller.Close())
-			_, err = call.Wait(t.Context(), 0)
-			requireUnknownOutcome(t, err)
+			requireUnknownOutcome(t, <-callError)
 			requireErrorIs(t, callEcho(caller, to, transport.LaneRequest), transport.ErrNotSent)
 		}
 	})

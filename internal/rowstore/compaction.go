@@ -25,7 +25,7 @@ const (
 	minGrowthSegments = 4
 	// Deletes free space without growing the log. They are found by a cycle that
 	// runs after idleCycleInterval, or sooner when the disk is full, but for at
-	// most 1/idleDutyDivisor of the time.
+	// most 1/idleDutyDivisor of the time, the scan's pauses included.
 	idleCycleInterval = time.Minute
 	idleDutyDivisor   = 3
 
@@ -177,7 +177,7 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 	}
 	liveBytes := map[uint32]uint64{}
 	countBody := func(body Body) bool {
-		liveBytes[body.Location.Segment] += uint64(body.Location.Length)
+		liveBytes[body.Location.Segment] += uint64(max(body.Location.Length, minRelocationCost))
 		return false
 	}
 	for _, table := range s.getTables() {

@@ -97,15 +97,52 @@ func TestCompactionCopiesMoreAsSpaceRunsOut(t *testing.T) {
 	}
 }
 
+func (r *replica) putOneByteBodies(rowCount, deadBytesPerRow int) {
+	batch, body := r.table.NewBatch(), []byte("x")
+	for index := range rowCount {
+		batch.Set(fmt.Append(nil, index), nil, Body{Location: r.log.Append(1, body), CRC: object.ComputeCRC(body)})
+		r.log.AppendBody(make([]byte, deadBytesPerRow))
+	}
+	requireNoError(r.t, batch.Commit())
+}
+
+func TestCompactionSkipsSegmentsOfLiveSmallBodies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		r.putOneByteBodies(4000, 0)
+		r.compact()
+		if count := r.store.GetStatistics().RelocatedBytes; count > 0 {
+			t.Errorf("%d bodies were relocated, expected none", count)
+		}
+	})
+}
+
+func TestScanPausesUnlessDiskIsFull(t *testing.T) {
+	const timePerRow = time.Microsecond
+	for availableBytes, expectedPageCount := range map[uint64]time.Duration{1 << 30: scanDutyDivisor + 1, 1000: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newReplica(t)
+			r.putOneByteBodies(2*scanPageRowCount, 0)
+			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 20})
+			time.Sleep(time.Minute) // The log caches the free space.
+			start := time.Now()
+			selectSlowly := func(Body) bool {
+				time.Sleep(timePerRow)
+				return false
+			}
+			requireNoError(t, r.store.scanBodies(t.Context(), r.table.active.Load(), nil, selectSlowly, func([]bodyReference, []byte) error { return nil }))
+			if elapsed, expected := time.Since(start), expectedPageCount*scanPageRowCount*timePerRow; elapsed != expected {
+				t.Errorf("with %d bytes available, the scan took %v, expected %v", availableBytes, elapsed, expected)
+			}
+		})
+	}
+}
+
 func TestCompactionOfSmallBodiesIsPacedByCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount, pollInterval = 4000, 100 * time.Millisecond
 		r := newReplica(t)
-		batch, body := r.table.NewBatch(), []byte("x")
-		for index := range rowCount {
-			batch.Set(fmt.Append(nil, index), nil, Body{Location: r.log.Append(1, body), CRC: object.ComputeCRC(body)})
-		}
-		requireNoError(t, batch.Commit())
+		r.putOneByteBodies(rowCount, 6000)
 		r.checkpoint()
 		for deadline := time.Now().Add(2 * idleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 && time.Now().Before(deadline); {
 			time.Sleep(pollInterval)

@@ -54,7 +54,7 @@ func (w *worker) runOfferLane(ctx context.Context) {
 		isCopying, err := w.runRound(ctx)
 		delay := roundInterval - time.Since(start)
 		if err != nil && ctx.Err() == nil {
-			w.logger.Debug("round of offers failed", "error", err)
+			w.logFailure("ship offers", err)
 			delay = retryDelay
 		} else if isCopying {
 			delay = 0
@@ -152,7 +152,7 @@ func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
 		switch {
 		case dirty.Err != nil:
-			batch.deferred = append(batch.deferred, shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry})
+			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		case record == nil:
 			batch.missing = append(batch.missing, entry)
 		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && w.findChanges(entry, record).Has(object.ContentRegister):
@@ -220,8 +220,9 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 	}
 }
 
+// deferEntry chooses the priority of entry. Its record is nil if that could not be read.
 func deferEntry(entry *shard.DirtyEntry, record *object.Record) shard.DeferredEntry {
-	if record.ACL.Version.After(record.Content.Version) {
+	if record != nil && record.ACL.Version.After(record.Content.Version) {
 		return shard.DeferredEntry{Priority: shard.PriorityUrgent, Entry: *entry}
 	}
 	return shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry}

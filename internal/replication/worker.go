@@ -2,22 +2,33 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (
 	// retryDelay separates attempts that failed because a leader or the peer was unavailable.
-	retryDelay    = 100 * time.Millisecond
-	epochInterval = 500 * time.Millisecond
+	retryDelay      = 100 * time.Millisecond
+	epochInterval   = 500 * time.Millisecond
+	warningInterval = time.Minute
 )
+
+var transientErrors = []error{
+	shardrpc.ErrUnavailable, shardrpc.ErrOverloaded, shardrpc.ErrOutcomeUnknown,
+	multiraft.ErrNotLeader, multiraft.ErrOverloaded, multiraft.ErrOutcomeUnknown,
+}
 
 // worker replicates one shard during one term of leadership. All its progress
 // is committed to the shard's log, so the next leader resumes where it stopped.
@@ -29,6 +40,7 @@ type worker struct {
 	term     uint64
 	identity header
 	logger   *slog.Logger
+	warnings rate.Sometimes
 	cancel   context.CancelFunc
 
 	commitWindows commitWindows
@@ -52,6 +64,7 @@ func (s *Service) startWorker(group *multiraft.Group, term uint64, identity head
 		term:          term,
 		identity:      identity,
 		logger:        s.options.Logger.With("shard", id),
+		warnings:      rate.Sometimes{Interval: warningInterval},
 		commitWindows: newCommitWindows(),
 		peerProbe:     make(chan struct{}, 1),
 		deferredWake:  [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
@@ -88,12 +101,22 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) runPeriodically(ctx context.Context, interval time.Duration, description string, task func(context.Context) error) {
 	for {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
-			w.logger.Debug("background task failed", "task", description, "error", err)
+			w.logFailure(description, err)
 		}
 		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 	}
+}
+
+// logFailure warns about a task that will be retried, unless an election, overload or
+// the peer's absence explains err. The status reports those.
+func (w *worker) logFailure(description string, err error) {
+	if slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) {
+		w.logger.Debug("replication task failed", "task", description, "error", err)
+		return
+	}
+	w.warnings.Do(func() { w.logger.Warn("replication task failed", "task", description, "error", err) })
 }
 
 // logEpoch logs the current epoch, which ends the older ones on this shard.

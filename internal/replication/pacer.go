@@ -12,13 +12,18 @@ import (
 )
 
 // The pacer's unit of cost is one small object, sent or merged.
-const costOfByte = 1.0 / (16 << 10)
+// A delete or a metadata edit has no body, so it is merged at twice that rate.
+const (
+	costOfRecord = 0.5
+	costOfBody   = 0.5
+	costOfByte   = 1.0 / (16 << 10)
+)
 
 // Rates are in units of cost per second and node. journal/pacing.md has the
 // measurements behind these constants.
 const (
 	// referenceRate is the rate at which writes may be slowed by the tolerated delay.
-	referenceRate = 7000
+	referenceRate = 6500
 	// The tolerated delay is the larger of these.
 	absoluteDelay = 2500 * time.Microsecond
 	relativeDelay = 0.25

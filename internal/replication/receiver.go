@@ -78,7 +78,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	epoch, isDiskFull := w.shard.GetEpoch(), w.isDiskFull()
 	if len(merge.Offers) > 0 && topology.GetOwner(epoch) == w.cluster { // A primary receives only drains.
-		if err := w.pacer.wait(ctx, float64(len(merge.Offers))+float64(len(data))*costOfByte); err != nil {
+		if err := w.pacer.wait(ctx, computeMergeCost(bodies)); err != nil {
 			return nil, err
 		}
 	}
@@ -130,6 +130,17 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		reply[keptIndexes[index]] = byte(outcome)
 	}
 	return reply, nil
+}
+
+// computeMergeCost returns the pacer's cost of the offers with the given bodies, which may be empty.
+func computeMergeCost(bodies [][]byte) float64 {
+	cost := costOfRecord * float64(len(bodies))
+	for _, body := range bodies {
+		if len(body) > 0 {
+			cost += costOfBody + costOfByte*float64(len(body))
+		}
+	}
+	return cost
 }
 
 func (w *worker) findChunks(_ context.Context, payload []byte) ([]byte, error) {

@@ -23,6 +23,7 @@ const (
 	NoEvent           Event = ""
 	KillNode          Event = "kill-node"
 	PauseNode         Event = "pause-node"
+	WipeNode          Event = "wipe-node" // Restarts a node with an empty disk, which its peers refill.
 	Switchover        Event = "switchover"
 	Failover          Event = "failover"           // Kills the primary and runs the command.
 	AutomaticFailover Event = "automatic-failover" // Kills the primary and does nothing else.
@@ -31,10 +32,12 @@ const (
 )
 
 // Events lists the events other than NoEvent.
-var Events = []Event{KillNode, PauseNode, Switchover, Failover, AutomaticFailover, ExternalFaults}
+var Events = []Event{KillNode, PauseNode, WipeNode, Switchover, Failover, AutomaticFailover, ExternalFaults}
 
-// victimIndex is the node of the primary that KillNode and PauseNode hit.
+// victimIndex is the node of the primary that an event with a victim hits.
 const victimIndex = 1
+
+func (e Event) hasVictim() bool { return e == KillNode || e == PauseNode || e == WipeNode }
 
 // eventLeadTime is how long before an event its measurement begins, to include the requests in flight.
 const eventLeadTime = time.Second
@@ -50,7 +53,7 @@ type SteadyOptions struct {
 // SteadyResult is the result of RunSteady.
 type SteadyResult struct {
 	Steady Traffic `json:"steady"`
-	// AfterEvent leaves out the requests that were sent to a killed or paused node.
+	// AfterEvent leaves out the requests that were sent to a killed, paused or wiped node.
 	AfterEvent Traffic `json:"after_event,omitzero"`
 	// WritableSeconds runs from the event to the first acknowledged write of a new epoch.
 	WritableSeconds     float64 `json:"writable_seconds,omitempty"`
@@ -101,6 +104,8 @@ func (s *steady) getFaults() (fault, undo []string) {
 		return []string{"kill-node", cluster, index}, []string{"start-node", cluster, index}
 	case PauseNode:
 		return []string{"pause-node", cluster, index}, []string{"resume-node", cluster, index}
+	case WipeNode:
+		return []string{"wipe-node", cluster, index}, nil
 	case Failover, AutomaticFailover:
 		return []string{"stop-cluster", cluster}, []string{"start-cluster", cluster}
 	default:
@@ -111,7 +116,7 @@ func (s *steady) getFaults() (fault, undo []string) {
 func (s *steady) runLoad(ctx context.Context) (err error) {
 	options := s.result.Options
 	request := ForegroundRequest{Primary: s.primary, ProbesLag: true, FollowsPrimary: options.Event != NoEvent}
-	if options.Event == KillNode || options.Event == PauseNode {
+	if options.Event.hasVictim() {
 		request.Victim = topology.NewNodeID(s.primary, victimIndex)
 	}
 	s.printProgress("Sending %s writes a second to %v.", formatCount(options.WriteRate), s.primary)
@@ -141,6 +146,9 @@ func (s *steady) applyEvent(ctx context.Context) (err error) {
 		}
 	}
 	switch event {
+	case WipeNode:
+		_, err = s.applyFault(ctx, "start-node", s.primary.String(), strconv.Itoa(victimIndex))
+		return err
 	case Failover:
 		return s.deployment.failOver(ctx, s.primary.GetPeer())
 	case Switchover:
@@ -192,7 +200,7 @@ func (s *steady) evaluateGates(ctx context.Context) (err error) {
 	writableSeconds := cmp.Or(result.WritableSeconds, math.MaxInt32)
 	switch result.Options.Event {
 	case NoEvent, ExternalFaults:
-	case KillNode, PauseNode:
+	case KillNode, PauseNode, WipeNode:
 		result.addGate("failed requests to other nodes", float64(result.AfterEvent.FailedCount), 0)
 		result.addGate("longest request (ms)", longestWait, 2000)
 	case Switchover:

@@ -139,6 +139,8 @@ const (
 	// A scan runs for 1/scanDutyDivisor of the time. Its length grows with the index,
 	// and at full speed it would take a processor from the node's requests.
 	scanDutyDivisor = 16
+	// A page that took longer than maxScanPageDuration was stalled, not busy.
+	maxScanPageDuration = 20 * time.Millisecond
 )
 
 // scanBodies calls visit with pages of the bodies that isSelected accepts, among
@@ -164,7 +166,7 @@ func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, lower []by
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		pause := (scanDutyDivisor - 1) * time.Since(startedAt)
+		pause := (scanDutyDivisor - 1) * min(time.Since(startedAt), maxScanPageDuration)
 		if s.log.IsFull() {
 			pause = 0 // Uploads wait for compaction.
 		}

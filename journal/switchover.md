@@ -83,7 +83,7 @@ The longest request in the model, in three runs that start at different points o
 | Probe later, serve reads | 673, 638, 677 | 800 to 1,000 |
 | All three | 442, 657, 957 | 6 to 2,900 |
 | No pause between offer rounds during the hold and the forwarding | 756, 869, 912 | 36,000 to 39,000 |
-| All four | 415, 462, 503 | 0 to 90 |
+| All four (kept) | 415, 462, 503 | 0 to 90 |
 
 No change helps much alone, and connecting first is worse alone. Its gain is clear only with the other three: without it they gave 636, 762 and 790 ms.
 

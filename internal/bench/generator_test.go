@@ -54,15 +54,17 @@ func TestBenchmarksWithTwoGenerators(t *testing.T) {
 			t.Errorf("error %v, result:\n%s", result.GetError(), result.Format())
 		}
 	})
-	t.Run("switchover", func(t *testing.T) {
-		result, err := RunSteady(t.Context(), deployment, SteadyOptions{Load: load, Duration: time.Second, Event: Switchover}, io.Discard)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if result.GetError() != nil || result.Steady.Writes.Count == 0 || result.AfterEvent.FailedCount > 0 {
-			t.Errorf("error %v, result:\n%s", result.GetError(), result.Format())
-		}
-	})
+	for _, event := range []Event{Switchover, WipeNode} {
+		t.Run(string(event), func(t *testing.T) {
+			result, err := RunSteady(t.Context(), deployment, SteadyOptions{Load: load, Duration: time.Second, Event: event}, io.Discard)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if result.GetError() != nil || result.Steady.Writes.Count == 0 || result.AfterEvent.FailedCount > 0 {
+				t.Errorf("error %v, result:\n%s", result.GetError(), result.Format())
+			}
+		})
+	}
 	t.Run("a generator refuses a node's certificate", func(t *testing.T) {
 		nodeTLS, err := cluster.GetConfig().LoadTLS("a0")
 		if err != nil {

@@ -16,7 +16,7 @@ All figures in this section are for 1 million changes under 30,000 writes/s on 2
 | Fixed rate (22c0b26) | 11.3, 9.7, 10.0 s | median second 0.1 to 1.5 s | Saturates the machine. |
 | Add to the rate, and cut it by the share of writes above the earlier p99 (3e023f9, measured at 12c74fc with a new row cache) | 31.9, 7.5, 31.8 s | 45 to 70 ms a second in the slow runs | See below. |
 | Rate falls with the square of the added mean delay (5c7873f; 2 x 12 nodes, 0.7 million changes) | 7.5 s with an averaged baseline, 31 s with a median | about 40 and 33 ms a second | The average had learned the old primary's boot as normal. With a correct baseline the rate sat near its floor. |
-| Rate inversely proportional to the added mean delay (407ab7a, kept) | 18.5, 12.2 s | 45 to 80 ms a second | Nodes finish together. |
+| Rate inversely proportional to the added mean delay (407ab7a) | 18.5, 12.2 s | 45 to 80 ms a second | Nodes finish together. |
 
 The second law was the obvious one, because the gate is a p99. It failed because each node estimates its own p99 from a few thousand
 samples, and an integrating controller turns a small difference in that estimate into opposite extremes: most nodes finished in 7 s and a few sat
@@ -61,11 +61,11 @@ three values of its reference rate, at full size. The first two alternated with 
 |---|---|---|---|
 | 2,500 | 47.6, 38.3, 45.8 | 15, 24; 25, 104; 11, 21 | 16 to 20 |
 | 8,000 (a1e9241) | 39.3 (contended host), 27.5, 24.6 | 13, 502; 11, 39; 16, 33 | 19 to 25 on the quiet host |
-| 12,000 (a5bc6c6, kept) | 23.4, 26.9, 30.9 | 15, 46; 17, 47; 12, 56 | 24 to 35 |
+| 12,000 (a5bc6c6) | 23.4, 26.9, 30.9 | 15, 46; 17, 47; 12, 56 | 24 to 35 |
 
 Halving the speed of the drain took about 3 ms off a typical second, and no run passed. The gate is 5 ms above a baseline in which the other
 cluster is down, and merely running that cluster uses most of it. Since no pace passes, we chose the short drain. The gain of 12,000 over 8,000
-is not established, and it costs tail latency.
+is not established, and it costs tail latency. [background-bursts.md](background-bursts.md) has the law that replaced this one.
 
 Three smaller changes were made on the evidence of the code, and not timed alone:
 

@@ -37,7 +37,9 @@ buffered appends took 5.37 and 4.31 cores, buffered with fallocate 3.32, and O_D
 
 ## Decision
 
-The interval is min(5 ms, 4 x the average commit duration), and space is preallocated in sixteenths of a segment.
+The interval is min(5 ms, 4 x the average commit duration). Space was first preallocated in sixteenths of a segment. A block trace then showed two
+metadata writes in each fsync, which we took for the inode and an extent block. It is now reserved in two steps, so that the extents fit the inode
+([background-bursts.md](background-bursts.md)).
 
 Writes go through the page cache. In the stand-alone program O_DIRECT saves 0.6 to 1.4 cores at 750 MB/s, but every body older than
 the log's own 16 MiB then comes from the disk, and a drain reads its whole backlog while the same disk syncs the foreground's writes.

@@ -25,7 +25,7 @@ time was compared with that of the even ones in the same run. With no setting th
 
 ## Decision
 
-When the processes outnumber the cores, `dev` gives them 3 ms of timer slack, and starts a cluster's nodes 100 ms apart. A local benchmark
+When the processes outnumber the cores, `dev` gives them 3 ms of timer slack, and starts a cluster's nodes 100 ms apart ([later 150](background-bursts.md)). A local benchmark
 limits its generator to a third of the cores, which cut the generator from 3.3 cores to 2.5. A node on its own machine has none of this.
 
 Slack and the generator's limit were timed together (40c9f5a against ceaeb5b, `bench steady`, 30,000 writes/s of 1 KiB, 2 x 20 nodes,

@@ -53,12 +53,13 @@ func (w *worker) runOfferLane(ctx context.Context) {
 		start := time.Now()
 		isCopying, err := w.runRound(ctx)
 		delay := roundInterval - time.Since(start)
-		if err != nil && ctx.Err() == nil {
+		switch {
+		case err != nil && ctx.Err() == nil:
 			w.logFailure("ship offers", err)
 			delay = retryDelay
-		} else if isCopying {
+		case isCopying:
 			delay = 0
-		} else if w.isShippingUrgent() {
+		case w.isShippingUrgent():
 			delay = urgentRoundInterval - time.Since(start)
 		}
 		if wait.Sleep(ctx, delay) != nil {

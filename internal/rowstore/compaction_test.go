@@ -119,7 +119,8 @@ func TestCompactionSkipsSegmentsOfLiveSmallBodies(t *testing.T) {
 
 func TestScanPausesUnlessDiskIsFull(t *testing.T) {
 	const timePerRow = time.Microsecond
-	for availableBytes, expectedPageCount := range map[uint64]time.Duration{1 << 30: scanDutyDivisor + 1, 1000: 2} {
+	const timePerPage = scanPageRowCount * timePerRow
+	for availableBytes, expected := range map[uint64]time.Duration{1 << 30: (scanDutyDivisor + 1) * timePerPage, 1000: 2 * timePerPage} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReplica(t)
 			r.putOneByteBodies(2*scanPageRowCount, 0)
@@ -131,7 +132,7 @@ func TestScanPausesUnlessDiskIsFull(t *testing.T) {
 				return false
 			}
 			requireNoError(t, r.store.scanBodies(t.Context(), r.table.active.Load(), nil, selectSlowly, func([]bodyReference, []byte) error { return nil }))
-			if elapsed, expected := time.Since(start), expectedPageCount*scanPageRowCount*timePerRow; elapsed != expected {
+			if elapsed := time.Since(start); elapsed != expected {
 				t.Errorf("with %d bytes available, the scan took %v, expected %v", availableBytes, elapsed, expected)
 			}
 		})

@@ -180,3 +180,34 @@ under which a node refuses a queue of more than a second, and a new test covers 
 
 Not exercised: power loss and real fsync delays (the data was on tmpfs), backlogs of millions, separate machines, the time limits in
 `docs/operations.md`, clock rates, key revocation, full disks, and memory under overload.
+
+## Fourth audit
+
+A model that had written none of the code read every product change from 49101dd to c8ac63e, and wrote a new recorder and checker that
+share no code with the earlier ones. It wrote the fix for finding 12, which another model then read.
+
+minio-go sends 3,000 requests a second to 2 x 4 nodes, in an open loop and without retries: uploads of 16 bytes to 5 MB, conditional uploads,
+deletes, edits of tags, headers and ACLs, reads and listings. A run kills, pauses and wipes nodes, and kills every process at once. It has
+four failovers: two in a row with both backlogs in flight and clocks 30 s apart, one from an isolated primary and one from a paused one.
+It has five switchovers: a plain one, and one each with large uploads on a 14 MB/s link, a 40 MB upload on a 5 MB/s link, a paused node and a
+cut link. The checker applies the first audit's rules for P1 to P4, refusals, unknown outcomes and bytes. It also requires that no request
+fails in the first three switchovers, or with one faulty node unless it was sent to that node.
+
+| Commit | Requests | Acknowledged writes | While undrained | Unknown outcomes | Violations | Longest request under 1 MB: faulty node; plain switchover; with the 40 MB upload |
+|---|---|---|---|---|---|---|
+| 3ef0a19 | 548,280 | 167,648 | 40,556 | 339 | 0 | 976; 292; **1,764** ms |
+| 11bd80d | 558,826 | 170,773 | 41,304 | 561 | 0 | 1,184; 286; **2,361** ms |
+| c8ac63e | 555,194 | 170,183 | 41,168 | 406 | 0 | 882; 346; 522 ms |
+
+Each run detected all 12 wrong answers that were planted in its record. A planted defect, forwarded reads that ignore queued bodies, was
+caught as a regression, but in one read only over three switchovers.
+
+12. **One large upload failed unrelated requests during a switchover.** At 4ddd2af, 6 of 1,843 got `SlowDown` after 5 s. A forwarded read now
+    [waits only for its own keys](switchover.md#a-large-upload-during-the-forwarding). **Two limits remain.** A forwarded read of that upload,
+    or a listing whose prefix matches it, still fails if the body needs more than 5 s on the link; the recorder sends neither. And while
+    that upload saturated the link, 7 and 8 requests in 10,000 took over 1 s in two of the three runs. The 8 were all forwarded reads,
+    probably of keys whose own bodies were queued behind it.
+
+Not exercised: power loss and real fsync delays (the data was on tmpfs), peak load, backlogs of millions, separate machines, automatic and
+forced failover, multipart uploads, changes to buckets, users and members, old, corrupt and full disks, and clock rates. The changes to
+compaction, preallocation and copy permissions were checked only by reading.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/bench"
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/tools/bench"
 )
 
 // generatorCoreDivisor limits the load generator to a share of the machine that it shares with the nodes.

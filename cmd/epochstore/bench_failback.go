@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/bench"
+	"github.com/epochstore/epochstore/internal/tools/bench"
 )
 
 // backlogChangesPerHotKey sets the default size of the hot set.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/bench"
-	"github.com/epochstore/epochstore/internal/pki"
+	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/tools/bench"
 )
 
 func newBenchGeneratorCommand() *cobra.Command {

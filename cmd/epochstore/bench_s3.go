@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/s3bench"
-	"github.com/epochstore/epochstore/internal/s3client"
+	"github.com/epochstore/epochstore/internal/tools/s3bench"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
 )
 
 func newBenchS3Command() *cobra.Command {

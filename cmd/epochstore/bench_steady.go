@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/bench"
+	"github.com/epochstore/epochstore/internal/tools/bench"
 )
 
 func newBenchSteadyCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/chaos"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 )
 
 // chaosSeries holds the flags of the chaos command.

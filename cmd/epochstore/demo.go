@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/bench"
-	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/bench"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
 
 func newDemoCommand() *cobra.Command {

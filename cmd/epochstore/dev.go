@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/faultinject"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

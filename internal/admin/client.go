@@ -10,10 +10,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

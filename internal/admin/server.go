@@ -7,11 +7,11 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // reportConfirmationTimeout bounds the wait for a quorum in a report. A shard

@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
-	"github.com/epochstore/epochstore/internal/transport/transporttest"
 )
 
 func newVersion(epoch object.Epoch, sequence uint64) object.Version {

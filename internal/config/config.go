@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/pki"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/pki"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -3,7 +3,7 @@ package control
 import (
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/network/transport"
 )
 
 // Refusals, which had no effect. They keep their identity across the network.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // A forced failover cannot know what the replaced control group committed after

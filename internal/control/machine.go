@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // recentRequestCount is the number of applied submissions that are remembered

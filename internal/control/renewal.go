@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

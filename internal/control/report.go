@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // pollInterval is the pause between PollShards' requests to one node.

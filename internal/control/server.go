@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // Server answers reads and submissions while its node leads the control group.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 )
 
 // The files in ClientOptions.Directory.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

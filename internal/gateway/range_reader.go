@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
 // leaderReadInterval is how often a reader takes a chunk from the leader although

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
-	"github.com/epochstore/epochstore/internal/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 // applyWakeBytes is the amount of entry data after which the applier and the

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

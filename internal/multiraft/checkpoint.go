@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 const (

@@ -3,8 +3,8 @@ package multiraft
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // A frame is a sequence of items for any number of groups. Each item starts

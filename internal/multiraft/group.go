@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 var listLengthKey = []byte("length")

@@ -10,8 +10,8 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
-	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
-	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

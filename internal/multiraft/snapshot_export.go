@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 // exportTimeout is how long an export outlives its last request. Until then it

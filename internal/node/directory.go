@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/atomicfile"
-	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

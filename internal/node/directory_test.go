@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -13,14 +13,14 @@ import (
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
-	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/s3"
-	"github.com/epochstore/epochstore/internal/segmentlog"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // Node is a running process of a deployment.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/congestion"
+	"github.com/epochstore/epochstore/internal/scheduler/congestion"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 

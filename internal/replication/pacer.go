@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // The pacer's unit of cost is one small object, sent or merged.

@@ -3,9 +3,9 @@ package replication
 import (
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported

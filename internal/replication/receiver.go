@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 var errDiskFull = errors.New("the receiver's disk is full")

@@ -12,10 +12,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 func getObjectAttributes(r *request) error {

@@ -7,10 +7,10 @@ import (
 	"hash"
 	"io"
 
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // prefetchedBodySize is how much of a body fasthttp reads before the handler runs.

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/auth"
-	"github.com/epochstore/epochstore/internal/checksum"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/checksum"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // The values of x-amz-checksum-type.

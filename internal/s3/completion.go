@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/checksum"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
-	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/s3/checksum"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 var completionSchema = s3xml.Schema{

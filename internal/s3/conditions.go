@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // readConditions holds the values of the four conditional headers of a read.

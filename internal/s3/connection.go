@@ -12,9 +12,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/scheduler/congestion"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/auth"
-	"github.com/epochstore/epochstore/internal/checksum"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/checksum"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")

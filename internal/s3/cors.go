@@ -8,8 +8,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/s3error"
-	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 const maxCORSRuleCount = 100

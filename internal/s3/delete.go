@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 const maxDeletionCount = 1000

@@ -12,7 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"io"
 
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3error"
-	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 // Limits on XML bodies. The larger admits 1,000 keys or 10,000 parts.

@@ -9,7 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // selection is the part of an object that a GET or HEAD asks for.

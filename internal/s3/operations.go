@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/epochstore/epochstore/internal/checksum"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/checksum"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // resourceKind is what the path and host of a request name.

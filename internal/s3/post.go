@@ -13,11 +13,11 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/auth"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3error"
-	"github.com/epochstore/epochstore/internal/s3xml"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 // maxFormPrefixSize bounds what a form may send before its file, and so before

@@ -2,7 +2,7 @@ package s3
 
 import (
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 func putObject(r *request) error {

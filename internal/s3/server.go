@@ -19,11 +19,11 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/auth"
-	"github.com/epochstore/epochstore/internal/congestion"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3error"
+	"github.com/epochstore/epochstore/internal/s3/auth"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/scheduler/congestion"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -19,8 +19,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
-	"github.com/epochstore/epochstore/internal/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:tuple blobState DropBlobs

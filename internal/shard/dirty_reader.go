@@ -6,7 +6,7 @@ import (
 	"runtime"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:ignore DirtyReader DirtyObject readAheadRow

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:tuple Merge Offer

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 func (w *Write) apply(tx *transaction) (any, error) {

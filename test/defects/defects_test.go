@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/chaos"
+	"github.com/epochstore/epochstore/internal/tools/chaos"
 )
 
 const (
@@ -126,10 +126,10 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 // seed in eight has one; in others the replicas detect their loss and refuse to vote.
 func TestSimulationCatchesMissingFsync(t *testing.T) {
 	const batchSize, lastSeed = 12, 72
-	defect := patch{"internal/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
+	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
 	var output []byte
 	for seed := 1; seed <= lastSeed; seed += batchSize {
-		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/simulation",
+		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/tools/simulation",
 			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(batchSize))
 		if _, violations, found := strings.Cut(string(output), "violations in"); found {
 			t.Logf("seeds from %d have violations in%.600s", seed, violations)

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

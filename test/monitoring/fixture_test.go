@@ -13,8 +13,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/admin/console"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

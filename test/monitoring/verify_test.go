@@ -9,12 +9,12 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
-	"github.com/epochstore/epochstore/internal/workload"
 )
 
 // mergeRecord writes record into one cluster without marking it dirty, which is

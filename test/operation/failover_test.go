@@ -9,8 +9,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

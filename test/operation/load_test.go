@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/history"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/workload"
 )
 
 const a, b, witness = topology.ClusterA, topology.ClusterB, topology.Witness

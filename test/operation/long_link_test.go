@@ -12,9 +12,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 func TestSwitchoverStartsDuringUploadsOverALongLink(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/history"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/workload"
 )
 
 // startSuccessors starts an empty node on the ports of each node of a, and

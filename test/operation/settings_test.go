@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 func TestSettingsChangeOnlyTheNamedValueAndRefuseALowDrainRate(t *testing.T) {

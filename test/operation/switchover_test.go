@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/history"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/workload"
 )
 
 func TestSwitchoverFailsNoRequest(t *testing.T) {

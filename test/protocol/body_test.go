@@ -19,7 +19,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

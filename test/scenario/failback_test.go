@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/workload"
 )
 
 const (

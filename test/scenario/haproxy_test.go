@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 )
 
 // startHAProxy runs the example configuration, with only its addresses replaced, and returns its URL.

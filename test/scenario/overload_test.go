@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/s3client"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

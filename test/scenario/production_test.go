@@ -16,8 +16,8 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/devcluster"
-	"github.com/epochstore/epochstore/internal/testcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
 // TestInitServerAndWitnessFormDeployment follows docs/deployment.md: each node gets only its own files.

@@ -5,7 +5,7 @@ package scenario
 import (
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 

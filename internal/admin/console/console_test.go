@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admin/console"
+	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport/transporttest"
 )
 
 func TestAddressOffLoopbackServesOnlyHTTPS(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
-	"github.com/epochstore/epochstore/internal/rowstore"
 	"github.com/epochstore/epochstore/internal/s3"
-	"github.com/epochstore/epochstore/internal/segmentlog"
-	"github.com/epochstore/epochstore/internal/transport"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 func collectControl(out output, client *control.Client) {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
 )
 
 // All durations in these tests are virtual.

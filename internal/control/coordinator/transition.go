@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // leadershipPollInterval is how often a voter checks whether it has become the

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/shardrpc"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 // ChangeNodes adds running nodes and starts to remove others. The coordinator

@@ -12,10 +12,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/pki"
+	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
-	"github.com/epochstore/epochstore/internal/transport"
-	"github.com/epochstore/epochstore/internal/wait"
 )
 
 const (

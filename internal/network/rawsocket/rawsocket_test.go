@@ -1,0 +1,25 @@
+package rawsocket_test
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/net/nettest"
+
+	"github.com/epochstore/epochstore/internal/network/rawsocket"
+)
+
+func TestWrappedConnectionConformsToNetConn(t *testing.T) {
+	nettest.TestConn(t, func() (dialed, accepted net.Conn, stop func(), err error) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		defer listener.Close()
+		if dialed, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+			return nil, nil, nil, err
+		}
+		accepted, err = rawsocket.WrapListener(listener).Accept()
+		return rawsocket.Wrap(dialed), accepted, func() { _, _ = dialed.Close(), accepted.Close() }, err
+	})
+}

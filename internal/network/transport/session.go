@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// protocolName is negotiated by ALPN and carries the wire format version.
+	protocolName = "epochstore/2"
+
+	acceptHandshakeTimeout = 10 * time.Second
+	acceptRetryDelay       = 100 * time.Millisecond
+)
+
+// session is an authenticated byte stream. After the TLS handshake the dialer
+// sends its lane in one byte and the acceptor echoes it, which tells the dialer
+// that its certificate was accepted before any request leaves its queue.
+type session struct {
+	tls    *tls.Conn
+	socket *socket
+	peer   topology.NodeID
+}
+
+func newTLSConfig(base *tls.Config) *tls.Config {
+	config := base.Clone()
+	config.MinVersion = tls.VersionTLS13
+	config.NextProtos = []string{protocolName}
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = config.RootCAs
+	config.DynamicRecordSizingDisabled = true
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// GetCertificateName returns the name in the certificate of a node or the Operator.
+func GetCertificateName(id topology.NodeID) string {
+	if id == Operator {
+		return pki.Operator
+	}
+	return id.String()
+}
+
+// handshake runs the TLS handshake and sets s.peer from the certificate.
+func (s *session) handshake(ctx context.Context) (err error) {
+	if err := s.tls.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := s.tls.ConnectionState()
+	if state.NegotiatedProtocol != protocolName {
+		return fmt.Errorf("peer does not speak wire format %q", protocolName)
+	}
+	if name := state.PeerCertificates[0].Subject.CommonName; name != pki.Operator {
+		s.peer, err = topology.ParseNodeID(name)
+	}
+	return err
+}
+
+// write encrypts data and sends it with as few system calls as possible.
+func (s *session) write(data []byte) error {
+	for len(data) > 0 {
+		size := min(len(data), maxSocketWriteSize)
+		s.socket.cork()
+		_, err := s.tls.Write(data[:size])
+		if err := errors.Join(err, s.socket.uncork()); err != nil {
+			return err
+		}
+		data = data[size:]
+	}
+	return nil
+}
+
+func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*session, error) {
+	raw, err := t.options.Dial(c.context, node)
+	if err != nil {
+		return nil, err
+	}
+	config := t.tlsConfig.Clone()
+	config.ServerName = node.ID.String()
+	s := &session{socket: newSocket(c, raw)}
+	s.tls = tls.Client(s.socket, config)
+	if err := s.handshake(c.context); err != nil {
+		return nil, err
+	}
+	if s.peer != node.ID {
+		return nil, fmt.Errorf("address %s presented certificate %q, expected %q", node.PeerAddress, GetCertificateName(s.peer), node.ID)
+	}
+	greeting := []byte{byte(lane)}
+	if err := s.write(greeting); err != nil {
+		return nil, err
+	}
+	_, err = io.ReadFull(s.tls, greeting)
+	return s, err
+}
+
+func (t *Transport) acceptConnections(listener net.Listener) {
+	for {
+		raw, err := listener.Accept()
+		if err != nil {
+			if t.context.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return
+			}
+			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
+			select {
+			case <-t.context.Done():
+			case <-time.After(acceptRetryDelay):
+			}
+			continue
+		}
+		c := newConnection(t, nil)
+		if !t.startConnection(c, func() error { return t.serveAccepted(c, raw) }) {
+			_ = raw.Close()
+			return
+		}
+	}
+}
+
+func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
+	s := &session{socket: newSocket(c, raw)}
+	s.tls = tls.Server(s.socket, t.tlsConfig)
+	timeout := time.AfterFunc(acceptHandshakeTimeout, c.cancel)
+	defer timeout.Stop()
+	if err := s.handshake(c.context); err != nil {
+		t.options.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
+		return err
+	}
+	greeting := make([]byte, 1)
+	if _, err := io.ReadFull(s.tls, greeting); err != nil {
+		return err
+	}
+	if Lane(greeting[0]) >= laneCount {
+		return fmt.Errorf("lane %d is unknown", greeting[0])
+	}
+	if err := s.write(greeting); err != nil {
+		return err
+	}
+	timeout.Stop()
+	if dialer := (*t.peers.Load())[s.peer]; dialer != nil {
+		// The peer runs, so stop waiting before dialing it.
+		for lane := range laneCount {
+			dialer.links[lane].resetBackoff()
+		}
+	}
+	return c.serve(s)
+}

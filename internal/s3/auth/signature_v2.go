@@ -1,0 +1,111 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"net/mail"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+)
+
+// Signature Version 2 is obsolete, but boto3 and s3cmd presign with it by
+// default, and s3cmd repeats a request with it after any InvalidArgument.
+
+func (v *Verifier) verifyHeaderV2(request *Request, parameters string) (Identity, error) {
+	accessKeyID, signature, found := strings.Cut(parameters, ":")
+	if !found {
+		return Identity{}, s3error.New(s3error.InvalidArgument, "The Authorization header does not have the form AWS AccessKeyId:Signature.")
+	}
+	date, amzDate := request.Headers.Get("date"), request.Headers.Get("x-amz-date")
+	requestTime, err := mail.ParseDate(cmp.Or(amzDate, date))
+	if err != nil {
+		return Identity{}, s3error.New(s3error.AccessDenied, "Authentication requires a valid Date or x-amz-date header.")
+	}
+	if err := v.checkClockSkew(requestTime); err != nil {
+		return Identity{}, err
+	}
+	if amzDate != "" {
+		date = "" // The x-amz-date header is signed instead.
+	}
+	return v.verifyV2(request, accessKeyID, date, signature)
+}
+
+func (v *Verifier) verifyQueryV2(request *Request) (Identity, error) {
+	expires := request.Query.Get("Expires")
+	seconds, err := strconv.ParseUint(expires, 10, 40)
+	if err != nil {
+		return Identity{}, s3error.New(s3error.AccessDenied, "Expires %q is not a Unix time in seconds.", expires)
+	}
+	if err := v.checkExpiry(time.Unix(int64(seconds), 0)); err != nil {
+		return Identity{}, err
+	}
+	return v.verifyV2(request, request.Query.Get("AWSAccessKeyId"), expires, request.Query.Get("Signature"))
+}
+
+func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature string) (Identity, error) {
+	// This version signs few query parameters, so x-amz-* parameters are
+	// signed as the headers that they stand for.
+	request.copyQueryToHeaders()
+	message := appendLines(nil, request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), date)
+	for _, header := range slices.SortedFunc(slices.Values(request.Headers), comparePairs) {
+		if strings.HasPrefix(header.Name, "x-amz-") {
+			message = appendLines(message, header.Name+":"+header.Value)
+		}
+	}
+	path := request.RawPath
+	if request.HostBucket != "" {
+		path = "/" + request.HostBucket + path
+	}
+	subresources := formatSubresourcesV2(request.Query)
+	identity, err := v.verifyMessageV2(accessKeyID, string(message)+path+subresources, signature)
+	if s3error.GetCode(err) == s3error.SignatureDoesNotMatch && strings.Count(path, "/") == 1 {
+		// botocore signs "/bucket/" but sends "/bucket". Both name the bucket.
+		return v.verifyMessageV2(accessKeyID, string(message)+path+"/"+subresources, signature)
+	}
+	return identity, err
+}
+
+func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Identity, error) {
+	credential, err := v.findCredential(accessKeyID)
+	if err != nil {
+		return Identity{}, err
+	}
+	mac := hmac.New(sha1.New, []byte(credential.Secret))
+	mac.Write([]byte(message))
+	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
+		return Identity{}, newSignatureError()
+	}
+	return Identity{User: credential.User}, nil
+}
+
+func formatSubresourcesV2(query Fields) string {
+	var text strings.Builder
+	separator := "?"
+	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
+		if !isSubresourceV2(parameter.Name) {
+			continue
+		}
+		text.WriteString(separator + parameter.Name)
+		if parameter.Value != "" {
+			text.WriteString("=" + parameter.Value)
+		}
+		separator = "&"
+	}
+	return text.String()
+}
+
+func isSubresourceV2(name string) bool {
+	switch name {
+	case "accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging",
+		"metrics", "notification", "object-lock", "partNumber", "policy", "replication", "requestPayment", "restore",
+		"select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website":
+		return true
+	}
+	return strings.HasPrefix(name, "response-")
+}

@@ -1,0 +1,210 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
+)
+
+const (
+	algorithmV4       = "AWS4-HMAC-SHA256"
+	timestampLayout   = "20060102T150405Z"
+	payloadHashHeader = "x-amz-content-sha256"
+)
+
+// signatureV4 holds the parameters of a Signature Version 4, from either the
+// Authorization header or the query.
+type signatureV4 struct {
+	credential    string // accessKeyID/date/region/s3/aws4_request
+	signedHeaders string
+	signature     string
+	timestamp     string
+	payloadHash   string
+	malformedCode s3error.Code
+}
+
+func (v *Verifier) verifyHeaderV4(request *Request, parameters string) (Identity, error) {
+	signature := signatureV4{
+		timestamp:     request.Headers.Get("x-amz-date"),
+		payloadHash:   request.Headers.Get(payloadHashHeader),
+		malformedCode: s3error.AuthorizationHeaderMalformed,
+	}
+	for parameter := range strings.SplitSeq(parameters, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(parameter), "="); name {
+		case "Credential":
+			signature.credential = value
+		case "SignedHeaders":
+			signature.signedHeaders = value
+		case "Signature":
+			signature.signature = value
+		}
+	}
+	if signature.payloadHash == "" {
+		return Identity{}, s3error.New(s3error.InvalidRequest, "The request lacks the required header %s.", payloadHashHeader)
+	}
+	if signature.timestamp == "" {
+		if date, err := http.ParseTime(request.Headers.Get("date")); err == nil {
+			signature.timestamp = date.Format(timestampLayout)
+		}
+	}
+	requestTime, err := time.Parse(timestampLayout, signature.timestamp)
+	if err != nil {
+		return Identity{}, s3error.New(s3error.AccessDenied, "Authentication requires a valid Date or x-amz-date header.")
+	}
+	if err := v.checkClockSkew(requestTime); err != nil {
+		return Identity{}, err
+	}
+	return v.verifyV4(request, &signature)
+}
+
+func (v *Verifier) verifyQueryV4(request *Request) (Identity, error) {
+	signature := signatureV4{
+		credential:    request.Query.Get("X-Amz-Credential"),
+		signedHeaders: request.Query.Get("X-Amz-SignedHeaders"),
+		signature:     request.Query.Get("X-Amz-Signature"),
+		timestamp:     request.Query.Get("X-Amz-Date"),
+		payloadHash:   cmp.Or(request.Query.Get("X-Amz-Content-Sha256"), unsignedPayload),
+		malformedCode: s3error.AuthorizationQueryParametersError,
+	}
+	if containsName(signature.signedHeaders, payloadHashHeader) {
+		signature.payloadHash = request.Headers.Get(payloadHashHeader)
+	}
+	if algorithm := request.Query.Get("X-Amz-Algorithm"); algorithm != algorithmV4 {
+		return Identity{}, s3error.New(signature.malformedCode, "X-Amz-Algorithm is %q; expected %s.", algorithm, algorithmV4)
+	}
+	requestTime, err := time.Parse(timestampLayout, signature.timestamp)
+	if err != nil {
+		return Identity{}, s3error.New(signature.malformedCode, "X-Amz-Date %q does not have the form %s.", signature.timestamp, timestampLayout)
+	}
+	seconds, err := strconv.ParseUint(request.Query.Get("X-Amz-Expires"), 10, 32)
+	lifetime := time.Duration(seconds) * time.Second
+	if err != nil || lifetime > maxPresignLifetime {
+		return Identity{}, s3error.New(signature.malformedCode, "X-Amz-Expires must be from 0 to %.0f seconds.", maxPresignLifetime.Seconds())
+	}
+	if requestTime.Sub(v.now()) > maxClockSkew {
+		return Identity{}, s3error.New(s3error.AccessDenied, "Request is not valid before %s.", signature.timestamp)
+	}
+	if err := v.checkExpiry(requestTime.Add(lifetime)); err != nil {
+		return Identity{}, err
+	}
+	return v.verifyV4(request, &signature)
+}
+
+func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (Identity, error) {
+	if signature.signedHeaders == "" || signature.signature == "" {
+		return Identity{}, s3error.New(signature.malformedCode, "SignedHeaders and Signature are required.")
+	}
+	if err := checkHeadersAreSigned(request.Headers, signature.signedHeaders); err != nil {
+		return Identity{}, err
+	}
+	buffer := v.buffers.Get().(*[]byte)
+	defer v.buffers.Put(buffer)
+	*buffer = appendCanonicalRequest((*buffer)[:0], request, signature)
+	digest := sha256.Sum256(*buffer)
+	identity, err := v.verifyMessageV4(signature, func(key *signingKey) []byte {
+		*buffer = hex.AppendEncode(key.appendPrefix((*buffer)[:0], algorithmV4, signature.timestamp), digest[:])
+		return *buffer
+	})
+	if err == nil {
+		request.copyQueryToHeaders()
+	}
+	return identity, err
+}
+
+// verifyMessageV4 resolves the credential and checks the signature of the
+// message that buildMessage returns. Every region is accepted: a deployment
+// has only one, and clients' defaults differ.
+func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*signingKey) []byte) (Identity, error) {
+	accessKeyID, scope, _ := strings.Cut(signature.credential, "/")
+	date, _, _ := strings.Cut(signature.timestamp, "T")
+	scopeDate, _, _ := strings.Cut(scope, "/")
+	if scopeDate != date || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, "/s3/aws4_request") {
+		return Identity{}, s3error.New(signature.malformedCode, "Credential scope %q does not have the form %s/REGION/s3/aws4_request.", scope, date)
+	}
+	credential, err := v.findCredential(accessKeyID)
+	if err != nil {
+		return Identity{}, err
+	}
+	key, isCached := v.signingKeys.getKey(credential.Secret, scope)
+	if !key.verifySignature(buildMessage(key), signature.signature) {
+		return Identity{}, newSignatureError()
+	}
+	if !isCached {
+		v.signingKeys.addKey(key)
+	}
+	return Identity{User: credential.User, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
+}
+
+// checkHeadersAreSigned stops the holder of a presigned URL from adding an
+// x-amz-acl or x-amz-copy-source header to it.
+func checkHeadersAreSigned(headers Fields, signedHeaders string) error {
+	if !containsName(signedHeaders, "host") {
+		return s3error.New(s3error.AccessDenied, "SignedHeaders must include host.")
+	}
+	for _, header := range headers {
+		if strings.HasPrefix(header.Name, "x-amz-") && header.Name != payloadHashHeader && !containsName(signedHeaders, header.Name) {
+			return s3error.New(s3error.AccessDenied, "Header %s is present in the request but not signed.", header.Name)
+		}
+	}
+	return nil
+}
+
+func containsName(signedHeaders, name string) bool {
+	for signed := range strings.SplitSeq(signedHeaders, ";") {
+		if signed == name {
+			return true
+		}
+	}
+	return false
+}
+
+func appendCanonicalRequest(buffer []byte, request *Request, signature *signatureV4) []byte {
+	buffer = appendLines(buffer, request.Method)
+	buffer = append(AppendEscaped(buffer, request.Path, true), '\n')
+	buffer = append(appendCanonicalQuery(buffer, request.Query), '\n')
+	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
+		value := request.Headers.Get(name)
+		if strings.Contains(value, "  ") || strings.Contains(value, "\t") {
+			value = strings.Join(strings.Fields(value), " ")
+		}
+		buffer = appendLines(append(append(buffer, name...), ':'), value)
+	}
+	return append(appendLines(buffer, "", signature.signedHeaders), signature.payloadHash...)
+}
+
+func appendCanonicalQuery(buffer []byte, query Fields) []byte {
+	escaped := make(Fields, 0, 12)
+	for _, parameter := range query {
+		if parameter.Name != "X-Amz-Signature" {
+			escaped = append(escaped, object.Pair{Name: escape(parameter.Name), Value: escape(parameter.Value)})
+		}
+	}
+	slices.SortFunc(escaped, comparePairs)
+	for index, parameter := range escaped {
+		if index > 0 {
+			buffer = append(buffer, '&')
+		}
+		buffer = append(append(append(buffer, parameter.Name...), '='), parameter.Value...)
+	}
+	return buffer
+}
+
+func escape(text string) string {
+	escaped := AppendEscaped(make([]byte, 0, 128), text, false)
+	if len(escaped) == len(text) {
+		return text
+	}
+	return string(escaped)
+}
+
+func comparePairs(x, y object.Pair) int {
+	return cmp.Or(strings.Compare(x.Name, y.Name), strings.Compare(x.Value, y.Value))
+}

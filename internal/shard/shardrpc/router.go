@@ -1,0 +1,199 @@
+package shardrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// defaultTimeout applies to a call whose context has no deadline. It spans
+	// several elections.
+	defaultTimeout = 6 * time.Second
+	// largeWriteGracePeriod extends the timeout of a large write once it has been
+	// sent. It may be queued behind many megabytes, and can no longer be refused.
+	largeWriteGracePeriod = 24 * time.Second
+	// immediateAttempts is the number of attempts that need no delay between
+	// them: one for each replica.
+	immediateAttempts = 3
+	retryDelay        = 25 * time.Millisecond
+	// probeDelay is how long an attempt waits before it probes the other replicas. An
+	// election takes longer. With a short delay, every node probes every shard whenever
+	// requests queue, which adds more packets than the requests (journal/switchover.md).
+	probeDelay = 400 * time.Millisecond
+)
+
+var errLeaderChanged = errors.New("another replica became the leader")
+
+// Router sends requests to shard leaders. It is safe for concurrent use.
+type Router struct {
+	transport        *transport.Transport
+	getConfiguration func() *control.Configuration
+	routes           [topology.Witness + 1][]route // By cluster and shard.
+	ticker           sharedTicker
+	waiters          sync.Pool // Of *waiter.
+	retryCount       atomic.Uint64
+}
+
+// NewRouter returns the Router of a node. A transport can have only one.
+func NewRouter(t *transport.Transport, getConfiguration func() *control.Configuration) *Router {
+	r := &Router{transport: t, getConfiguration: getConfiguration}
+	r.waiters.New = func() any { return newWaiter() }
+	for _, cluster := range topology.Clusters {
+		r.routes[cluster] = newRoutes(cluster, getConfiguration().ShardCount)
+	}
+	t.Handle(methodAnnounceLeader, r.handleAnnouncement)
+	transport.HandleJSON(t, methodConnectToStandby, transport.AccessOperator, r.handleConnectToStandby)
+	return r
+}
+
+// GetRetryCount returns the number of attempts that did not reach a working leader.
+func (r *Router) GetRetryCount() uint64 { return r.retryCount.Load() }
+
+// Call sends the concatenation of parts to the handler that Server.Handle
+// registered for method on the leader of address, and returns its reply. It
+// follows changes of leader until the deadline of ctx, or for defaultTimeout.
+//
+// The error is ErrOutcomeUnknown if any attempt may have had an effect.
+// Otherwise it is ErrUnavailable, ErrOverloaded or the handler's error.
+func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane, method transport.Method, parts ...[]byte) ([]byte, error) {
+	return r.callWithGracePeriod(ctx, address, lane, method, 0, parts...)
+}
+
+// callWithGracePeriod is Call, but waits gracePeriod longer for the outcome of a
+// request that may have had an effect.
+func (r *Router) callWithGracePeriod(ctx context.Context, address Address, lane transport.Lane, method transport.Method, gracePeriod time.Duration, parts ...[]byte) ([]byte, error) {
+	target := r.getRoute(address)
+	var storage [4][]byte
+	deadline := getDeadline(ctx)
+	call := attempt{lane: lane, method: method, deadline: deadline.Add(gracePeriod)}
+	parts = append(append(storage[:0], target.header), parts...)
+	mayHaveEffect := false
+	for attemptCount := 1; ; attemptCount++ {
+		call.node = r.getLeader(target)
+		reply, err := r.runAttempt(ctx, call, []*route{target}, parts)
+		if err == nil {
+			return reply, nil
+		}
+		failure := classifyFailure(err)
+		mayHaveEffect = mayHaveEffect || failure.mayHaveEffect
+		switch {
+		case !failure.isRefusal:
+			r.replaceLeader(target, call.node, failure.leader)
+		case !mayHaveEffect:
+			return nil, failure.refusal
+		}
+		if mayHaveEffect {
+			deadline = call.deadline
+		}
+		// The cause is formatted, not wrapped: it describes only the last attempt.
+		if !r.waitBeforeRetry(ctx, attemptCount, deadline) {
+			if mayHaveEffect {
+				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
+			}
+			return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrUnavailable, call.node, err.Error())
+		}
+	}
+}
+
+func getDeadline(ctx context.Context) time.Time {
+	if deadline, found := ctx.Deadline(); found {
+		return deadline
+	}
+	return time.Now().Add(defaultTimeout)
+}
+
+// waitBeforeRetry reports whether there is time for another attempt.
+func (r *Router) waitBeforeRetry(ctx context.Context, attemptCount int, deadline time.Time) bool {
+	r.retryCount.Add(1)
+	if attemptCount%immediateAttempts == 0 {
+		time.Sleep(retryDelay)
+	}
+	return ctx.Err() == nil && time.Until(deadline) > retryDelay
+}
+
+// failure describes a failed attempt.
+type failure struct {
+	mayHaveEffect bool
+	leader        topology.NodeID // As named by a replica that does not lead.
+	isRefusal     bool            // The leader refused the request; another replica would not help.
+	refusal       error
+}
+
+func classifyFailure(err error) failure {
+	var remote *transport.Error
+	switch {
+	case errors.Is(err, transport.ErrQueueFull):
+		return failure{isRefusal: true, refusal: ErrOverloaded}
+	case errors.Is(err, transport.ErrNotSent), errors.Is(err, ErrUnavailable):
+		return failure{}
+	case errors.Is(err, ErrOutcomeUnknown), !errors.As(err, &remote):
+		return failure{mayHaveEffect: true}
+	case remote.Code == codeNotLeader:
+		leader, _ := topology.ParseNodeID(remote.Message) // Zero if the replica knows no leader.
+		return failure{leader: leader}
+	}
+	return failure{isRefusal: true, refusal: err}
+}
+
+// attempt is one transmission of a request.
+type attempt struct {
+	node     topology.NodeID
+	lane     transport.Lane
+	method   transport.Method
+	deadline time.Time
+}
+
+// runAttempt sends a request to the presumed leader of routes and waits for the
+// reply. It does not repeat a slow request, which would add to an overload.
+// Instead it probes the other replicas, and gives up once one of them leads.
+func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, parts [][]byte) ([]byte, error) {
+	w := r.waiters.Get().(*waiter)
+	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
+	for tickCount := 0; ; tickCount++ {
+		current := r.ticker.getTick()
+		select {
+		case result := <-w.results:
+			r.waiters.Put(w) // An abandoned waiter is not reused: its result may still arrive.
+			return result.reply, result.err
+		case <-current.ended:
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if tickCount == 0 { // The first tick may have ended at once.
+			continue
+		}
+		for _, route := range routes {
+			if r.getLeader(route) != call.node {
+				return nil, errLeaderChanged
+			}
+			if time.Duration(tickCount)*tickInterval >= probeDelay {
+				r.probeLeader(route, call.node, current)
+			}
+		}
+	}
+}
+
+type callResult struct {
+	reply []byte
+	err   error
+}
+
+// waiter receives the result of one attempt.
+type waiter struct {
+	results  chan callResult
+	complete func(reply []byte, err error)
+}
+
+func newWaiter() *waiter {
+	results := make(chan callResult, 1)
+	return &waiter{results: results, complete: func(reply []byte, err error) { results <- callResult{reply, err} }}
+}

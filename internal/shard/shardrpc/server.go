@@ -1,0 +1,208 @@
+package shardrpc
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Sizes of the worker pools. Bulk reads have their own, so that they never
+// delay a small one.
+const (
+	readWorkerCount = 16
+	readQueueSize   = 4096
+	bulkWorkerCount = 8
+	bulkQueueSize   = 1024
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	Transport  *transport.Transport
+	Host       *multiraft.Host
+	IsDiskFull func() bool
+}
+
+// Server answers the requests that Routers send to this node's shards.
+type Server struct {
+	transport    *transport.Transport
+	host         *multiraft.Host
+	isDiskFull   func() bool
+	readWorkers  *workerPool
+	bulkWorkers  *workerPool
+	uploadQueues uploadQueues
+
+	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
+	isClosed       bool
+}
+
+// NewServer registers the handlers of this package.
+func NewServer(options ServerOptions) *Server {
+	s := &Server{
+		transport:    options.Transport,
+		host:         options.Host,
+		isDiskFull:   options.IsDiskFull,
+		readWorkers:  newWorkerPool(readWorkerCount, readQueueSize),
+		bulkWorkers:  newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		uploadQueues: uploadQueues{queues: map[topology.ShardID]*uploadQueue{}},
+	}
+	s.Handle(methodFindLeader, s.announceLeader)
+	s.Handle(methodPropose, handlePropose)
+	s.Handle(methodProposeUpload, s.handleProposeUpload)
+	s.HandleRead(methodReadObject, s.handleReadObject)
+	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
+	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
+	s.transport.Handle(methodList, s.handleList)
+	return s
+}
+
+// Close waits for the reads that are running. The store must still be open.
+func (s *Server) Close() {
+	s.localReadMutex.Lock()
+	s.isClosed = true
+	s.localReadMutex.Unlock()
+	s.readWorkers.close()
+	s.bulkWorkers.close()
+}
+
+// Request is a request from Router.Call to a shard that this node leads.
+type Request struct {
+	From    topology.NodeID
+	ID      topology.ShardID
+	Group   *multiraft.Group
+	Shard   *shard.Shard
+	Payload []byte // Owned by the handler.
+
+	call *transport.Request
+	// readTerm is the term in which a read was admitted, or zero for another request.
+	readTerm uint64
+	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
+	areMarksChecked bool
+}
+
+// Reply answers the request. It may run on any goroutine and never blocks.
+func (r Request) Reply(parts ...[]byte) {
+	if r.hasOutlivedTerm() {
+		r.ReplyError(multiraft.ErrNotLeader)
+		return
+	}
+	r.call.Reply(parts...)
+}
+
+// replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
+func (r Request) replyToWrite(result *shard.WriteResult) {
+	if !r.areMarksChecked {
+		r.ReplyError(ErrOutcomeUnknown)
+		return
+	}
+	r.Reply(EncodeMessage(result))
+}
+
+// hasOutlivedTerm reports whether a read may have seen entries of a later leader.
+// That leader may not have applied them yet, and answers leased reads without them.
+func (r Request) hasOutlivedTerm() bool {
+	return r.readTerm != 0 && r.Group.GetStatus().Term != r.readTerm
+}
+
+// replyWithBody answers a read, unless too many replies await the network.
+func (r Request) replyWithBody(header, body []byte) error {
+	if r.hasOutlivedTerm() {
+		return multiraft.ErrNotLeader
+	}
+	if !r.call.TryReply(header, body) {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// ReplyError answers the request with an error. The Router acts on those of
+// Group.Propose and Group.ReadIndex, and returns any other to its caller as a
+// refusal that had no effect.
+func (r Request) ReplyError(err error) {
+	switch {
+	case errors.Is(err, multiraft.ErrNotLeader):
+		err = newNotLeaderError(r.Group.GetStatus().Leader)
+	case errors.Is(err, multiraft.ErrOverloaded):
+		err = ErrOverloaded
+	case errors.Is(err, multiraft.ErrOutcomeUnknown):
+		err = ErrOutcomeUnknown
+	}
+	r.call.ReplyError(err)
+}
+
+func newNotLeaderError(leader topology.NodeID) error {
+	return &transport.Error{Code: codeNotLeader, Message: leader.String()}
+}
+
+// Handle registers the handler of a method of Router.Call. It runs only on a
+// replica that considers itself the leader, and it must not block.
+func (s *Server) Handle(method transport.Method, handler func(Request)) {
+	s.transport.Handle(method, func(call *transport.Request) {
+		id, payload, err := decodeHeader(call.Payload)
+		if err != nil {
+			call.ReplyError(fmt.Errorf("method %d: %w", method, err))
+			return
+		}
+		group, leader := s.findLedGroup(id)
+		if group == nil {
+			call.ReplyError(newNotLeaderError(leader))
+			return
+		}
+		handler(Request{From: call.From, ID: id, Group: group, Shard: getShard(group), Payload: payload, call: call, areMarksChecked: s.host.AreMarksChecked()})
+	})
+}
+
+// HandleRead is Handle for a short linearizable read. The handler runs on a
+// worker once the shard has applied every earlier write, and may read the disk.
+func (s *Server) HandleRead(method transport.Method, handler func(Request) error) {
+	s.handleRead(method, s.readWorkers, handler)
+}
+
+func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
+	s.Handle(method, func(request Request) {
+		request.readTerm = request.Group.GetStatus().Term
+		request.Group.ReadIndex(func(err error) {
+			if err != nil {
+				request.ReplyError(convertReadIndexError(err))
+				return
+			}
+			if !workers.submit(readTask{request: request, handler: handler}) {
+				request.ReplyError(ErrOverloaded)
+			}
+		})
+	})
+}
+
+// convertReadIndexError makes the Router try another replica, unless err is overload.
+func convertReadIndexError(err error) error {
+	if errors.Is(err, multiraft.ErrOverloaded) {
+		return err
+	}
+	return multiraft.ErrNotLeader
+}
+
+// findLedGroup returns the group of a shard that this node leads. Otherwise it
+// returns nil and the leader, if one is known.
+func (s *Server) findLedGroup(id topology.ShardID) (*multiraft.Group, topology.NodeID) {
+	if multiraft.GroupID(id).IsControl() {
+		return nil, 0
+	}
+	group := s.host.GetGroup(multiraft.GroupID(id))
+	if group == nil {
+		return nil, 0
+	}
+	if status := group.GetStatus(); !status.IsLeader {
+		return nil, status.Leader
+	}
+	return group, 0
+}
+
+func getShard(group *multiraft.Group) *shard.Shard { return group.GetStateMachine().(*shard.Shard) }
+
+func (s *Server) announceLeader(request Request) {
+	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(request.ID))
+}

@@ -1,0 +1,84 @@
+package rowstore
+
+import (
+	"bytes"
+
+	"github.com/epochstore/epochstore/internal/storage/writeback"
+)
+
+// Batch is an atomic set of writes to one table. A table has at most one open
+// batch, and no body of the table is relocated while it is open, so a Body from
+// Get may be passed to Set. It must not be used after Commit or Abort.
+type Batch struct {
+	table      *Table
+	tree       *writeback.Tree
+	rows       *writeback.Batch
+	readBuffer []byte
+	hasWrites  bool
+	err        error
+}
+
+// NewBatch waits until the table has no open batch and returns a new one.
+func (t *Table) NewBatch() *Batch {
+	t.lock()
+	return t.openBatchLocked(t.active.Load())
+}
+
+// newTreeBatch is NewBatch for either tree of the table.
+func (t *Table) newTreeBatch(tree *writeback.Tree) *Batch {
+	t.lock()
+	return t.openBatchLocked(tree)
+}
+
+func (t *Table) openBatchLocked(tree *writeback.Tree) *Batch {
+	t.batch = Batch{table: t, tree: tree, rows: tree.NewBatch(), readBuffer: t.batch.readBuffer}
+	return &t.batch
+}
+
+func (b *Batch) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+// Get is like Table.Get, but also sees the batch's own writes. The row's Value is
+// valid until the next Get or the end of the batch.
+func (b *Batch) Get(key []byte) (row Row, found bool, err error) {
+	return decodeResult(b.rows.Get(key, &b.readBuffer))
+}
+
+// Set writes a row. It copies key and value.
+func (b *Batch) Set(key, value []byte, body Body) {
+	if b.table.store.isVictim(body) {
+		b.table.carriedRows = append(b.table.carriedRows, rowAddress{tree: b.tree, key: bytes.Clone(key)})
+	}
+	var header [1 + relocatedReferenceSize]byte
+	b.rows.Set(key, appendRowHeader(header[:0], body), value)
+	b.hasWrites = true
+}
+
+// Delete removes the row at key, if any.
+func (b *Batch) Delete(key []byte) {
+	b.rows.Delete(key)
+	b.hasWrites = true
+}
+
+// Commit makes the writes visible atomically and ends the batch. They are
+// durable after the next Store.Flush.
+func (b *Batch) Commit() error {
+	if err := b.err; err != nil {
+		b.Abort()
+		return err
+	}
+	defer b.table.unlock()
+	if b.hasWrites {
+		b.table.store.counters.mutations.Add(1)
+	}
+	return b.rows.Commit()
+}
+
+// Abort ends the batch without writing anything.
+func (b *Batch) Abort() {
+	b.rows.Abort()
+	b.table.unlock()
+}

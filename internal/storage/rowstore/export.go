@@ -1,0 +1,130 @@
+package rowstore
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/storage/writeback"
+)
+
+const exportPageBytes = 512 << 10
+
+// Export is a point-in-time view of a table from which another replica can
+// import. Compaction removes no segment that an open export may refer to. It is
+// safe for concurrent use.
+type Export struct {
+	table *Table
+
+	mutex    sync.Mutex
+	snapshot *writeback.Snapshot // Nil if the table was already closed.
+	useCount int                 // Calls in progress, plus one until Close.
+	isClosed bool
+}
+
+// NewExport captures the table's committed rows.
+func (t *Table) NewExport() *Export {
+	s := t.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	export := &Export{table: t, useCount: 1}
+	err := t.readActive(func(tree *writeback.Tree) (err error) {
+		export.snapshot, err = tree.NewSnapshot()
+		return err
+	})
+	if export.isClosed = err != nil; !export.isClosed {
+		s.exports[export] = struct{}{}
+	}
+	return export
+}
+
+func (e *Export) acquire() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isClosed {
+		e.useCount++
+	}
+	return !e.isClosed
+}
+
+func (e *Export) release() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.useCount--; e.useCount == 0 {
+		e.snapshot.Close()
+		s := e.table.store
+		s.mutex.Lock()
+		delete(s.exports, e)
+		s.mutex.Unlock()
+	}
+}
+
+// Close releases the export once the calls in progress have returned.
+func (e *Export) Close() {
+	e.mutex.Lock()
+	wasClosed := e.isClosed
+	e.isClosed = true
+	e.mutex.Unlock()
+	if !wasClosed {
+		e.release()
+	}
+}
+
+// Get returns the exported row at key.
+func (e *Export) Get(key []byte) (row Row, found bool, err error) {
+	if !e.acquire() {
+		return Row{}, false, ErrClosed
+	}
+	defer e.release()
+	return decodeResult(e.snapshot.Get(key, new([]byte)))
+}
+
+// Serve answers one request of Table.Import. It may block on the disk.
+func (e *Export) Serve(encodedRequest []byte) ([]byte, error) {
+	var request exportRequest
+	if _, err := request.UnmarshalMsg(encodedRequest); err != nil {
+		return nil, fmt.Errorf("decode export request: %w", err)
+	}
+	if !e.acquire() {
+		return nil, ErrClosed
+	}
+	defer e.release()
+
+	var reply exportReply
+	var err error
+	if len(request.BodyKeys) > 0 {
+		reply.Bodies, err = e.readBodies(request.BodyKeys)
+	} else {
+		reply.Rows, reply.HasMore, err = e.readPage(request.StartKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return encodeMessage(&reply), nil
+}
+
+func (e *Export) readPage(startKey []byte) (rows []rowDescription, hasMore bool, err error) {
+	pageBytes := 0
+	err = scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
+		if hasMore = pageBytes >= exportPageBytes; !hasMore {
+			rows = append(rows, describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
+			pageBytes += len(key) + len(row.Value) + referenceSize
+		}
+		return !hasMore
+	})
+	return rows, hasMore, err
+}
+
+func (e *Export) readBodies(keys [][]byte) ([][]byte, error) {
+	bodies := make([][]byte, len(keys))
+	for index, key := range keys {
+		row, _, err := decodeResult(e.snapshot.Get(key, new([]byte)))
+		if err != nil {
+			return nil, err
+		}
+		if bodies[index], err = e.table.ReadBody(key, row.Body, nil); err != nil {
+			return nil, fmt.Errorf("export the body of row %q: %w", key, err)
+		}
+	}
+	return bodies, nil
+}

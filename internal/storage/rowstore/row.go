@@ -1,0 +1,93 @@
+package rowstore
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+// Body refers to bytes in the log. The zero Body means that a row has none.
+type Body struct {
+	Location segmentlog.Location
+	// CRC is object.ComputeCRC of the bytes.
+	CRC uint32
+
+	// origin is the end position of the body's first location, or zero if the
+	// body has never been relocated.
+	origin uint64
+}
+
+// IsEmpty reports whether b refers to no bytes.
+func (b Body) IsEmpty() bool { return b.Location.Length == 0 }
+
+// getIdentity returns a number that is unique to the body on this node and
+// survives relocation.
+func (b Body) getIdentity() uint64 {
+	if b.origin != 0 {
+		return b.origin
+	}
+	return b.Location.GetEndPosition()
+}
+
+// Row is a value with an optional body. Across the replicas of a table, the
+// key, the value and the body's length and CRC must together identify the body.
+type Row struct {
+	Value []byte
+	Body  Body
+}
+
+// An encoded row is one byte that holds the length of the body reference, the
+// reference, and the value.
+const (
+	referenceSize          = 16
+	relocatedReferenceSize = referenceSize + 8
+)
+
+// appendRowHeader appends the part of an encoded row that precedes the value.
+func appendRowHeader(buffer []byte, body Body) []byte {
+	if body.IsEmpty() {
+		return append(buffer, 0)
+	}
+	start := len(buffer)
+	buffer = append(buffer, referenceSize)
+	for _, field := range [...]uint32{body.Location.Segment, body.Location.Offset, body.Location.Length, body.CRC} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, field)
+	}
+	if body.origin != 0 {
+		buffer[start] = relocatedReferenceSize
+		buffer = binary.LittleEndian.AppendUint64(buffer, body.origin)
+	}
+	return buffer
+}
+
+// decodeResult decodes the result of a Get of package writeback.
+func decodeResult(encoded []byte, found bool, err error) (Row, bool, error) {
+	if !found || err != nil {
+		return Row{}, false, err
+	}
+	return decodeRow(encoded), true, nil
+}
+
+// decodeRow returns a row whose Value aliases encoded. Pebble has verified the
+// bytes, so a malformed row is a broken invariant.
+func decodeRow(encoded []byte) Row {
+	size, reference := int(encoded[0]), encoded[1:]
+	var body Body
+	switch size {
+	case 0:
+	case relocatedReferenceSize:
+		body.origin = binary.LittleEndian.Uint64(reference[referenceSize:])
+		fallthrough
+	case referenceSize:
+		body.Location = segmentlog.Location{
+			Segment: binary.LittleEndian.Uint32(reference),
+			Offset:  binary.LittleEndian.Uint32(reference[4:]),
+			Length:  binary.LittleEndian.Uint32(reference[8:]),
+		}
+		body.CRC = binary.LittleEndian.Uint32(reference[12:])
+	default:
+		panic(fmt.Sprintf("rowstore: row has a body reference of %d bytes", size))
+	}
+	return Row{Value: reference[size:], Body: body}
+}

@@ -1,0 +1,203 @@
+package segmentlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+)
+
+const (
+	segmentSuffix     = ".log"
+	temporaryFileName = "segment.tmp"
+	maxOpenReaders    = 256
+)
+
+// Segment describes one segment file.
+type Segment struct {
+	ID   uint32
+	Size uint32
+}
+
+// segmentReader is a shared read-only file. The last reference closes it.
+type segmentReader struct {
+	file           vfs.File
+	referenceCount atomic.Int32
+}
+
+func (r *segmentReader) release() {
+	if r.referenceCount.Add(-1) == 0 {
+		_ = r.file.Close() // The file is read-only, so an error loses nothing.
+	}
+}
+
+// segmentSet tracks the segment files of a directory and caches their readers.
+type segmentSet struct {
+	fs        vfs.FS
+	directory string
+
+	readCount atomic.Uint64
+	readBytes atomic.Uint64
+
+	mutex   sync.Mutex
+	sizes   map[uint32]uint32
+	readers map[uint32]*segmentReader // Nil after close.
+}
+
+func openSegmentSet(fileSystem vfs.FS, directory string) (*segmentSet, error) {
+	s := &segmentSet{fs: fileSystem, directory: directory, sizes: map[uint32]uint32{}, readers: map[uint32]*segmentReader{}}
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, segmentSuffix)
+		id, err := strconv.ParseUint(number, 10, 32)
+		if !isSegment || err != nil {
+			continue
+		}
+		info, err := fileSystem.Stat(s.getPath(uint32(id)))
+		if err != nil {
+			return nil, err
+		}
+		s.sizes[uint32(id)] = uint32(info.Size())
+	}
+	return s, nil
+}
+
+func (s *segmentSet) getPath(id uint32) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%010d%s", id, segmentSuffix))
+}
+
+func (s *segmentSet) list() []Segment {
+	s.mutex.Lock()
+	segments := make([]Segment, 0, len(s.sizes))
+	for id, size := range s.sizes {
+		segments = append(segments, Segment{ID: id, Size: size})
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(segments, func(a, b Segment) int { return cmp.Compare(a.ID, b.ID) })
+	return segments
+}
+
+func (s *segmentSet) getTotals() (count int, sizeBytes uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, size := range s.sizes {
+		sizeBytes += uint64(size)
+	}
+	return len(s.sizes), sizeBytes
+}
+
+func (s *segmentSet) setSize(id, size uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sizes[id] = size
+}
+
+// create returns the writable file of a new segment. The file gets its name
+// only after header is durable, so an invalid header is always corruption.
+func (s *segmentSet) create(id uint32, header []byte) (vfs.File, error) {
+	temporaryPath := s.fs.PathJoin(s.directory, temporaryFileName)
+	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.WriteAt(header, 0); err == nil {
+		err = file.SyncData()
+	}
+	if err == nil {
+		err = s.fs.Rename(temporaryPath, s.getPath(id))
+	}
+	if err == nil {
+		err = atomicfile.SyncDirectory(s.fs, s.directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (s *segmentSet) read(id, offset uint32, destination []byte) error {
+	reader, err := s.acquireReader(id)
+	if err != nil {
+		return err
+	}
+	defer reader.release()
+	s.readCount.Add(1)
+	s.readBytes.Add(uint64(len(destination)))
+	_, err = reader.file.ReadAt(destination, int64(offset))
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: the segment file is too short", ErrCorrupt)
+	}
+	return err
+}
+
+func (s *segmentSet) acquireReader(id uint32) (*segmentReader, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readers == nil {
+		return nil, ErrClosed
+	}
+	reader, isOpen := s.readers[id]
+	if !isOpen {
+		if _, exists := s.sizes[id]; !exists {
+			return nil, ErrSegmentRemoved
+		}
+		file, err := s.fs.Open(s.getPath(id))
+		if err != nil {
+			return nil, err
+		}
+		// Map iteration starts at a random element, which makes this random eviction.
+		for evictedID := range s.readers {
+			if len(s.readers) < maxOpenReaders {
+				break
+			}
+			s.dropReaderLocked(evictedID)
+		}
+		reader = &segmentReader{file: file}
+		reader.referenceCount.Store(1)
+		s.readers[id] = reader
+	}
+	reader.referenceCount.Add(1)
+	return reader, nil
+}
+
+func (s *segmentSet) dropReaderLocked(id uint32) {
+	if reader, isOpen := s.readers[id]; isOpen {
+		delete(s.readers, id)
+		reader.release()
+	}
+}
+
+// remove deletes a segment. It does not sync the directory: a segment that
+// reappears after a crash is unreferenced and is removed again.
+func (s *segmentSet) remove(id uint32) error {
+	s.mutex.Lock()
+	delete(s.sizes, id)
+	s.dropReaderLocked(id)
+	s.mutex.Unlock()
+	if err := s.fs.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("remove segment %d: %w", id, err)
+	}
+	return nil
+}
+
+func (s *segmentSet) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range s.readers {
+		s.dropReaderLocked(id)
+	}
+	s.readers = nil
+}

@@ -1,0 +1,157 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+)
+
+const (
+	// flushFileName is the sstable that a flush builds. Pebble links it under a name of its own.
+	flushFileName = "flush.sst"
+	// writebackBytes spreads the disk writes of that file, so that its fsync does not delay the log's.
+	writebackBytes = 256 << 10
+)
+
+// flush is the state of a store that one sstable makes durable.
+type flush struct {
+	store   *Store
+	catalog catalog
+	trees   []frozenTree // In the order of their generations.
+	dropped []generation
+}
+
+type frozenTree struct {
+	id   TreeID
+	tree *Tree
+	view *view
+}
+
+func (f frozenTree) getMemtables() []*memtable { return f.view.memtables[1:] }
+
+// addUnflushedBytes starts a flush, or waits for one, if the memtables have grown enough.
+func (s *Store) addUnflushedBytes(size int64) error {
+	total := s.unflushedBytes.Add(size)
+	if size > 0 && total >= stallFactor*s.flushBytes {
+		return s.flushAbove(stallFactor * s.flushBytes)
+	}
+	if total >= s.flushBytes {
+		wait.Notify(s.wakeFlusher)
+	}
+	return nil
+}
+
+func (s *Store) runFlusher() {
+	for {
+		select {
+		case <-s.wakeFlusher:
+			_ = s.flushAbove(s.flushBytes) // An error is fatal, or the caller's own from BeforeFlush.
+		case <-s.lifetime.Done():
+			return
+		}
+	}
+}
+
+// Flush makes all earlier commits, metadata and changes to the set of trees durable.
+func (s *Store) Flush() error { return s.flushAbove(0) }
+
+// flushAbove waits for the flush in progress, and runs another if at least minBytes are then unflushed.
+func (s *Store) flushAbove(minBytes int64) error {
+	s.flushLock <- struct{}{}
+	defer func() { <-s.flushLock }()
+	flushedBytes := s.unflushedBytes.Load()
+	if err := context.Cause(s.lifetime); err != nil || flushedBytes < minBytes {
+		return err
+	}
+	f := s.freezeTrees()
+	defer f.releaseViews()
+	if err := s.options.BeforeFlush(); err != nil {
+		return err
+	}
+	if err := f.ingest(); err != nil {
+		s.fail(err)
+		return err
+	}
+	for _, frozen := range f.trees {
+		frozen.tree.dropMemtables(len(frozen.getMemtables()))
+	}
+	s.mutex.Lock()
+	s.dropped = s.dropped[len(f.dropped):]
+	s.mutex.Unlock()
+	s.unflushedBytes.Add(-flushedBytes)
+	s.waitForCompactions()
+	wait.Notify(s.wakeFilterBuilder)
+	return nil
+}
+
+// freezeTrees captures the metadata, and then the batches of every tree.
+func (s *Store) freezeTrees() *flush {
+	s.mutex.Lock()
+	f := &flush{
+		store:   s,
+		catalog: catalog{HashSeed: s.hashSeed, LastGeneration: uint32(s.lastGeneration), Metadata: maps.Clone(s.metadata)},
+		dropped: slices.Sorted(slices.Values(s.dropped)),
+	}
+	trees := maps.Clone(s.trees)
+	s.mutex.Unlock()
+	for id, tree := range trees {
+		v := tree.freeze()
+		if v == nil { // The tree was dropped, and another may have taken its ID.
+			f.releaseViews()
+			return s.freezeTrees()
+		}
+		f.trees = append(f.trees, frozenTree{id: id, tree: tree, view: v})
+	}
+	slices.SortFunc(f.trees, func(a, b frozenTree) int { return cmp.Compare(a.tree.generation, b.tree.generation) })
+	return f
+}
+
+func (f *flush) releaseViews() {
+	for _, frozen := range f.trees {
+		frozen.view.release()
+	}
+}
+
+func (f *flush) ingest() error {
+	s := f.store
+	path := s.options.FS.PathJoin(s.options.Directory, flushFileName)
+	// Create replaces the name, so it leaves intact a file that Pebble linked before a crash.
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
+	if err := errors.Join(f.writeSSTable(writer), writer.Close()); err != nil {
+		return err
+	}
+	return s.database.Ingest(context.Background(), []string{path})
+}
+
+func (f *flush) writeSSTable(writer *sstable.Writer) error {
+	for _, g := range f.dropped {
+		if err := writer.DeleteRange(g.makeKey(kindRow, nil), g.makeKey(kindLimit, nil)); err != nil {
+			return err
+		}
+	}
+	for _, frozen := range f.trees {
+		if err := writeTree(writer, frozen.tree, frozen.getMemtables()); err != nil {
+			return err
+		}
+		info := treeInfo{ID: uint64(frozen.id), Generation: uint32(frozen.tree.generation), Filter: frozen.tree.filter.Load().describe()}
+		f.catalog.Trees = append(f.catalog.Trees, info)
+	}
+	encoded, err := f.catalog.MarshalMsg([]byte{formatVersion})
+	if err != nil {
+		return err
+	}
+	return writer.Set(catalogKey, encoded)
+}

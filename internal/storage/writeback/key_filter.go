@@ -1,0 +1,182 @@
+package writeback
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+)
+
+const (
+	// filterKeysPerWord is the load at which about 3% of absent keys pass.
+	filterKeysPerWord = 8
+	// A filter is built with room for filterGrowthFactor times its keys.
+	filterGrowthFactor = 3
+	minFilterWordCount = 512
+	// maxFilterWordCount is 32 MiB, for 33 million keys in one tree. More keys only raise the share that passes.
+	maxFilterWordCount  = 4 << 20
+	filterPageWordCount = 4096
+	// filterScanStepLength is the number of keys that a build reads between two pauses.
+	filterScanStepLength = 2048
+)
+
+// keyFilter is a Bloom filter with each key's bits in one word. It answers for a new
+// key with one memory access, where Pebble searches every level.
+//
+// It is stored in Pebble, so that a start need not scan the keys: an image in pages,
+// and then one delta per flush, which lists the hashes that were added.
+type keyFilter struct {
+	words    []atomic.Uint64
+	keyCount atomic.Int64
+
+	// Store.flushLock guards the rest.
+	deletionCount int64 // Of keys that were added.
+	hasImage      bool
+	deltaCount    int
+	deltaBytes    int
+}
+
+func newKeyFilter(keyCount int64) *keyFilter {
+	return &keyFilter{words: make([]atomic.Uint64, min(max(keyCount*filterGrowthFactor/filterKeysPerWord, minFilterWordCount), maxFilterWordCount))}
+}
+
+func (f *keyFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
+	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+	return &f.words[hash>>32*uint64(len(f.words))>>32], mask
+}
+
+func (f *keyFilter) mayContain(hash uint64) bool {
+	word, mask := f.locate(hash)
+	return word.Load()&mask == mask
+}
+
+// add reports whether it changed the filter.
+func (f *keyFilter) add(hash uint64) bool {
+	word, mask := f.locate(hash)
+	if word.Load()&mask == mask {
+		return false
+	}
+	word.Or(mask)
+	f.keyCount.Add(1)
+	return true
+}
+
+// isRebuildDue reports whether the filter is full, and a new one would be larger or emptier.
+func (f *keyFilter) isRebuildDue() bool {
+	keyCount := f.keyCount.Load()
+	return keyCount > int64(len(f.words))*filterKeysPerWord && (len(f.words) < maxFilterWordCount || f.deletionCount > keyCount/2)
+}
+
+// save writes delta, or a new image once the deltas would outgrow it.
+func (f *keyFilter) save(writer *sstable.Writer, g generation, delta []byte) error {
+	if f.hasImage && len(delta) == 0 {
+		return nil
+	}
+	if f.hasImage && f.deltaBytes+len(delta) < 8*len(f.words) {
+		f.deltaCount, f.deltaBytes = f.deltaCount+1, f.deltaBytes+len(delta)
+		return writer.Set(g.makeNumberedKey(kindFilterDelta, f.deltaCount-1), delta)
+	}
+	f.hasImage, f.deltaCount, f.deltaBytes = true, 0, 0
+	page := make([]byte, 0, 8*min(len(f.words), filterPageWordCount))
+	for index := range f.words {
+		if page = binary.LittleEndian.AppendUint64(page, f.words[index].Load()); len(page) == cap(page) || index == len(f.words)-1 {
+			if err := writer.Set(g.makeNumberedKey(kindFilterPage, index/filterPageWordCount), page); err != nil {
+				return err
+			}
+			page = page[:0]
+		}
+	}
+	return nil
+}
+
+func (f *keyFilter) describe() filterInfo {
+	return filterInfo{WordCount: len(f.words), KeyCount: f.keyCount.Load(), DeletionCount: f.deletionCount, DeltaCount: f.deltaCount}
+}
+
+// loadKeyFilter reads the filter that save wrote.
+func (s *Store) loadKeyFilter(g generation, info filterInfo) (*keyFilter, error) {
+	f := &keyFilter{words: make([]atomic.Uint64, info.WordCount), deletionCount: info.DeletionCount, hasImage: true, deltaCount: info.DeltaCount}
+	f.keyCount.Store(info.KeyCount)
+	words := f.words
+	pageError := s.readNumberedRows(g, kindFilterPage, (info.WordCount+filterPageWordCount-1)/filterPageWordCount, func(page []byte) {
+		for word := range slices.Chunk(page, 8) {
+			words[0].Store(binary.LittleEndian.Uint64(word))
+			words = words[1:]
+		}
+	})
+	deltaError := s.readNumberedRows(g, kindFilterDelta, info.DeltaCount, func(delta []byte) {
+		f.deltaBytes += len(delta)
+		for hash := range slices.Chunk(delta, 8) {
+			word, mask := f.locate(binary.LittleEndian.Uint64(hash))
+			word.Or(mask)
+		}
+	})
+	return f, errors.Join(pageError, deltaError)
+}
+
+// readNumberedRows visits the rows numbered below count. Those above are left from earlier filters.
+func (s *Store) readNumberedRows(g generation, kind keyKind, count int, visit func(value []byte)) error {
+	foundCount := 0
+	err := scanRange(s.database, g.makeNumberedKey(kind, 0), g.makeNumberedKey(kind, count), func(_, value []byte) bool {
+		visit(value)
+		foundCount++
+		return true
+	})
+	if err == nil && foundCount != count {
+		return fmt.Errorf("generation %d has %d filter rows of kind %d, expected %d", g, foundCount, kind, count)
+	}
+	return err
+}
+
+func (s *Store) runFilterBuilder() {
+	for {
+		select {
+		case <-s.wakeFilterBuilder:
+		case <-s.lifetime.Done():
+			return
+		}
+		for _, tree := range s.getTrees() {
+			if err := tree.rebuildFilterIfDue(); err != nil {
+				s.fail(err)
+			}
+		}
+	}
+}
+
+// rebuildFilterIfDue scans the keys that Pebble has, while flushes add those that follow.
+func (t *Tree) rebuildFilterIfDue() error {
+	s := t.store
+	s.flushLock <- struct{}{}
+	if current := t.filter.Load(); current.isRebuildDue() {
+		t.nextFilter = newKeyFilter(current.keyCount.Load() - current.deletionCount)
+	}
+	next := t.nextFilter
+	<-s.flushLock
+	if next == nil {
+		return nil
+	}
+	scannedCount := 0
+	err := scanRange(s.database, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindRow+1, nil), func(key, _ []byte) bool {
+		next.add(s.hashKey(key[keyPrefixSize:]))
+		if scannedCount++; scannedCount%filterScanStepLength == 0 {
+			s.pauseCompaction()
+			return s.lifetime.Err() == nil
+		}
+		return true
+	})
+	s.flushLock <- struct{}{}
+	defer func() { <-s.flushLock }()
+	t.nextFilter = nil
+	if err := errors.Join(err, context.Cause(s.lifetime)); err != nil {
+		return err
+	}
+	t.filter.Store(next)
+	wait.Notify(s.wakeFilterBuilder) // The estimate of its keys may have been too low.
+	return nil
+}

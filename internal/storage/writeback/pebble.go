@@ -1,0 +1,134 @@
+package writeback
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+)
+
+const (
+	// level0CompactionThreshold counts half-sublevels, and each flush adds one sublevel.
+	level0CompactionThreshold = 32
+	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
+	maxSublevelCount = 200
+
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
+)
+
+// makePebbleOptions favors cheap compactions, because few reads get as far as Pebble;
+// journal/row-store.md has the measurements.
+func (s *Store) makePebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseCompaction},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
+		MemTableSize:          64 << 10, // Never written.
+		L0CompactionThreshold: level0CompactionThreshold,
+		L0StopWritesThreshold: maxSublevelCount,
+		LBaseMaxBytes:         256 << 20,
+		FlushSplitBytes:       64 << 20,
+		Logger:                pebbleLogger{s.options.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 32 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize = 16 << 10 // Pebble's writer hands every block to another goroutine.
+	options.Levels[0].IndexBlockSize = 64 << 10
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+// removeEmptyLogs deletes the log files that Pebble creates although its log is disabled.
+// It would replay and flush them, and then wait in Open for any compaction that is due.
+func removeEmptyLogs(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// pebbleFS adapts the files that Pebble creates.
+type pebbleFS struct {
+	vfs.FS
+	pause func()
+}
+
+func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case category == compactionCategory:
+		return newPausingFile(file, f.pause), nil
+	case category == manifestCategory:
+		// Pebble syncs the directory only after it has created the marker that names this
+		// file, so a power loss could keep the marker and lose the manifest.
+		if err := atomicfile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, nil
+}
+
+func (f *pebbleFS) Unwrap() vfs.FS { return f.FS }
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot continue safely.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+// getValue copies the value at key to *buffer, of which key may be a part.
+func getValue(reader pebble.Reader, key []byte, buffer *[]byte) (value []byte, found bool, err error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	*buffer = append((*buffer)[:0], value...)
+	return *buffer, true, closer.Close()
+}
+
+// scanRange calls visit for each key in [lower, upper) until it returns false.
+// The arguments of visit are valid only during the call.
+func scanRange(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return iterator.Close()
+}

@@ -1,0 +1,56 @@
+package bench
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestRealSizesHaveTheStatedMean(t *testing.T) {
+	const count = 1_000_000
+	total := 0
+	for write := range history.Value(count) {
+		total += Load{HasRealSizes: true}.getBodySize(write)
+	}
+	if mean := total / count; mean < 145_000 || mean > 155_000 {
+		t.Errorf("mean size is %d, expected about 150,000", mean)
+	}
+}
+
+func TestOneFailedGateFailsTheVerdict(t *testing.T) {
+	for failedIndex := range 4 {
+		var verdict Verdict
+		for index := range 3 {
+			verdict.addGate("gate", float64(countIf(index == failedIndex)), 0)
+		}
+		if expected := failedIndex == 3; verdict.GatesPassed != expected {
+			t.Errorf("gates %+v: GatesPassed is %t", verdict.Gates, verdict.GatesPassed)
+		}
+	}
+}
+
+func TestTraceBacklogStartsWhenTheOldPrimaryIsUp(t *testing.T) {
+	var samples []sample
+	for second, backlogs := range [][2]int64{{unknownBacklog, 900}, {50, 100}, {30, 120}, {0, 40}, {0, 999}} {
+		samples = append(samples, sample{receivedAt: time.Unix(int64(second), 0), backlogs: [...]int64{0, backlogs[0], backlogs[1]}})
+	}
+	upAt, initial, peak, final := traceBacklog(samples, topology.ClusterA, time.Unix(3, 0))
+	if actual := []int64{upAt.Unix(), initial, peak, final}; !slices.Equal(actual, []int64{1, 100, 120, 40}) {
+		t.Errorf("time, initial, peak and final backlog are %v", actual)
+	}
+}
+
+func TestPromptedFaultsFailAtTheEndOfInput(t *testing.T) {
+	applyFault := NewPromptedFaults(strings.NewReader("\n"), io.Discard)
+	for _, expected := range []error{nil, io.EOF} {
+		if _, err := applyFault(t.Context(), "cut-link"); !errors.Is(err, expected) {
+			t.Errorf("error %v, expected %v", err, expected)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package s3bench
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/tools/latency"
+)
+
+// objectSet is the objects of one size, which are numbered from zero.
+type objectSet struct {
+	options        *Options
+	clients        []*client
+	size           int64
+	maxObjectCount int
+}
+
+// timeOperations uploads the objects, times the selected operations on them, and deletes them.
+func (s *objectSet) timeOperations(ctx context.Context) []Result {
+	for _, c := range s.clients {
+		c.size = s.size
+	}
+	result, objectCount := s.timeOperation(ctx, putOperation, s.maxObjectCount)
+	results, copyCount, deletedCount := []Result{result}, 0, 0
+	for _, c := range s.clients {
+		c.objectCount = objectCount
+	}
+	for _, current := range laterOperations {
+		if ctx.Err() != nil || objectCount == 0 || !slices.Contains(s.options.Operations, current.name) {
+			continue
+		}
+		switch current.name {
+		case copyOperation.name:
+			result, copyCount = s.timeOperation(ctx, current, s.maxObjectCount)
+		case deleteOperation.name:
+			result, deletedCount = s.timeOperation(ctx, current, objectCount)
+		default:
+			result, _ = s.timeOperation(ctx, current, math.MaxInt)
+		}
+		results = append(results, result)
+	}
+	cleanup := context.WithoutCancel(ctx)
+	s.runRequests(cleanup, deleteOperation, deletedCount, objectCount)
+	s.runRequests(cleanup, operation{send: (*client).deleteCopy}, 0, copyCount)
+	return results
+}
+
+func (s *objectSet) timeOperation(ctx context.Context, current operation, limit int) (Result, int) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.Duration)
+	defer cancel()
+	return s.runRequests(ctx, current, 0, limit)
+}
+
+// runRequests sends the requests numbered from first until limit or the end of ctx. It also returns how many it sent.
+func (s *objectSet) runRequests(ctx context.Context, current operation, first, limit int) (Result, int) {
+	result := Result{Operation: current.name, Size: s.size, Concurrency: len(s.clients)}
+	var (
+		next      atomic.Int64
+		mutex     sync.Mutex
+		latencies latency.Histogram
+		clients   sync.WaitGroup
+	)
+	next.Store(int64(first))
+	startedAt := time.Now()
+	for _, c := range s.clients {
+		clients.Go(func() {
+			// Every client sends at least one request, however short the duration.
+			for isFirst := true; isFirst || ctx.Err() == nil; isFirst = false {
+				number := int(next.Add(1) - 1)
+				if number >= limit {
+					return
+				}
+				sentAt := time.Now()
+				err := current.send(c, number)
+				elapsed := time.Since(sentAt)
+				mutex.Lock()
+				if err == nil {
+					latencies.Record(elapsed)
+				} else if result.FailedCount++; result.FirstFailure == "" {
+					result.FirstFailure = err.Error()
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	clients.Wait()
+	result.Latency = latencies.Summarize()
+	result.RequestsPerSecond = float64(result.Latency.Count) / time.Since(startedAt).Seconds()
+	if current.movesBody {
+		result.MegabytesPerSecond = result.RequestsPerSecond * float64(s.size) / 1e6
+	}
+	return result, int(result.Latency.Count) + result.FailedCount
+}

@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -22,11 +24,16 @@ const (
 	// pipelineBytes is the size at which queued proposals no longer wait for the
 	// previous entry to commit.
 	pipelineBytes = 512 << 10
+	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
+	backgroundSliceBytes = 16 << 10
+	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
+	userIdleTicks = 10
 )
 
 type proposal struct {
-	data []byte
-	done func(result any, err error)
+	data  []byte
+	done  func(result any, err error)
+	class scheduler.Class
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -47,7 +54,10 @@ type Group struct {
 	isAccepting bool // The replica is the leader.
 	proposals   []proposal
 	queuedBytes int
-	reads       []func(error)
+	// background holds the proposals of the classes that yield to users.
+	background   scheduler.Queue[proposal]
+	lastUserTick int
+	reads        []func(error)
 	// While an entry or a read index is in flight, its completion starts the next
 	// one, so new requests need not wake the Raft loop.
 	isEntryInFlight bool
@@ -71,9 +81,31 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 // The caller must not modify data until then. Commands that are applied keep the
 // order of their Propose calls.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
-	shouldWake, err := g.enqueueProposal(proposal{data, done})
+	g.submitProposal(proposal{data: data, done: done})
+}
+
+// Commit is Propose for a caller that waits, in the scheduler class of ctx. Commands of the
+// background classes enter the log in small slices, behind those of users. If ctx ends first,
+// data may still be applied, and must stay unmodified.
+func (g *Group) Commit(ctx context.Context, data []byte) (any, error) {
+	type completion struct {
+		result any
+		err    error
+	}
+	completed := make(chan completion, 1)
+	g.submitProposal(proposal{data: data, class: scheduler.GetClass(ctx), done: func(result any, err error) { completed <- completion{result, err} }})
+	select {
+	case c := <-completed:
+		return c.result, c.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (g *Group) submitProposal(next proposal) {
+	shouldWake, err := g.enqueueProposal(next)
 	if err != nil {
-		done(nil, err)
+		next.done(nil, err)
 	} else if shouldWake {
 		g.host.loop.inbox.wake()
 	}
@@ -88,12 +120,20 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	if !g.isAccepting {
 		return false, ErrNotLeader
 	}
-	if g.outstandingBytes.Load() >= maxOutstandingBytes || g.outstandingProposals.Load() >= maxOutstandingProposals {
+	byteLimit := int64(maxOutstandingBytes)
+	if next.class != scheduler.ClassUser {
+		byteLimit /= 2 // Background commands never cause the refusal of a user's.
+	}
+	if g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
 		g.host.counters.overloadRefusals.Add(1)
 		return false, ErrOverloaded
 	}
 	g.outstandingBytes.Add(int64(len(next.data)))
 	g.outstandingProposals.Add(1)
+	if next.class != scheduler.ClassUser {
+		g.background.Push(next.class, next)
+		return !g.isEntryInFlight, nil
+	}
 	g.proposals = append(g.proposals, next)
 	g.queuedBytes += len(next.data)
 	return !g.isEntryInFlight || g.queuedBytes >= pipelineBytes, nil
@@ -132,19 +172,25 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 	return !g.isReadInFlight, nil
 }
 
-// takeProposals returns the queued proposals, or none if they should wait for
-// the entry in flight.
-func (g *Group) takeProposals(isEntryInFlight bool) []proposal {
+// takeProposals returns the queued proposals of users and a slice of the others,
+// or none if they should wait for the entry in flight.
+func (g *Group) takeProposals(isEntryInFlight bool, tick int) (users, background []proposal) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isEntryInFlight = isEntryInFlight
-	if len(g.proposals) == 0 || isEntryInFlight && g.queuedBytes < pipelineBytes {
-		return nil
+	if len(g.proposals) > 0 && (!isEntryInFlight || g.queuedBytes >= pipelineBytes) {
+		users, g.lastUserTick = g.proposals, tick
+		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
 	}
-	taken := g.proposals
-	g.proposals, g.queuedBytes = make([]proposal, 0, len(taken)), 0
-	g.isEntryInFlight = !g.id.IsControl()
-	return taken
+	byteLimit := backgroundSliceBytes
+	if tick-g.lastUserTick > userIdleTicks {
+		byteLimit = maxEntryBytes
+	}
+	for byteCount := 0; !isEntryInFlight && g.background.Len() > 0 && byteCount < byteLimit; {
+		next := g.background.Pop()
+		background, byteCount = append(background, next), byteCount+len(next.data)
+	}
+	g.isEntryInFlight = isEntryInFlight || len(users)+len(background) > 0 && !g.id.IsControl()
+	return users, background
 }
 
 // takeReads returns the queued reads, or none if they should wait for the read
@@ -165,6 +211,9 @@ func (g *Group) takeReads(isReadInFlight bool) []func(error) {
 func (g *Group) setAccepting(isAccepting bool) {
 	g.mutex.Lock()
 	proposals, reads := g.proposals, g.reads
+	for g.background.Len() > 0 {
+		proposals = append(proposals, g.background.Pop())
+	}
 	g.isAccepting, g.isEntryInFlight, g.isReadInFlight = isAccepting, false, false
 	g.proposals, g.queuedBytes, g.reads = nil, 0, nil
 	g.mutex.Unlock()

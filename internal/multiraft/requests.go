@@ -41,7 +41,9 @@ func (r *replica) submitRequests() {
 	isControl := r.group.id.IsControl()
 	r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
 	if status.LeadTransferee == raft.None {
-		r.propose(r.group.takeProposals(!isControl && status.Commit < r.leader.lastIndex))
+		users, background := r.group.takeProposals(!isControl && status.Commit < r.leader.lastIndex, r.loop.tick)
+		r.propose(users)
+		r.propose(background)
 	}
 	batches := r.leader.readBatches
 	if reads := r.group.takeReads(!isControl && len(batches) > 0 && batches[len(batches)-1].index == 0); reads != nil {

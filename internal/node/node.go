@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -30,6 +31,7 @@ type Node struct {
 	directory string
 
 	corruption *corruptionMonitor
+	scheduler  *scheduler.Scheduler
 	log        *segmentlog.Log
 	store      *rowstore.Store
 	transport  *transport.Transport
@@ -68,7 +70,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
-	n := &Node{options: options, self: self, directory: options.Config.GetDataDirectory(options.ID)}
+	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
 	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}

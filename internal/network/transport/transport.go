@@ -36,7 +36,8 @@ const (
 	LaneRaft                    // Shard Raft.
 	LaneRequest                 // Gateway to shard leader, and admin commands.
 	LaneReplication             // Offers to the other cluster.
-	LaneBulk                    // Chunks, snapshots and replicated content.
+	LaneBulk                    // Users' large bodies.
+	LaneBackground              // Bytes that no user waits for: fragments of packs and replicated content.
 	laneCount
 )
 

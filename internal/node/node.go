@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
@@ -38,8 +39,9 @@ type Node struct {
 	control    *control.Client
 	host       *multiraft.Host
 
-	// These are nil on the witness. The Raft loop reads replication, and starts before it is set.
+	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
 	replication atomic.Pointer[replication.Service]
+	maintenance atomic.Pointer[maintenance.Service]
 	gateway     *gateway.Gateway
 	s3          *s3.Server
 
@@ -195,6 +197,9 @@ func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
 	if service := n.replication.Load(); service != nil {
 		service.NotifyLeadershipChange()
 	}
+	if service := n.maintenance.Load(); service != nil {
+		service.NotifyLeadershipChange()
+	}
 }
 
 // startDataPath starts the services that store and replicate objects.
@@ -203,6 +208,14 @@ func (n *Node) startDataPath() error {
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, IsDiskFull: n.log.IsFull})
 	n.stopLater(server.Close)
 
+	n.maintenance.Store(maintenance.Start(maintenance.Options{
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
+	}))
+	n.stopLater(n.maintenance.Load().Close)
+
 	service := replication.Start(replication.Options{
 		Transport:        n.transport,
 		Router:           router,
@@ -210,7 +223,6 @@ func (n *Node) startDataPath() error {
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
 		IsDiskFull:       n.log.IsFull,
-		Now:              n.options.Now,
 		Logger:           n.options.Logger,
 	})
 	n.replication.Store(service)

@@ -28,9 +28,9 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 	defer shipments.Wait()
 	slots := make(chan struct{}, maxShipmentsInFlight)
 	for next := uint64(0); ; {
-		entries, err := w.shard.ListDeferred(priority, next, maxShipmentsInFlight)
+		entries, err := w.Shard.ListDeferred(priority, next, maxShipmentsInFlight)
 		if err != nil {
-			w.logger.Error("cannot list deferred objects", "error", err)
+			w.Logger.Error("cannot list deferred objects", "error", err)
 		}
 		for _, entry := range entries {
 			if acquire(ctx, slots) != nil || priority == shard.PriorityNormal && w.waitForOfferLane(ctx) != nil {
@@ -46,7 +46,7 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 			case <-w.deferredWake[priority]:
 			case <-time.After(heartbeatInterval): // An acknowledgement can commit after its proposer gave up.
 			}
-			if w.shard.GetDeferredCount() > 0 {
+			if w.Shard.GetDeferredCount() > 0 {
 				break
 			}
 		}
@@ -58,7 +58,7 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 // deletes and revocations.
 func (w *worker) waitForOfferLane(ctx context.Context) error {
 	for {
-		if head, claimed, _ := w.shard.GetDirtyRange(); claimed-head <= maxOffersInFlight {
+		if head, claimed, _ := w.Shard.GetDirtyRange(); claimed-head <= maxOffersInFlight {
 			return nil
 		}
 		if err := wait.Sleep(ctx, acknowledgeInterval); err != nil {
@@ -83,7 +83,7 @@ func (w *worker) shipDeferred(ctx context.Context, priority shard.Priority, entr
 		}
 		w.counters.shippingFailures.Add(1)
 		if backoff == maxShipmentBackoff {
-			w.logger.Warn("cannot ship object; it stays in the backlog", "bucket", entry.Key.Bucket, "key", entry.Key.Name, "error", err)
+			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", entry.Key.Bucket, "key", entry.Key.Name, "error", err)
 		}
 		if acquire(ctx, w.retrySlots) != nil {
 			return
@@ -114,7 +114,7 @@ func (w *worker) settleDeferred(ctx context.Context, settled shard.SettledEntry)
 	command := &shard.SettleDeferred{Entries: w.settledBuffer}
 	w.settledBuffer = nil
 	w.mutex.Unlock()
-	for w.commit(ctx, command) != nil {
+	for w.Commit(ctx, command) != nil {
 		if wait.Sleep(ctx, retryDelay) != nil {
 			return
 		}

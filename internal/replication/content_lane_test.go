@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -46,7 +47,7 @@ func openTestShard(t *testing.T) (replica *shard.Shard, applyCommand func(shard.
 func TestContentWaitsWhileClaimedOffersExceedTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replica, applyCommand := openTestShard(t)
-		w := &worker{shard: replica}
+		w := &worker{Leader: &maintenance.Leader{Shard: replica}}
 		startWaiting := func() <-chan error {
 			result := make(chan error, 1)
 			go func() {

@@ -51,7 +51,7 @@ func (w *worker) proposeContent(ctx context.Context, data []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := w.propose(ctx, data)
+	result, err := w.Propose(ctx, data)
 	release(err)
 	return result, err
 }

@@ -55,7 +55,7 @@ func (w *worker) runOfferLane(ctx context.Context) {
 		delay := roundInterval - time.Since(start)
 		switch {
 		case err != nil && ctx.Err() == nil:
-			w.logFailure("ship offers", err)
+			w.LogFailure("ship offers", err)
 			delay = retryDelay
 		case isCopying:
 			delay = 0
@@ -78,19 +78,19 @@ func (w *worker) isShippingUrgent() bool {
 // runRound ships every claimed entry. Its last acknowledgement claims the
 // entries of the next round.
 func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
-	copyCommand, err := w.shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
+	copyCommand, err := w.Shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
 	if copyCommand != nil && err == nil {
-		isCopying, err = true, w.commit(ctx, copyCommand)
+		isCopying, err = true, w.Commit(ctx, copyCommand)
 	}
-	head, claimed, tail := w.shard.GetDirtyRange()
+	head, claimed, tail := w.Shard.GetDirtyRange()
 	if err != nil || head == tail {
 		return isCopying, err
 	}
 	if head == claimed {
-		if err := w.commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
+		if err := w.Commit(ctx, &shard.Acknowledge{From: head, To: head}); err != nil {
 			return isCopying, err
 		}
-		head, claimed, _ = w.shard.GetDirtyRange()
+		head, claimed, _ = w.Shard.GetDirtyRange()
 	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -106,19 +106,19 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 // sendBatches reads the entries in [from, to) in order, and sends them without
 // waiting for earlier answers.
 func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
-	_, _, paidTail := w.shard.GetDirtyRange()
+	_, _, paidTail := w.Shard.GetDirtyRange()
 	// Shipping as fast as users write is part of the foreground load and is never
 	// paced, so the backlog cannot grow. Only catching up beyond that is.
 	var credit int64
 	if to-from <= maxOffersInFlight { // A longer round follows an outage.
 		credit = maxOffersInFlight
 	}
-	for reader := w.shard.NewDirtyReader(from, to); from < to; {
+	for reader := w.Shard.NewDirtyReader(from, to); from < to; {
 		batch, err := w.readBatch(reader)
 		if err != nil {
 			return err
 		}
-		_, _, tail := w.shard.GetDirtyRange()
+		_, _, tail := w.Shard.GetDirtyRange()
 		credit, paidTail = credit+int64(tail-paidTail)-int64(batch.end-from), tail
 		if credit < 0 {
 			if err := w.pacer.wait(ctx, float64(-credit)); err != nil {
@@ -140,7 +140,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 // readBatch reads the next objects of reader, which must have some. An object that
 // cannot be read is deferred, so that it blocks no other.
 func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
-	epoch := w.shard.GetEpoch()
+	epoch := w.Shard.GetEpoch()
 	objects, err := reader.Read(batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
 		return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
 	})
@@ -193,7 +193,7 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batche
 		if batch.end < to && time.Since(lastCommit) < acknowledgeInterval {
 			continue
 		}
-		if err := w.commit(ctx, command); err != nil {
+		if err := w.Commit(ctx, command); err != nil {
 			return err
 		}
 		for _, deferred := range command.Deferred {

@@ -32,14 +32,14 @@ func (w *worker) callPeer(ctx context.Context, lane transport.Lane, method trans
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.id}
+	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
 	return w.options.Router.Call(ctx, address, lane, method, append([][]byte{encoded}, payload...)...)
 }
 
 // sendOffers offers records to the peer and returns the outcome of each.
 func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
 	// Read after the records, the epoch and the revision cover all of them.
-	merge.Epoch, merge.Revision = w.shard.GetEpoch(), w.shard.GetRevision()
+	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
 	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
 	reply, err := w.callPeer(ctx, lane, methodOffer, object.Version{}, append([][]byte{shard.EncodeCommand(merge)}, bodies...)...)
 	if err != nil {
@@ -61,7 +61,7 @@ func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *sha
 
 // getShippedVersion returns the shard's shipped version for this worker's peer.
 func (w *worker) getShippedVersion() (object.Version, error) {
-	status, err := w.shard.GetStatus()
+	status, err := w.Shard.GetStatus()
 	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) {
 		return object.Version{}, err
 	}
@@ -89,7 +89,7 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 // sendHeartbeats sends one heartbeat, and more for as long as the link window
 // needs their round trips.
 func (w *worker) sendHeartbeats(ctx context.Context) error {
-	for w.shard.GetDeferredCount() > 0 {
+	for w.Shard.GetDeferredCount() > 0 {
 		if err := errors.Join(w.sendHeartbeat(ctx), wait.Sleep(ctx, roundTripSampleInterval)); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func (s *Service) handle(method transport.Method, handler requestHandler) {
 	s.options.Server.Handle(method, func(request shardrpc.Request) {
 		s.mutex.RLock()
 		defer s.mutex.RUnlock()
-		w := s.workers[request.ID]
+		w := s.runner.GetWorker(request.ID)
 		if w == nil || s.context.Err() != nil {
 			request.ReplyError(multiraft.ErrNotLeader)
 			return
@@ -54,7 +54,7 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	w.peerShipped = object.MaxVersion(w.peerShipped, received.Shipped)
 	w.mutex.Unlock()
 	reply, err := handler(w, ctx, payload)
-	if w.group.GetStatus().Term != w.term {
+	if w.Group.GetStatus().Term != w.Term {
 		// The reply may rest on entries that the next leader has not applied yet.
 		return nil, multiraft.ErrNotLeader
 	}
@@ -62,7 +62,7 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 }
 
 // isDiskFull reports whether the disk of this node, or of another live voter of the shard, is full.
-func (w *worker) isDiskFull() bool { return w.options.IsDiskFull() || w.group.GetStatus().IsDiskFull }
+func (w *worker) isDiskFull() bool { return w.options.IsDiskFull() || w.Group.GetStatus().IsDiskFull }
 
 // receiveOffers answers a batch of offers. Those that would change nothing are
 // answered from the index, and cost no log write.
@@ -76,7 +76,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		return nil, err
 	}
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
-	epoch, isDiskFull := w.shard.GetEpoch(), w.isDiskFull()
+	epoch, isDiskFull := w.Shard.GetEpoch(), w.isDiskFull()
 	if len(merge.Offers) > 0 && topology.GetOwner(epoch) == w.cluster { // A primary receives only drains.
 		if err := w.pacer.wait(ctx, computeMergeCost(bodies)); err != nil {
 			return nil, err
@@ -90,7 +90,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		offer.HasBody = offer.HasBody && !isDiskFull // Deletes and edits still merge.
 		// A complete offer from the current epoch almost always wins.
 		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
-			verdict, err := w.shard.JudgeOffer(merge, offer)
+			verdict, err := w.Shard.JudgeOffer(merge, offer)
 			if err != nil {
 				return nil, err
 			}
@@ -118,7 +118,7 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		merge.Offers = merge.Offers[:len(keptIndexes)]
 		payload = shard.EncodeCommand(merge, bodies[:len(keptIndexes)]...)
 	}
-	propose := w.propose
+	propose := w.Propose
 	if len(merge.Offers) == 1 && len(bodies[0]) > maxAttachedBodySize {
 		propose = w.proposeContent
 	}
@@ -151,7 +151,7 @@ func (w *worker) findChunks(_ context.Context, payload []byte) ([]byte, error) {
 	var reply []byte
 	for _, run := range query.Blobs {
 		for index := range run.Count {
-			isStored, err := w.shard.HasChunk(run.Blob, index)
+			isStored, err := w.Shard.HasChunk(run.Blob, index)
 			if err != nil {
 				return nil, err
 			}

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/congestion"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -32,7 +32,6 @@ type Options struct {
 	Host             *multiraft.Host
 	GetConfiguration func() *control.Configuration
 	IsDiskFull       func() bool
-	Now              func() time.Time // The wall clock, for the expiry of multipart uploads.
 	Logger           *slog.Logger
 }
 
@@ -48,14 +47,9 @@ type Service struct {
 	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	wake       chan struct{}
-
-	mutex   sync.RWMutex
-	workers map[topology.ShardID]*worker
+	mutex      sync.RWMutex // Orders the start of a handler's goroutine and Close.
+	runner     *maintenance.Runner[*worker]
 }
-
-// reconcileInterval bounds the delay before workers follow a change of the configuration.
-const reconcileInterval = 500 * time.Millisecond
 
 // Start registers the handlers and runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
@@ -65,14 +59,18 @@ func Start(options Options) *Service {
 		pacer:      newPacer(),
 		linkWindow: newLinkWindow(),
 		retrySlots: make(chan struct{}, maxRetryingEntries),
-		wake:       make(chan struct{}, 1),
-		workers:    map[topology.ShardID]*worker{},
 	}
 	s.context, s.cancel = context.WithCancel(context.Background())
+	// A worker serves one term and one incarnation of the peer, so none of its memory can be outdated.
+	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
+		Host:       options.Host,
+		Logger:     options.Logger,
+		NewWorker:  s.newWorker,
+		IsOutdated: func(w *worker) bool { return w.identity != s.getIdentity() },
+	})
 	s.handle(methodOffer, (*worker).receiveOffers)
 	s.handle(methodFindChunks, (*worker).findChunks)
 	s.handle(methodStageChunk, (*worker).stageChunk)
-	s.goroutines.Go(s.run)
 	return s
 }
 
@@ -81,11 +79,12 @@ func (s *Service) Close() {
 	s.mutex.Lock()
 	s.cancel()
 	s.mutex.Unlock()
+	s.runner.Close()
 	s.goroutines.Wait()
 }
 
 // NotifyLeadershipChange makes the workers follow the node's leaderships. It does not block.
-func (s *Service) NotifyLeadershipChange() { wait.Notify(s.wake) }
+func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
 
 // ObserveWriteLatency reports the latency of a user's small write through this
 // node, from which the node paces a drain.
@@ -94,7 +93,7 @@ func (s *Service) ObserveWriteLatency(latency time.Duration) { s.pacer.observeLa
 // Repair ships the current record of key, even if the peer would take it for a
 // collected tombstone. The node must lead the key's shard.
 func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Key) error {
-	w := s.getWorker(id)
+	w := s.runner.GetWorker(id)
 	if w == nil {
 		return multiraft.ErrNotLeader
 	}
@@ -102,47 +101,9 @@ func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Ke
 	return err
 }
 
-func (s *Service) getWorker(id topology.ShardID) *worker {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.workers[id]
-}
-
-func (s *Service) run() {
-	ticker := time.NewTicker(reconcileInterval)
-	defer ticker.Stop()
-	for {
-		s.reconcileWorkers()
-		s.pacer.setMinRate(s.options.GetConfiguration().Settings.MinDrainRate)
-		select {
-		case <-s.context.Done():
-			return
-		case <-s.wake:
-		case <-ticker.C:
-		}
-	}
-}
-
-// reconcileWorkers keeps one worker for each led shard. A worker serves one
-// term and one incarnation of the peer, so none of its memory can be outdated.
-func (s *Service) reconcileWorkers() {
+func (s *Service) getIdentity() header {
 	clusters := s.options.GetConfiguration().Clusters
-	identity := header{SenderIncarnation: clusters[s.cluster].Incarnation, ReceiverIncarnation: clusters[s.cluster.GetPeer()].Incarnation}
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for id, w := range s.workers {
-		if status := w.group.GetStatus(); !status.IsLeader || status.Term != w.term || w.identity != identity {
-			w.cancel()
-			delete(s.workers, id)
-		}
-	}
-	for _, group := range s.options.Host.ListGroups() {
-		id, status := topology.ShardID(group.GetID()), group.GetStatus()
-		if status.IsLeader && !group.GetID().IsControl() && s.workers[id] == nil {
-			s.workers[id] = s.startWorker(group, status.Term, identity)
-		}
-	}
+	return header{SenderIncarnation: clusters[s.cluster].Incarnation, ReceiverIncarnation: clusters[s.cluster.GetPeer()].Incarnation}
 }
 
 // Statistics holds the counters of a Service since it started.

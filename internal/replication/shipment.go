@@ -35,7 +35,7 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 	defer unlock()
 
 	// The entry may have waited long, so ask again before any byte is read.
-	record, err := w.shard.GetRecord(s.key)
+	record, err := w.Shard.GetRecord(s.key)
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
@@ -73,7 +73,7 @@ func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*o
 		return nil, 0, err
 	}
 	defer w.linkWindow.Release(size)
-	record, body, err := w.shard.ReadObject(s.key, func(*object.Record) bool { return true })
+	record, body, err := w.Shard.ReadObject(s.key, func(*object.Record) bool { return true })
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
@@ -84,7 +84,7 @@ func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*o
 // offerLatestMetadata publishes the staged content of shipped. An edit that was
 // made during the transfer, such as a revocation, takes effect in the same step.
 func (w *worker) offerLatestMetadata(ctx context.Context, s shipment, shipped *object.Record) (*object.Record, shard.Outcome, error) {
-	record, err := w.shard.GetRecord(s.key)
+	record, err := w.Shard.GetRecord(s.key)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -151,7 +151,7 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 }
 
 func (w *worker) shipChunk(ctx context.Context, chunk shard.StageChunk) error {
-	data, crc, err := w.shard.ReadChunk(chunk.Anchor, chunk.Blob, chunk.Index, nil)
+	data, crc, err := w.Shard.ReadChunk(chunk.Anchor, chunk.Blob, chunk.Index, nil)
 	if err != nil {
 		return err
 	}

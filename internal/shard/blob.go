@@ -104,7 +104,9 @@ func (d *DropBlobs) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 		for index := range blob.IndexLimit {
-			tx.batch.Delete(makeChunkKey(id, index))
+			if err := tx.deleteRow(makeChunkKey(id, index)); err != nil {
+				return nil, err
+			}
 		}
 		tx.batch.Delete(blobKey)
 	}

@@ -48,6 +48,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		if err := tx.releaseBlobs(row.Record.Content.Parts); err != nil {
 			return err
 		}
+		if err := tx.releaseBody(row.body); err != nil {
+			return err
+		}
 		row.body = body
 	}
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.

@@ -1,0 +1,56 @@
+// Package maintenance runs the background work that a shard's leader does within its own cluster.
+package maintenance
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+)
+
+// Options configures a Service.
+type Options struct {
+	Host             *multiraft.Host
+	GetConfiguration func() *control.Configuration
+	Now              func() time.Time // The wall clock.
+	Logger           *slog.Logger
+}
+
+// Service is the maintenance of the shards that one node leads.
+type Service struct {
+	options Options
+	runner  *Runner[*worker]
+}
+
+// Start runs the tasks of each shard that the node leads.
+func Start(options Options) *Service {
+	s := &Service{options: options}
+	s.runner = StartRunner(RunnerOptions[*worker]{Host: options.Host, Logger: options.Logger, NewWorker: s.newWorker})
+	return s
+}
+
+// Close stops every task and waits for it.
+func (s *Service) Close() { s.runner.Close() }
+
+// NotifyLeadershipChange makes the tasks follow the node's leaderships. It does not block.
+func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
+
+// worker maintains one shard during one term of leadership.
+type worker struct {
+	*Service
+	*Leader
+}
+
+func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s, Leader: leader} }
+
+// Run runs each task on a goroutine of its own.
+func (w *worker) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, task := range w.listTasks() {
+		tasks.Go(func() { w.RunPeriodically(ctx, task) })
+	}
+	tasks.Wait()
+}

@@ -44,6 +44,9 @@ var commandTypes = map[string]reflect.Type{
 	"finish_voter_change": reflect.TypeFor[FinishVoterChange](),
 	"rebuild_cluster":     reflect.TypeFor[RebuildCluster](),
 	"finish_rebuild":      reflect.TypeFor[FinishRebuild](),
+	"restore_shards":      reflect.TypeFor[RestoreShards](),
+	"finish_restore":      reflect.TypeFor[FinishRestore](),
+	"record_health":       reflect.TypeFor[RecordHealth](),
 	"change_settings":     reflect.TypeFor[ChangeSettings](),
 }
 

@@ -253,7 +253,7 @@ func TestForcedFailoverStaysAboveTheReplacedGroup(t *testing.T) {
 		t.Fatal("the forced failover reuses numbers of the replaced group")
 	}
 	s.expectResult(RecordShipped{Cluster: a, Through: 2}, nil)
-	s.expectEpochs(EpochUndrained, 1) // Epoch 3, which s never knew, has not drained.
+	s.expectEpochs(EpochUndrained, 1, 2) // Epochs 2 and 3, which s never knew, have not drained.
 
 	recovery := replaced.findLostBuckets(s.Configuration)
 	replaced.expectResult(recovery, ErrConflict)

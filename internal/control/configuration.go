@@ -8,6 +8,7 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -40,7 +41,9 @@ type Configuration struct {
 	// HasServed is set once a primary has led every shard. Until then a silent
 	// primary is still being installed, and no automatic failover occurs.
 	HasServed bool `json:"has_served,omitempty"`
-	// Epochs lists the activated epochs in order; the last one is Epoch.
+	// SkipsEpochs is set from a forced failover until the next activation.
+	SkipsEpochs bool `json:"skips_epochs,omitempty"`
+	// Epochs lists the activated and the skipped epochs in order; the last one is Epoch.
 	Epochs []EpochRecord `json:"epochs"`
 	// DrainedThrough is the highest epoch such that neither it nor an earlier
 	// one is undrained. It is below Epoch.
@@ -87,6 +90,9 @@ type Cluster struct {
 	// Departing names, for each shard that is being moved, the replicas that are
 	// no longer in Placement but may still be in the Raft group.
 	Departing map[topology.ShardID][]topology.NodeID `json:"departing,omitempty"`
+	// Restores holds the latest restore of each shard that had one in this Incarnation.
+	Restores map[topology.ShardID]ShardRestore `json:"restores,omitempty"`
+	Health   Health                            `json:"health,omitzero"`
 	// UnfencedDeletions covers the deleted buckets whose fence may be missing from
 	// some shard, because the cluster was an unreachable standby.
 	UnfencedDeletions DeletionRange `json:"unfenced_deletions,omitzero"`
@@ -105,6 +111,17 @@ type Settings struct {
 	// MinDrainRate is the rate, in small objects per second and node, below which
 	// a drain is not paced, whatever it does to the latency of users.
 	MinDrainRate int `json:"min_drain_rate"`
+	// MaxFailoverLag is zero until an operator sets it. Read it with GetMaxFailoverLag.
+	MaxFailoverLag time.Duration `json:"max_failover_lag,omitempty"`
+}
+
+// DefaultMaxFailoverLag is the default of Settings.GetMaxFailoverLag.
+const DefaultMaxFailoverLag = 15 * time.Minute
+
+// GetMaxFailoverLag returns the age of the primary's oldest unshipped change above which
+// the standby is not promoted automatically.
+func (s Settings) GetMaxFailoverLag() time.Duration {
+	return cmp.Or(s.MaxFailoverLag, DefaultMaxFailoverLag)
 }
 
 func (c *Configuration) checkFormat() error {

@@ -19,6 +19,10 @@ const (
 	ReasonForced     Reason = "forced-failover"
 	ReasonSwitchover Reason = "switchover"
 	ReasonAborted    Reason = "aborted-switchover"
+	ReasonRestore    Reason = "shard-restore"
+	// ReasonSkipped marks a record that stands for all the epochs of its owner up to the next
+	// record. The control group that a forced failover replaced may have activated any of them.
+	ReasonSkipped Reason = "skipped"
 )
 
 // EpochState says whether the changes of an epoch have reached the other cluster.
@@ -30,7 +34,7 @@ const (
 	EpochActive    EpochState = "active"
 	EpochUndrained EpochState = "undrained"
 	EpochDrained   EpochState = "drained"
-	// EpochAbandoned is an undrained epoch that an operator wrote off with its cluster.
+	// EpochAbandoned is an undrained epoch that an operator wrote off, with its cluster or on some shards.
 	EpochAbandoned EpochState = "abandoned"
 )
 
@@ -41,6 +45,8 @@ type EpochRecord struct {
 	State       EpochState   `json:"state"`
 	ActivatedAt time.Time    `json:"activated_at,omitzero"`
 	DrainedAt   time.Time    `json:"drained_at,omitzero"`
+	// WrittenOffShards lists the shards that were restored while the epoch was undrained.
+	WrittenOffShards []topology.ShardID `json:"written_off_shards,omitempty"`
 }
 
 // HasUndrainedEpoch reports whether an epoch before Epoch is still undrained.
@@ -76,8 +82,12 @@ func (c *Configuration) getNextEpoch(cluster topology.Site) object.Epoch {
 
 func (c *Configuration) activate(epoch object.Epoch, reason Reason, now time.Time) {
 	c.Epochs[len(c.Epochs)-1].State = EpochUndrained
+	if c.SkipsEpochs {
+		// The record of c.Epoch covers the skipped epochs of its own cluster.
+		c.Epochs = append(c.Epochs, EpochRecord{Epoch: c.Epoch + 1, Reason: ReasonSkipped, State: EpochUndrained})
+	}
 	c.Epochs = append(c.Epochs, EpochRecord{Epoch: epoch, Reason: reason, State: EpochActive, ActivatedAt: now})
-	c.Epoch, c.Pending, c.Forwarding = epoch, nil, false
+	c.Epoch, c.Pending, c.Forwarding, c.SkipsEpochs = epoch, nil, false, false
 	c.unmarkBuckets()
 	c.updateDrainedThrough()
 }
@@ -89,19 +99,28 @@ func (c *Configuration) activate(epoch object.Epoch, reason Reason, now time.Tim
 func (c *Configuration) ListDrainable(cluster topology.Site, through object.Epoch) []int {
 	var indexes []int
 	for index, record := range c.Epochs {
-		if record.State == EpochUndrained && topology.GetOwner(record.Epoch) == cluster && c.Epochs[index+1].Epoch-1 <= through {
+		if record.State == EpochUndrained && topology.GetOwner(record.Epoch) == cluster && c.getLastCoveredEpoch(index) <= through {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
+// getLastCoveredEpoch returns the number before the first activated epoch after Epochs[index].
+func (c *Configuration) getLastCoveredEpoch(index int) object.Epoch {
+	if c.Epochs[index+1].Reason == ReasonSkipped {
+		index++
+	}
+	return c.Epochs[index+1].Epoch - 1
+}
+
 // settleEpochs gives the epochs of ListDrainable their final state.
 func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, now time.Time) {
 	for _, index := range c.ListDrainable(cluster, through) {
-		c.Epochs[index].State = state
-		if state == EpochDrained {
-			c.Epochs[index].DrainedAt = now
+		if record := &c.Epochs[index]; state == EpochDrained && len(record.WrittenOffShards) == 0 {
+			record.State, record.DrainedAt = EpochDrained, now
+		} else {
+			record.State = EpochAbandoned
 		}
 	}
 	c.updateDrainedThrough()

@@ -35,6 +35,7 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 	next.Revision += forcedRevisionGap
 	next.CatalogRevision += forcedRevisionGap
 	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
+	next.SkipsEpochs = true
 	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
 	next.InitialVoters, next.DepartingVoters = next.Voters, nil
 	return next, nil

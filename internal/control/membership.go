@@ -13,6 +13,9 @@ import (
 // minRepairDelay keeps a pause or a restart from being taken for a lost node.
 const minRepairDelay = 5 * time.Second
 
+// minFailoverLagLimit keeps the lag of healthy replication from blocking an automatic failover.
+const minFailoverLagLimit = time.Second
+
 // GetGeneration returns how often a forced failover has replaced the control group.
 func (c *Configuration) GetGeneration() uint32 { return uint32(len(c.Forks)) }
 
@@ -40,7 +43,11 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
 		for shard, replicas := range cluster.Placement {
 			if slices.Contains(replicas, node) || slices.Contains(cluster.Departing[topology.ShardID(shard)], node) {
-				assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(shard), Replicas: replicas, InitialReplicas: cluster.InitialPlacement[shard]})
+				restore := cluster.Restores[topology.ShardID(shard)]
+				assignments = append(assignments, multiraft.Assignment{
+					ID: multiraft.GroupID(shard), Replicas: replicas, InitialReplicas: cluster.InitialPlacement[shard],
+					Incarnation: restore.Incarnation, Seed: restore.Seed,
+				})
 			}
 		}
 	}
@@ -172,6 +179,7 @@ type ChangeSettings struct {
 	AutomaticFailover *bool
 	RepairDelay       *time.Duration
 	MinDrainRate      *int
+	MaxFailoverLag    *time.Duration
 }
 
 func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
@@ -189,6 +197,12 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 			return newInvalidError("minimum drain rate %d is below %d", *s.MinDrainRate, DefaultMinDrainRate)
 		}
 		c.Settings.MinDrainRate = *s.MinDrainRate
+	}
+	if s.MaxFailoverLag != nil {
+		if *s.MaxFailoverLag < minFailoverLagLimit {
+			return newInvalidError("maximum failover lag %v is below %v", *s.MaxFailoverLag, minFailoverLagLimit)
+		}
+		c.Settings.MaxFailoverLag = *s.MaxFailoverLag
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	if err := c.addNodes(r.Nodes); err != nil {
 		return err
 	}
-	if err := c.placeCluster(r.Cluster, r.Incarnation+1); err != nil {
+	if err := c.placeCluster(r.Cluster, c.Clusters[r.Cluster].getHighestIncarnation()+1); err != nil {
 		return err
 	}
 	c.Clusters[r.Cluster].Rebuilding = true

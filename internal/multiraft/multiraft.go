@@ -74,6 +74,18 @@ type Assignment struct {
 	// InitialReplicas are the voters with which the group was created. They must
 	// be the same on every node for the whole life of the group.
 	InitialReplicas []topology.NodeID
+	// Incarnation is zero at first, and rises when the group is restarted after the loss of its
+	// quorum. A replica of a lower incarnation is discarded, unless it is Seed.
+	Incarnation uint32
+	Seed        Seed
+}
+
+// Seed names the replica from whose state an incarnation of a group starts.
+type Seed struct {
+	Node topology.NodeID `json:"node"`
+	// StartID identifies one run of the node's Host. Only that run starts the incarnation,
+	// so a disk that is wiped or rolled back afterwards cannot start it a second time.
+	StartID uint64 `json:"start_id"`
 }
 
 // Status is an immutable view of one replica.

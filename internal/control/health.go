@@ -1,0 +1,40 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Health is what the control leader has concluded about one cluster from the nodes' reports.
+type Health struct {
+	// UnavailableShards lists the shards that have served nothing for several seconds.
+	UnavailableShards []topology.ShardID `json:"unavailable_shards,omitempty"`
+	// IsFailoverBlocked is set on a failed primary whose last reported lag exceeds
+	// Settings.GetMaxFailoverLag. Only an operator then promotes the standby.
+	IsFailoverBlocked bool `json:"is_failover_blocked,omitempty"`
+	// NodesWithoutSpace lists the nodes whose disks cannot take another replica.
+	NodesWithoutSpace []topology.NodeID `json:"nodes_without_space,omitempty"`
+}
+
+// Equal reports whether h and other state the same.
+func (h Health) Equal(other Health) bool {
+	return slices.Equal(h.UnavailableShards, other.UnavailableShards) && h.IsFailoverBlocked == other.IsFailoverBlocked &&
+		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace)
+}
+
+// RecordHealth replaces the Health of a cluster.
+type RecordHealth struct {
+	Cluster topology.Site
+	Health  Health
+}
+
+func (r RecordHealth) apply(c *Configuration, _ time.Time) error {
+	cluster := c.Clusters[r.Cluster]
+	if cluster == nil {
+		return newInvalidError("site %q is not a cluster", r.Cluster)
+	}
+	cluster.Health = r.Health
+	return nil
+}

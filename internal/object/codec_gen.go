@@ -445,6 +445,144 @@ func (z Epoch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Fields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Headers.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Headers")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Tags.Version.Epoch))
+	o = msgp.AppendUint64(o, z.Tags.Version.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tags.Values)))
+	for za0001 := range z.Tags.Values {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Tags.Values[za0001].Name)
+		o = msgp.AppendString(o, z.Tags.Values[za0001].Value)
+	}
+	o, err = z.ACL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ACL")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Headers.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Headers")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags", "Version")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	{
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags", "Version", "Epoch")
+			return
+		}
+		z.Tags.Version.Epoch = Epoch(zb0004)
+	}
+	z.Tags.Version.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags", "Version", "Sequence")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags", "Values")
+		return
+	}
+	if zb0005 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Tags.Values) >= int(zb0005) {
+		z.Tags.Values = (z.Tags.Values)[:zb0005]
+	} else {
+		z.Tags.Values = make([]Pair, zb0005)
+	}
+	for za0001 := range z.Tags.Values {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags", "Values", za0001)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		z.Tags.Values[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags", "Values", za0001, "Name")
+			return
+		}
+		z.Tags.Values[za0001].Value, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tags", "Values", za0001, "Value")
+			return
+		}
+	}
+	bts, err = z.ACL.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ACL")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fields) Msgsize() (s int) {
+	s = 1 + z.Headers.Msgsize() + 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Tags.Values {
+		s += 1 + msgp.StringPrefixSize + len(z.Tags.Values[za0001].Name) + msgp.StringPrefixSize + len(z.Tags.Values[za0001].Value)
+	}
+	s += z.ACL.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Grant) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -788,76 +926,6 @@ func (z *Permission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Permission) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Content.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Content")
-		return
-	}
-	o, err = z.Headers.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Headers")
-		return
-	}
-	o, err = z.Tags.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tags")
-		return
-	}
-	o, err = z.ACL.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ACL")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Content.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Content")
-		return
-	}
-	bts, err = z.Headers.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Headers")
-		return
-	}
-	bts, err = z.Tags.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tags")
-		return
-	}
-	bts, err = z.ACL.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ACL")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Record) Msgsize() (s int) {
-	s = 1 + z.Content.Msgsize() + z.Headers.Msgsize() + z.Tags.Msgsize() + z.ACL.Msgsize()
 	return
 }
 

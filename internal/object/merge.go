@@ -52,23 +52,42 @@ func (r *Record) FindNewerRegisters(other *Record) Registers {
 	return newer
 }
 
-// Merge returns the record that holds the higher version of each register. It
-// is commutative, associative and idempotent. A tombstone keeps metadata that
-// is newer than the delete, because that metadata also governs any content
-// between the two versions that has yet to arrive.
+// FindDifferentRegisters returns the registers whose versions differ between r and other.
+func (r *Record) FindDifferentRegisters(other *Record) Registers {
+	return r.FindNewerRegisters(other) | other.FindNewerRegisters(r)
+}
+
+// Merge returns the record that holds the higher version of each register,
+// counting a bound edit only if its content is the result's. It is commutative,
+// associative and idempotent. A tombstone keeps metadata that is newer than the
+// delete, because that metadata also governs any content between the two
+// versions that has yet to arrive.
+//
+// MinModifiedAt is not a register: the result has that of local. See MergeLastModified.
 func Merge(local, remote Record) Record {
-	newer := remote.FindNewerRegisters(&local)
-	if newer.Has(ContentRegister) {
-		local.Content = remote.Content
+	if local.Unbound != nil || remote.Unbound != nil {
+		return mergeBoundEdits(&local, &remote)
 	}
-	if newer.Has(HeadersRegister) {
-		local.Headers = remote.Headers
-	}
-	if newer.Has(TagsRegister) {
-		local.Tags = remote.Tags
-	}
-	if newer.Has(ACLRegister) {
-		local.ACL = remote.ACL
-	}
+	local.raiseRegisters(&remote)
 	return local
+}
+
+// raiseRegisters copies the registers whose version is higher in source.
+func (r *Record) raiseRegisters(source *Record) {
+	r.copyRegisters(source, source.FindNewerRegisters(r))
+}
+
+func (r *Record) copyRegisters(source *Record, registers Registers) {
+	if registers.Has(ContentRegister) {
+		r.Content = source.Content
+	}
+	if registers.Has(HeadersRegister) {
+		r.Headers = source.Headers
+	}
+	if registers.Has(TagsRegister) {
+		r.Tags = source.Tags
+	}
+	if registers.Has(ACLRegister) {
+		r.ACL = source.ACL
+	}
 }

@@ -13,6 +13,15 @@ type write struct {
 	version   Version
 	registers Registers // AllRegisters for a put or a delete.
 	isDelete  bool
+	boundTo   *write // The put to which an edit is bound, if any.
+}
+
+// makeRecord returns the least record that a cluster can hold after w.
+func (w write) makeRecord() Record {
+	if w.boundTo == nil {
+		return w.makeChange()
+	}
+	return BindEdit(w.boundTo.makeChange(), w.makeChange())
 }
 
 // makeChange returns a record with only the registers of w.
@@ -48,7 +57,10 @@ func drawWrites(t *rapid.T) []write {
 		}
 		version.Sequence++
 		registers := rapid.SampledFrom([]Registers{AllRegisters, TagsRegister, ACLRegister, HeadersRegister | ACLRegister}).Draw(t, "registers")
-		writes[index] = write{version, registers, registers == AllRegisters && rapid.Bool().Draw(t, "delete")}
+		writes[index] = write{version: version, registers: registers, isDelete: registers == AllRegisters && rapid.Bool().Draw(t, "delete")}
+		if target := &writes[rapid.IntRange(0, index).Draw(t, "target")]; registers != AllRegisters && target.registers == AllRegisters && !target.isDelete {
+			writes[index].boundTo = target
+		}
 	}
 	return writes
 }
@@ -58,7 +70,7 @@ func drawReplica(t *rapid.T, writes []write) Record {
 	var record Record
 	for _, w := range writes {
 		if rapid.Bool().Draw(t, "seen") {
-			record = Merge(record, w.makeChange())
+			record = Merge(record, w.makeRecord())
 		}
 	}
 	return record
@@ -90,6 +102,7 @@ func replayWrites(writes []write) (stored *Record) {
 		case w.registers == AllRegisters:
 			stored = &change
 		case stored == nil: // An edit of a missing object has no effect.
+		case w.boundTo != nil && w.boundTo.version != stored.Content.Version: // The precondition fails.
 		case w.registers == TagsRegister:
 			stored.Tags = change.Tags
 		case w.registers == ACLRegister:
@@ -106,11 +119,31 @@ func TestMergeInAnyOrderEqualsSequentialReplay(t *testing.T) {
 		writes := drawWrites(t)
 		var merged Record
 		for _, w := range rapid.Permutation(slices.Concat(writes, writes)).Draw(t, "arrival order") {
-			merged = Merge(merged, w.makeChange())
+			merged = Merge(merged, w.makeRecord())
 		}
 		expected := replayWrites(writes)
+		merged.Unbound = nil // No read shows it.
 		if merged.IsVisible() != (expected != nil) || expected != nil && !reflect.DeepEqual(merged, *expected) {
 			t.Fatalf("merged %+v, expected %+v", merged, expected)
+		}
+	})
+}
+
+func TestRecordDecodesIntoReusedMemory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		writes := drawWrites(t)
+		var decoded Record
+		for range 3 {
+			record := drawReplica(t, writes)
+			record.MinModifiedAt = rapid.Int64Range(0, 1).Draw(t, "date")
+			encoded, _ := record.MarshalMsg(nil)
+			rest, err := decoded.UnmarshalMsg(encoded)
+			if again, _ := decoded.MarshalMsg(nil); err != nil || len(rest) > 0 || !slices.Equal(again, encoded) {
+				t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, record)
+			}
+			if decoded.GetBoundRegisters() != record.GetBoundRegisters() || decoded.MinModifiedAt != record.MinModifiedAt {
+				t.Fatalf("decoded %+v, expected %+v", decoded, record)
+			}
 		}
 	})
 }

@@ -5,7 +5,8 @@ import (
 	"strconv"
 )
 
-//msgp:tuple Key Record Content Part Checksum Headers Tags ACL Pair Grant
+//msgp:ignore Record
+//msgp:tuple Key Fields Content Part Checksum Headers Tags ACL Pair Grant
 
 // BucketID identifies one incarnation of a bucket. IDs are never reused, so a
 // re-created bucket cannot show its predecessor's objects.
@@ -24,12 +25,26 @@ type Key struct {
 }
 
 // Record is the replicated state of one object: four registers, each with the
-// version of the write that set it.
+// version of the write that set it. They hold what a read returns.
 //
 // Invariant: no metadata register is older than Content, because every write
 // of Content sets all four.
 type Record struct {
 	Content Content
+	Headers Headers
+	Tags    Tags
+	ACL     ACL
+	// Unbound is nil unless a metadata register holds a bound edit, which applies
+	// only to this Content. For each such register it has the highest unbound
+	// write, to which newer content reverts it. Its other registers are zero.
+	Unbound *Fields
+	// MinModifiedAt, in Unix milliseconds, raises Last-Modified above the dates of
+	// the key's earlier contents. It is zero unless it exceeds Headers.ModifiedAt.
+	MinModifiedAt int64
+}
+
+// Fields holds the metadata registers. It is immutable once a Record points to it.
+type Fields struct {
 	Headers Headers
 	Tags    Tags
 	ACL     ACL
@@ -68,7 +83,8 @@ type Checksum struct {
 // Headers holds the stored HTTP headers, with lower-case names.
 type Headers struct {
 	Version Version
-	// ModifiedAt is Last-Modified in Unix milliseconds. It orders nothing.
+	// ModifiedAt is the writer's wall clock in Unix milliseconds. It orders
+	// nothing. Clients see Record.GetLastModified.
 	ModifiedAt int64
 	Values     []Pair
 }

@@ -1,0 +1,55 @@
+package object
+
+// An edit with a precondition on the content is bound to the content version
+// that satisfied it. A record keeps a bound edit only while it is in effect:
+// content versions and unbound writes only rise, so one that either has overtaken
+// can never take effect again.
+
+// BindEdit returns record with the metadata registers of edit bound to its
+// content. The other registers of edit must have the zero version.
+func BindEdit(record, edit Record) Record {
+	unbound := record.WithoutBoundEdits()
+	record.raiseRegisters(&edit)
+	record.setUnbound(&unbound)
+	return record
+}
+
+// GetBoundRegisters returns the registers that hold a bound edit.
+func (r *Record) GetBoundRegisters() Registers {
+	unbound := r.WithoutBoundEdits()
+	return r.FindNewerRegisters(&unbound)
+}
+
+// WithoutBoundEdits returns r with the highest unbound write in each register.
+func (r *Record) WithoutBoundEdits() Record {
+	result := *r
+	if fields := r.Unbound; fields != nil {
+		unbound := Record{Headers: fields.Headers, Tags: fields.Tags, ACL: fields.ACL}
+		result.copyRegisters(&unbound, unbound.FindNewerRegisters(&Record{}))
+		result.Unbound = nil
+	}
+	return result
+}
+
+// setUnbound marks the registers that are newer than those of unbound as bound edits.
+func (r *Record) setUnbound(unbound *Record) {
+	r.Unbound = nil
+	if bound := r.FindNewerRegisters(unbound); bound != 0 {
+		var kept Record
+		kept.copyRegisters(unbound, bound)
+		r.Unbound = &Fields{Headers: kept.Headers, Tags: kept.Tags, ACL: kept.ACL}
+	}
+}
+
+func mergeBoundEdits(local, remote *Record) Record {
+	unbound, remoteUnbound := local.WithoutBoundEdits(), remote.WithoutBoundEdits()
+	unbound.raiseRegisters(&remoteUnbound)
+	merged := unbound
+	for _, source := range [...]*Record{local, remote} {
+		if source.Content.Version == merged.Content.Version {
+			merged.raiseRegisters(source)
+		}
+	}
+	merged.setUnbound(&unbound)
+	return merged
+}

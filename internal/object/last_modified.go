@@ -1,0 +1,55 @@
+package object
+
+// Clients validate cached and partly downloaded bodies by Last-Modified, in whole
+// seconds. So each content of a key gets a later second than the one before,
+// whatever the writers' clocks say. Only overwrites within one second share a date.
+
+const (
+	millisecondsPerSecond = 1000
+	// MaxDateLead bounds, in milliseconds, how far Last-Modified is ahead of its
+	// writer's clock. It is the clock offset at which S3 refuses a signature. Without
+	// it, one write under a wrong clock would set the key's dates for good.
+	MaxDateLead = 15 * 60 * millisecondsPerSecond
+)
+
+// GetLastModified returns Last-Modified in Unix milliseconds.
+func (r *Record) GetLastModified() int64 { return max(r.Headers.ModifiedAt, r.MinModifiedAt) }
+
+// AdvanceLastModified sets the date of r, whose headers a write to previous has replaced.
+func (r *Record) AdvanceLastModified(previous *Record) {
+	now, before, date := r.Headers.ModifiedAt, previous.Headers.ModifiedAt, previous.GetLastModified()
+	switch {
+	case previous.Headers.Version.Epoch == r.Headers.Version.Epoch && before-millisecondsPerSecond < now && now < getNextSecond(before):
+		// A hot key's date advances no faster than the clock, even if its writes arrive out of order.
+		r.Headers.ModifiedAt = max(now, before)
+	case date != 0:
+		date = getNextSecond(date)
+	}
+	r.setMinModifiedAt(date)
+}
+
+// MergeLastModified sets the date of r, which is Merge(local, remote). It is in a
+// later second than that of a replaced content, unless one epoch wrote both that
+// date and the content of r, in which case AdvanceLastModified has ordered them.
+func (r *Record) MergeLastModified(local, remote *Record) {
+	var latest int64
+	for _, source := range [...]*Record{local, remote} {
+		date := source.GetLastModified()
+		if date != 0 && source.Content.Version != r.Content.Version && source.Headers.Version.Epoch != r.Content.Version.Epoch {
+			date = getNextSecond(date)
+		}
+		latest = max(latest, date)
+	}
+	r.setMinModifiedAt(latest)
+}
+
+func (r *Record) setMinModifiedAt(date int64) {
+	if r.MinModifiedAt = 0; date > r.Headers.ModifiedAt {
+		r.MinModifiedAt = min(date, r.Headers.ModifiedAt+MaxDateLead)
+	}
+}
+
+// getNextSecond returns the start of the second after date.
+func getNextSecond(date int64) int64 {
+	return date - date%millisecondsPerSecond + millisecondsPerSecond
+}

@@ -48,13 +48,19 @@ func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader
 
 // WaitForReadIndex returns once Shard reflects every command that was committed before the call.
 func (l *Leader) WaitForReadIndex(ctx context.Context) error {
-	_, err := awaitCallback(ctx, func(done func(any, error)) { l.Group.ReadIndex(func(err error) { done(nil, err) }) })
-	return err
+	completed := make(chan error, 1)
+	l.Group.ReadIndex(func(err error) { completed <- err })
+	select {
+	case err := <-completed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Propose commits an encoded command and returns its result.
 func (l *Leader) Propose(ctx context.Context, data []byte) (any, error) {
-	return awaitCallback(ctx, func(done func(any, error)) { l.Group.Propose(data, done) })
+	return l.Group.Commit(ctx, l.Term, data)
 }
 
 // Commit commits a command that has no result.
@@ -90,20 +96,4 @@ func (l *Leader) LogFailure(description string, err error) {
 		return
 	}
 	l.warnings.Do(func() { l.Logger.Warn("shard task failed", "task", description, "error", err) })
-}
-
-// awaitCallback starts an operation and waits for its callback.
-func awaitCallback(ctx context.Context, start func(done func(any, error))) (any, error) {
-	type completion struct {
-		result any
-		err    error
-	}
-	completed := make(chan completion, 1)
-	start(func(result any, err error) { completed <- completion{result, err} })
-	select {
-	case c := <-completed:
-		return c.result, c.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

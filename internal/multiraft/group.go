@@ -34,6 +34,7 @@ type proposal struct {
 	data  []byte
 	done  func(result any, err error)
 	class scheduler.Class
+	term  uint64 // The only term in which it may enter the log, or zero for any.
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -51,7 +52,7 @@ type Group struct {
 	outstandingProposals atomic.Int64
 
 	mutex       sync.Mutex
-	isAccepting bool // The replica is the leader.
+	leaderTerm  uint64 // The term in which the replica leads, or zero.
 	proposals   []proposal
 	queuedBytes int
 	// background holds the proposals of the classes that yield to users.
@@ -85,15 +86,18 @@ func (g *Group) Propose(data []byte, done func(result any, err error)) {
 }
 
 // Commit is Propose for a caller that waits, in the scheduler class of ctx. Commands of the
-// background classes enter the log in small slices, behind those of users. If ctx ends first,
-// data may still be applied, and must stay unmodified.
-func (g *Group) Commit(ctx context.Context, data []byte) (any, error) {
+// background classes enter the log in small slices, behind those of users. It fails with
+// ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
+// applied, and must stay unmodified.
+func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, error) {
 	type completion struct {
 		result any
 		err    error
 	}
 	completed := make(chan completion, 1)
-	g.submitProposal(proposal{data: data, class: scheduler.GetClass(ctx), done: func(result any, err error) { completed <- completion{result, err} }})
+	g.submitProposal(proposal{data: data, class: scheduler.GetClass(ctx), term: term, done: func(result any, err error) {
+		completed <- completion{result, err}
+	}})
 	select {
 	case c := <-completed:
 		return c.result, c.err
@@ -117,7 +121,7 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isAccepting {
+	if g.leaderTerm == 0 || next.term != 0 && next.term != g.leaderTerm {
 		return false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)
@@ -161,7 +165,7 @@ func (g *Group) ReadIndex(done func(error)) {
 func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isAccepting {
+	if g.leaderTerm == 0 {
 		return false, ErrNotLeader
 	}
 	if len(g.reads) >= maxQueuedReads {
@@ -207,14 +211,14 @@ func (g *Group) takeReads(isReadInFlight bool) []func(error) {
 	return taken
 }
 
-// setAccepting opens or closes the queues. Closing fails the queued requests.
-func (g *Group) setAccepting(isAccepting bool) {
+// setLeaderTerm opens the queues for term, or closes them if it is zero. It fails the queued requests.
+func (g *Group) setLeaderTerm(term uint64) {
 	g.mutex.Lock()
 	proposals, reads := g.proposals, g.reads
 	for g.background.Len() > 0 {
 		proposals = append(proposals, g.background.Pop())
 	}
-	g.isAccepting, g.isEntryInFlight, g.isReadInFlight = isAccepting, false, false
+	g.leaderTerm, g.isEntryInFlight, g.isReadInFlight = term, false, false
 	g.proposals, g.queuedBytes, g.reads = nil, 0, nil
 	g.mutex.Unlock()
 	g.failProposals(proposals, ErrNotLeader)

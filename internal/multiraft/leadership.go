@@ -79,7 +79,7 @@ func (r *replica) updateLeadership() {
 	}
 	if isLeader && r.leader == nil {
 		r.leader = &leadership{term: status.Term, startTick: r.loop.tick, followers: map[topology.NodeID]*follower{}}
-		r.group.setAccepting(true)
+		r.group.setLeaderTerm(status.Term)
 		r.group.host.counters.electionsWon.Add(1)
 		r.announceLeadership()
 	}
@@ -94,7 +94,7 @@ func (r *replica) endLeadership() {
 	r.revokeReadLease()
 	r.leader = nil
 	r.announceLeadership()
-	r.group.setAccepting(false)
+	r.group.setLeaderTerm(0)
 	for _, batch := range ended.readBatches {
 		completeReads(batch.reads, ErrNotLeader)
 	}

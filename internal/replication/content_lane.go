@@ -36,7 +36,11 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 			if acquire(ctx, slots) != nil || priority == shard.PriorityNormal && w.waitForOfferLane(ctx) != nil {
 				return
 			}
-			shipments.Go(func() { w.shipDeferred(ctx, priority, &entry, slots) })
+			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
+				shipments.Go(func() { w.shipKey(ctx, deferred, slots) })
+			} else {
+				<-slots
+			}
 			next = entry.Position + 1
 		}
 		for len(entries) == 0 {
@@ -67,26 +71,46 @@ func (w *worker) waitForOfferLane(ctx context.Context) error {
 	}
 }
 
-// shipDeferred retries entry until it is settled. It holds one of slots when it
-// is called and during each attempt, but not between attempts.
-func (w *worker) shipDeferred(ctx context.Context, priority shard.Priority, entry *shard.DirtyEntry, slots chan struct{}) {
-	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
-		record, outcome, err := w.shipObject(ctx, shipment{key: entry.Key, priority: priority})
-		if err == nil {
-			<-slots
-			settled := shard.SettledEntry{Priority: priority, Position: entry.Position}
+// shipKey settles first, and then the entries of the same key that were admitted meanwhile.
+// It holds one of slots when it is called.
+func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots chan struct{}) {
+	for entries := []shard.DeferredEntry{first}; ; {
+		s := shipment{key: first.Entry.Key, priority: shard.PriorityNormal}
+		for _, deferred := range entries {
+			s.priority = min(s.priority, deferred.Priority)
+		}
+		record, outcome, err := w.shipUntilMerged(ctx, s, slots)
+		if err != nil {
+			return
+		}
+		for _, deferred := range entries {
+			settled := shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position}
 			if record != nil {
-				settled.Settlement = w.describeSettlement(entry, record, outcome)
+				settled.Settlement = w.describeSettlement(&deferred.Entry, record, outcome)
 			}
 			w.settleDeferred(ctx, settled)
+		}
+		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || acquire(ctx, slots) != nil {
 			return
+		}
+	}
+}
+
+// shipUntilMerged repeats shipObject until it succeeds or ctx ends. It holds one of slots
+// when it is called and during each attempt, but not between attempts or afterwards.
+func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
+	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
+		record, outcome, err := w.shipObject(ctx, s)
+		if err == nil {
+			<-slots
+			return record, outcome, nil
 		}
 		w.counters.shippingFailures.Add(1)
 		if backoff == maxShipmentBackoff {
-			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", entry.Key.Bucket, "key", entry.Key.Name, "error", err)
+			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
 		}
 		if acquire(ctx, w.retrySlots) != nil {
-			return
+			break
 		}
 		<-slots
 		if err = wait.Sleep(ctx, backoff); err == nil {
@@ -94,9 +118,10 @@ func (w *worker) shipDeferred(ctx context.Context, priority shard.Priority, entr
 		}
 		<-w.retrySlots
 		if err != nil {
-			return
+			break
 		}
 	}
+	return nil, 0, ctx.Err()
 }
 
 // settleDeferred clears a shipped entry. The caller that finds the buffer empty
@@ -117,32 +142,6 @@ func (w *worker) settleDeferred(ctx context.Context, settled shard.SettledEntry)
 	for w.Commit(ctx, command) != nil {
 		if wait.Sleep(ctx, retryDelay) != nil {
 			return
-		}
-	}
-}
-
-// lockKey waits until no other shipment of key is in flight, so that the same
-// content does not cross the link twice.
-func (w *worker) lockKey(ctx context.Context, key object.Key) (unlock func(), err error) {
-	for {
-		w.mutex.Lock()
-		ended, isShipping := w.shippingKeys[key]
-		if !isShipping {
-			ended = make(chan struct{})
-			w.shippingKeys[key] = ended
-			w.mutex.Unlock()
-			return func() {
-				w.mutex.Lock()
-				defer w.mutex.Unlock()
-				delete(w.shippingKeys, key)
-				close(ended)
-			}, nil
-		}
-		w.mutex.Unlock()
-		select {
-		case <-ended:
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 }

@@ -207,17 +207,28 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batche
 // addBatch extends command over an answered batch.
 func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 	command.To = batch.end
-	command.Deferred = append(command.Deferred, batch.deferred...)
+	for _, deferred := range batch.deferred {
+		w.addDeferred(command, deferred)
+	}
 	for _, entry := range batch.missing {
 		command.Tally.Add(entry, shard.Settlement{})
 	}
 	for index, entry := range batch.entries {
 		record := &batch.merge.Offers[index].Record
 		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
-			command.Deferred = append(command.Deferred, deferEntry(entry, record))
+			w.addDeferred(command, deferEntry(entry, record))
 		} else {
 			command.Tally.Add(entry, w.describeSettlement(entry, record, outcome))
 		}
+	}
+}
+
+// addDeferred makes command defer an entry, or clear it if an earlier one stands for its changes.
+func (w *worker) addDeferred(command *shard.Acknowledge, deferred shard.DeferredEntry) {
+	if w.shipments.coalesceEntry(w.Shard, &deferred) {
+		command.Tally.Add(&deferred.Entry, shard.Settlement{})
+	} else {
+		command.Deferred = append(command.Deferred, deferred)
 	}
 }
 

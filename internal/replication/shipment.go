@@ -28,12 +28,6 @@ type shipment struct {
 // shipObject makes the peer merge the current record of an object. It returns
 // that record, or nil if there is none, and the peer's answer.
 func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
-	unlock, err := w.lockKey(ctx, s.key)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer unlock()
-
 	// The entry may have waited long, so ask again before any byte is read.
 	record, err := w.Shard.GetRecord(s.key)
 	if err != nil || record == nil {

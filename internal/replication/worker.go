@@ -24,14 +24,14 @@ type worker struct {
 	identity header
 
 	commitWindows commitWindows
+	shipments     *shipmentTable
 	peerProbe     chan struct{}                      // Held by the goroutine that probes an unreachable peer.
 	deferredWake  [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
 
 	mutex         sync.Mutex
 	isPeerDown    bool
-	peerShipped   object.Version               // The highest that the peer has reported.
-	shippingKeys  map[object.Key]chan struct{} // Each channel closes when its shipment ends.
-	settledBuffer []shard.SettledEntry         // Shipped by the content lane, not yet proposed.
+	peerShipped   object.Version       // The highest that the peer has reported.
+	settledBuffer []shard.SettledEntry // Shipped by the content lane, not yet proposed.
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
@@ -42,7 +42,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		commitWindows: newCommitWindows(),
 		peerProbe:     make(chan struct{}, 1),
 		deferredWake:  [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		shippingKeys:  map[object.Key]chan struct{}{},
+		shipments:     newShipmentTable(),
 	}
 }
 

@@ -1,5 +1,7 @@
 package shard
 
+import "github.com/epochstore/epochstore/internal/object"
+
 //msgp:tuple DeferredEntry SettleDeferred SettledEntry
 
 // A dirty entry is deferred when its object cannot be settled by an offer
@@ -68,6 +70,13 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 
 // GetDeferredCount returns the number of deferred entries.
 func (s *Shard) GetDeferredCount() uint64 { return s.published.Load().DeferredCount }
+
+// HasDeferred reports whether the entry of priority at position exists, can be read and belongs to key.
+func (s *Shard) HasDeferred(priority Priority, position uint64, key object.Key) bool {
+	var entry DirtyEntry
+	found, err := getValue(s.table.Load(), appendPositionKey(nil, priority.getPrefix(), position), &entry)
+	return err == nil && found && entry.Key == key
+}
 
 // ListDeferred returns up to limit entries of priority, starting at position
 // from. Entries are added in increasing order of position.

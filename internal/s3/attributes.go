@@ -3,6 +3,8 @@ package s3
 import (
 	"strings"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -21,7 +23,17 @@ func getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	content := &record.Content
+	content, conditions := &record.Content, parseReadConditions(r.Headers, "if-")
+	isModified, err := conditions.evaluateRecord(record, content.GetETag())
+	if err != nil {
+		return err
+	}
+	r.addLastModifiedHeader(record)
+	r.addVersionsHeader(record)
+	if !isModified {
+		r.http.SetStatusCode(fasthttp.StatusNotModified)
+		return nil
+	}
 	xml := r.startXML("GetObjectAttributesResponse")
 	for attribute := range strings.SplitSeq(r.Headers.Get("x-amz-object-attributes"), ",") {
 		switch attribute = strings.TrimSpace(attribute); attribute {
@@ -46,8 +58,6 @@ func getObjectAttributes(r *request) error {
 			return s3error.New(s3error.InvalidArgument, "x-amz-object-attributes names the unknown attribute %q.", attribute)
 		}
 	}
-	r.addLastModifiedHeader(record)
-	r.addVersionsHeader(record)
 	return r.sendXML()
 }
 

@@ -25,11 +25,11 @@ func (r *request) authorizeBucket() (err error) {
 	if !isAllowed {
 		return errAccessDenied
 	}
-	return r.checkExpectedOwner("x-amz-expected-bucket-owner", r.bucket)
+	return checkExpectedOwner(r.Headers, expectedOwnerHeader, r.bucket)
 }
 
-func (r *request) checkExpectedOwner(header string, bucket gateway.Bucket) error {
-	if expected, found := r.Headers.Lookup(header); found && object.UserID(expected) != bucket.Owner {
+func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket) error {
+	if expected, found := headers.Lookup(name); found && object.UserID(expected) != bucket.Owner {
 		return errAccessDenied
 	}
 	return nil

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"net/netip"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -32,11 +35,26 @@ func createBucket(r *request) error {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	if err := r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants); err != nil {
+	err = r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants)
+	if errors.Is(err, control.ErrBucketOwned) && r.server.options.Region == defaultRegion {
+		err = r.confirmRepeatedCreation(grants)
+	}
+	if err != nil {
 		return err
 	}
 	r.addHeader("Location", "/"+r.bucketName)
 	return nil
+}
+
+// confirmRepeatedCreation lets an owner create a bucket again, as Amazon S3 does
+// in us-east-1. Amazon also resets the ACL. That case is refused here, because
+// clients such as rclone create their bucket before every upload.
+func (r *request) confirmRepeatedCreation(grants []object.Grant) error {
+	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
+	if err == nil && !slices.Equal(bucket.Grants, grants) {
+		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has another ACL. Use PutBucketAcl to change it.")
+	}
+	return err
 }
 
 func validateBucketName(name string) error {

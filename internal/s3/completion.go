@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/md5"
 	"encoding/hex"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -30,9 +29,7 @@ func completeUpload(r *request) error {
 	if completion.Condition, err = parseWriteCondition(r.Headers); err != nil {
 		return err
 	}
-	// The x-amz-checksum-* headers of this operation describe the object, not the request body.
-	bodyHeaders := slices.DeleteFunc(slices.Clone(r.Headers), func(header object.Pair) bool { return header.Name != "content-md5" })
-	document, err := r.readDocument("CompleteMultipartUpload", completionSchema, maxLargeDocumentSize, bodyHeaders)
+	document, err := r.readDocument("CompleteMultipartUpload", completionSchema, maxLargeDocumentSize, selectContentMD5(r.Headers))
 	if err != nil {
 		return err
 	}

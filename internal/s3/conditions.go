@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"net/http"
 	"strconv"
 	"strings"
 
@@ -61,7 +60,7 @@ func parseSeconds(text string) (int64, bool) {
 	if text == "" {
 		return 0, false
 	}
-	parsed, err := http.ParseTime(text)
+	parsed, err := auth.ParseDate(text)
 	return parsed.Unix(), err == nil
 }
 

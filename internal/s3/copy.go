@@ -26,7 +26,7 @@ type copyOptions struct {
 	replacesHeaders bool
 	replacesTags    bool
 	condition       gateway.Condition
-	algorithm       *checksum.Algorithm
+	checksumClaim
 }
 
 func copyObject(r *request) error {
@@ -61,7 +61,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	if !options.replacesHeaders {
 		return gateway.WriteResult{}, s3error.New(s3error.InvalidRequest, "A copy of an object onto itself needs x-amz-metadata-directive REPLACE.")
 	}
-	if err := r.checkExpectedOwner("x-amz-source-expected-bucket-owner", r.bucket); err != nil {
+	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", r.bucket); err != nil {
 		return gateway.WriteResult{}, err
 	}
 	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
@@ -86,6 +86,9 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		if options.algorithm != nil && options.algorithm.Name != record.Content.Checksum.Algorithm {
 			return gateway.WriteResult{}, newNotImplementedError("Changing the checksum algorithm by copying an object onto itself")
 		}
+		if err := options.verifyDigest(record.Content.Checksum.Digest); err != nil {
+			return gateway.WriteResult{}, err
+		}
 		options.condition.Observed = record
 	}
 	return r.editObject(edit, options.condition)
@@ -105,9 +108,9 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 			return gateway.WriteResult{}, errSourceTagsDenied
 		}
 	}
-	algorithm := cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
+	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
-	err = r.copyRange(stored, byteRange{0, record.Content.Size}, algorithm, func(body gateway.Body) (err error) {
+	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
 		result, err = r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition))
 		return err
 	})
@@ -131,8 +134,15 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
+	claim, err := parseChecksumClaim(r.Headers)
+	if err == nil && upload.Checksum.Algorithm != "" {
+		err = claim.setAlgorithm(upload.Checksum.Algorithm)
+	}
+	if err != nil {
+		return err
+	}
 	var part gateway.UploadedPart
-	err = r.copyRange(stored, selected, checksum.FindAlgorithm(upload.Checksum.Algorithm), func(body gateway.Body) (err error) {
+	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
 		part, err = r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body)
 		return err
 	})
@@ -148,8 +158,8 @@ func copyPart(r *request) error {
 
 // copyRange passes a range of stored to write. It has its own bodyReader, so
 // that a copy can be attempted again, unlike a write of the HTTP body.
-func (r *request) copyRange(stored *gateway.Object, selected byteRange, algorithm *checksum.Algorithm, write func(gateway.Body) error) error {
-	reader := &bodyReader{expectedSize: selected.length, claim: checksumClaim{algorithm: algorithm}}
+func (r *request) copyRange(stored *gateway.Object, selected byteRange, claim checksumClaim, write func(gateway.Body) error) error {
+	reader := &bodyReader{expectedSize: selected.length, claim: claim}
 	body, err := reader.getContent()
 	if err != nil {
 		return s3error.New(s3error.InvalidRequest, "The copy source has %d bytes; the limit is %d. Use a multipart copy.", selected.length, gateway.MaxBodySize)
@@ -176,7 +186,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if err != nil {
 		return nil, false, err
 	}
-	if err := r.checkExpectedOwner("x-amz-source-expected-bucket-owner", bucket); err != nil {
+	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", bucket); err != nil {
 		return nil, false, err
 	}
 	if stored, err = r.readObject(bucket, source.key); err != nil {
@@ -194,14 +204,17 @@ func (s *copySource) checkConditions(record *object.Record) error {
 
 func parseCopySource(headers auth.Fields) (copySource, error) {
 	header := headers.Get(copySourceHeader)
-	rawPath, versionID, _ := strings.Cut(header, "?versionId=")
+	rawPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
+	if !hasVersionID {
+		versionID = nullVersionID
+	}
 	path, err := url.PathUnescape(rawPath)
 	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-")}
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)
 	}
-	return source, cmp.Or(validateKey(source.key), validateVersionID(versionID))
+	return source, cmp.Or(validateKey(source.key), validateVersionID(versionID), verifyEmptyBody(selectContentMD5(headers)))
 }
 
 func (r *request) parseCopyOptions() (options copyOptions, err error) {
@@ -220,8 +233,7 @@ func (r *request) parseCopyOptions() (options copyOptions, err error) {
 	if options.condition, err = parseWriteCondition(r.Headers); err != nil {
 		return options, err
 	}
-	claim, err := parseChecksumClaim(r.Headers)
-	options.algorithm = claim.algorithm
+	options.checksumClaim, err = parseChecksumClaim(r.Headers)
 	return options, err
 }
 

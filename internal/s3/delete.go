@@ -1,11 +1,11 @@
 package s3
 
 import (
-	"cmp"
 	"net/http"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
@@ -84,14 +84,32 @@ func parseDeletions(document *s3xml.Element) ([]gateway.Deletion, error) {
 		if element.Name != "Object" {
 			continue
 		}
-		key := element.GetText("Key")
-		if err := cmp.Or(validateKey(key), validateVersionID(element.GetText("VersionId"))); err != nil {
+		deletion, err := parseDeletion(&element)
+		if err != nil {
 			return nil, err
 		}
-		deletions = append(deletions, gateway.Deletion{Name: key, Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}})
+		deletions = append(deletions, deletion)
 	}
 	if len(deletions) == 0 || len(deletions) > maxDeletionCount {
 		return nil, newMalformedXMLError("<Delete> has %d objects; expected 1 to %d", len(deletions), maxDeletionCount)
 	}
 	return deletions, nil
+}
+
+// parseDeletion refuses an empty or repeated condition, which would otherwise be lost.
+func parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
+	deletion := gateway.Deletion{Name: element.GetText("Key"), Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}}
+	for index := range element.Children {
+		switch child := &element.Children[index]; {
+		case child != element.FindChild(child.Name):
+			return deletion, newMalformedXMLError("<Object> has more than one <%s>", child.Name)
+		case child.Name == "ETag" && deletion.Condition.IfMatch == "":
+			return deletion, s3error.New(s3error.InvalidArgument, "The ETag of key %q is empty.", deletion.Name)
+		case child.Name == "VersionId":
+			if err := validateVersionID(child.Text); err != nil {
+				return deletion, err
+			}
+		}
+	}
+	return deletion, validateKey(deletion.Name)
 }

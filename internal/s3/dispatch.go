@@ -1,12 +1,14 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -114,7 +116,8 @@ func (r *request) identifyRequest() (err error) {
 	if err := r.selectOperation(); err != nil {
 		return err
 	}
-	return checkHeaders(r.Headers)
+	r.removePlaceholderChecksum()
+	return cmp.Or(checkHeaders(r.Headers), r.checkConstraints())
 }
 
 // runOperation makes one attempt. A read is bracketed by lease checks, so that
@@ -153,7 +156,7 @@ func (r *request) finishResponse(err error) {
 	r.addCORSHeaders()
 	r.addCommonHeaders()
 	if !strings.HasPrefix(r.Path, healthPathPrefix) {
-		r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), r.getElapsedTime(), r.body.size, r.getResponseSize())
+		r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), time.Since(r.startedAt), r.body.size, r.getResponseSize())
 	}
 }
 

@@ -26,7 +26,7 @@ func (r *request) readDocument(root string, schema s3xml.Schema, maxSize int64, 
 		return nil, err
 	}
 	if r.body.expectedSize == 0 {
-		return nil, nil // The document is optional.
+		return nil, verifyEmptyBody(digestHeaders) // The document is optional.
 	}
 	if err := r.body.expectDigests(digestHeaders); err != nil {
 		return nil, err

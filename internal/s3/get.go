@@ -155,8 +155,9 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 	}
 	// Clients verify a checksum against the bytes that they receive, so a range gets none.
 	if strings.EqualFold(r.Headers.Get("x-amz-checksum-mode"), "ENABLED") {
-		if selected.part != nil {
+		if selected.part != nil && content.Checksum.Algorithm != "" {
 			r.addDigestHeader(content.Checksum.Algorithm, encodeDigest(selected.part.Checksum))
+			r.addHeader("x-amz-checksum-type", getChecksumType(content.Checksum))
 		} else if selected.length == content.Size {
 			r.addChecksumHeaders(content.Checksum, len(content.Parts))
 		}

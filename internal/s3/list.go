@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strings"
 	"unicode/utf8"
@@ -64,7 +65,7 @@ func listObjectsV2(r *request) error {
 // listObjectVersions lists each object as the null version of its key.
 func listObjectVersions(r *request) error {
 	versionMarker := r.Query.Get("version-id-marker")
-	if err := validateVersionID(versionMarker); err != nil {
+	if err := validateVersionID(cmp.Or(versionMarker, nullVersionID)); err != nil {
 		return err
 	}
 	list, page, err := r.startObjectListing("ListVersionsResult", r.Query.Get("key-marker"))

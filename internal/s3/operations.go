@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -146,30 +145,13 @@ func (r *request) selectOperation() error {
 				return err
 			}
 			r.operation = candidate
-			return validateVersionID(r.Query.Get("versionId"))
+			return nil
 		}
 	}
 	if len(r.Query) > 0 {
 		return newNotImplementedError("%s with the query parameter %q", r.Method, r.Query[0].Name)
 	}
 	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", r.Method)
-}
-
-// checkParameters refuses a query parameter that the operation would ignore.
-// Otherwise PUT ?retention would overwrite an object with an XML document.
-func (r *request) checkParameters(operation *operation) error {
-	for _, parameter := range r.Query {
-		switch name := parameter.Name; {
-		case name == operation.subresource && name != "", slices.Contains(operation.parameters, name):
-		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"): // Signatures, headers and tracing.
-		case name == "AWSAccessKeyId", name == "Signature", name == "Expires", name == "content-type", name == "content-md5":
-		case parameter.Value != "" && operation.subresource == "" && operation.resource == onObject && !operation.isWrite():
-			// Web pages add parameters such as ?v=2 to bypass caches. A subresource has no value.
-		default:
-			return newNotImplementedError("%s with the query parameter %q", r.Method, name)
-		}
-	}
-	return nil
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,

@@ -30,6 +30,10 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	r.key = form.Get("key")
+	if err := validateKey(r.key); err != nil {
+		return err
+	}
 	permit, err := r.server.verifier.AuthenticateForm(form, r.bucketName)
 	if err != nil {
 		return err
@@ -39,9 +43,9 @@ func postObject(r *request) error {
 		return errAccessDenied
 	}
 	getConnection(r.http).isBusy.Store(true)
-	r.key = form.Get("key")
-	headers := convertFormToHeaders(form)
-	if err := cmp.Or(validateKey(r.key), checkHeaders(headers)); err != nil {
+	headers := convertFormToHeaders(form, r.Headers)
+	condition, err := r.parseFormCondition(headers)
+	if err != nil {
 		return err
 	}
 	metadata, err := r.parseFormMetadata(headers)
@@ -56,7 +60,7 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, gateway.Condition{}))
+	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition))
 	if err != nil {
 		return err
 	}
@@ -105,15 +109,33 @@ func convertFormError(err error) error {
 		"The body is not complete multipart/form-data with a field named file in its first %d bytes.", maxFormPrefixSize)
 }
 
-// convertFormToHeaders returns the fields as the headers of an equivalent PUT.
-func convertFormToHeaders(form auth.Fields) auth.Fields {
+// convertFormToHeaders returns the fields as the headers of an equivalent PUT. A
+// condition or a digest of the file may also be among the request's httpHeaders.
+func convertFormToHeaders(form, httpHeaders auth.Fields) auth.Fields {
 	headers := slices.DeleteFunc(slices.Clone(form), func(field object.Pair) bool {
 		return field.Name == "x-amz-algorithm" || field.Name == "x-amz-credential" || field.Name == "x-amz-signature"
 	})
 	if acl, found := form.Lookup("acl"); found {
 		headers = headers.Add("x-amz-acl", acl)
 	}
+	for _, header := range httpHeaders {
+		if (isPreconditionHeader(header.Name) || isDigestHeader(header)) && !slices.Contains(headers, header) {
+			headers = headers.Add(header.Name, header.Value)
+		}
+	}
 	return headers
+}
+
+// parseFormCondition applies the checks of dispatch to the headers of a form.
+func (r *request) parseFormCondition(headers auth.Fields) (gateway.Condition, error) {
+	err := checkHeaders(headers)
+	for _, header := range headers {
+		err = cmp.Or(err, r.checkCondition(header))
+	}
+	if err := cmp.Or(err, checkExpectedOwner(headers, expectedOwnerHeader, r.bucket)); err != nil {
+		return gateway.Condition{}, err
+	}
+	return parseWriteCondition(headers)
 }
 
 func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, error) {

@@ -37,7 +37,7 @@ func (r *request) openContent() (gateway.Body, error) {
 	if r.Headers.Has("content-range") {
 		return gateway.Body{}, newNotImplementedError("A write with Content-Range")
 	}
-	if r.http.RequestBodyStream() == nil && !r.http.Request.MayContinue() {
+	if !r.Headers.Has("content-length") && r.http.Request.Header.ContentLength() != gateway.UnknownSize {
 		return gateway.Body{}, s3error.New(s3error.MissingContentLength, "The request has neither Content-Length nor Transfer-Encoding.")
 	}
 	if err := r.openBody(); err != nil {

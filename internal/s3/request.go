@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"bytes"
+	"net/textproto"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +30,7 @@ type request struct {
 	server    *Server
 	http      *fasthttp.RequestCtx
 	id        uint64
+	startedAt time.Time // fasthttp sets its own only after the Expect handler has run.
 	operation *operation
 	identity  auth.Identity
 
@@ -44,7 +47,7 @@ type request struct {
 
 func (s *Server) acquireRequest(http *fasthttp.RequestCtx) *request {
 	r := s.requests.Get().(*request)
-	r.http, r.id, r.operation = http, s.lastRequestID.Add(1), &unknownOperation
+	r.http, r.id, r.startedAt, r.operation = http, s.lastRequestID.Add(1), time.Now(), &unknownOperation
 	http.Response.Header.DisableNormalizing() // Clients expose the case of x-amz-meta-* names.
 	return r
 }
@@ -64,11 +67,7 @@ func (s *Server) releaseRequest(r *request) {
 func (r *request) parseHead() error {
 	header := &r.http.Request.Header
 	buffer := append(append(r.scratch[:0], header.Method()...), '\n')
-	buffer = append(buffer, header.RequestURI()...)
-	for name, value := range header.All() {
-		buffer = appendLowerCase(append(buffer, '\n'), name)
-		buffer = append(append(buffer, ':'), value...)
-	}
+	buffer = appendHeaders(append(buffer, header.RequestURI()...), header.RawHeaders())
 	r.scratch = buffer
 
 	var target, lines, line string
@@ -97,6 +96,21 @@ func (r *request) parseHead() error {
 		return s3error.New(s3error.InvalidBucketName, "The path has a key but no bucket name.")
 	}
 	return validateKey(r.key)
+}
+
+// appendHeaders appends "\nname:value" for each header in block, which fasthttp
+// has validated. Its parsed headers are not what the client signed: it rewrites
+// Cookie, Connection and Trailer, and adds a missing Content-Length.
+func appendHeaders(buffer, block []byte) []byte {
+	for line := range bytes.Lines(block) {
+		if line[0] == ' ' || line[0] == '\t' { // It continues the previous value.
+			buffer = append(append(buffer, ' '), textproto.TrimBytes(line)...)
+		} else if name, value, found := bytes.Cut(line, []byte(":")); found {
+			buffer = appendLowerCase(append(buffer, '\n'), name)
+			buffer = append(append(buffer, ':'), textproto.TrimBytes(value)...)
+		}
+	}
+	return buffer
 }
 
 func appendLowerCase(buffer, text []byte) []byte {
@@ -150,7 +164,7 @@ func validateKey(key string) error {
 
 // validateVersionID accepts the only version ID of an unversioned bucket.
 func validateVersionID(id string) error {
-	if id != "" && id != nullVersionID {
+	if id != nullVersionID {
 		return s3error.New(s3error.InvalidArgument, "Version ID %q is invalid: buckets are unversioned.", id)
 	}
 	return nil
@@ -169,5 +183,3 @@ func parseCount(fields auth.Fields, name string, defaultValue, limit int) (int, 
 	}
 	return min(int(value), limit), nil
 }
-
-func (r *request) getElapsedTime() time.Duration { return time.Since(r.http.Time()) }

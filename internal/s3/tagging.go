@@ -31,7 +31,7 @@ func getObjectTagging(r *request) error {
 	r.addVersionsHeader(record)
 	xml := r.startXML("Tagging")
 	xml.OpenElement("TagSet")
-	for _, tag := range record.Tags.Values {
+	for _, tag := range auth.Fields(record.Tags.Values).Sorted() {
 		xml.OpenElement("Tag")
 		xml.AddString("Key", tag.Name)
 		xml.AddString("Value", tag.Value)

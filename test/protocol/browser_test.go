@@ -38,7 +38,7 @@ func checkPresignedURLs(c client) {
 		expectError(400, "AuthorizationQueryParametersError")
 }
 
-func (c client) postForm(fields map[string]string, content string) response {
+func (c client) postForm(fields map[string]string, content string, headers ...string) response {
 	c.t.Helper()
 	var body bytes.Buffer // Writes to it never fail.
 	form := multipart.NewWriter(&body)
@@ -48,7 +48,7 @@ func (c client) postForm(fields map[string]string, content string) response {
 	file, _ := form.CreateFormFile("file", "photo.jpg")
 	_, _ = io.WriteString(file, content)
 	_ = form.Close()
-	return c.withUser(user{}).send("POST", "", body.String(), "Content-Type", form.FormDataContentType())
+	return c.withUser(user{}).send("POST", "", body.String(), append(headers, "Content-Type", form.FormDataContentType())...)
 }
 
 func checkFormUploads(c client) {

@@ -12,7 +12,9 @@ import (
 )
 
 func checkBuckets(c client) {
-	c.send("PUT", "", "").expectError(409, "BucketAlreadyOwnedByYou")
+	c.send("PUT", "", "").expectStatus(200)
+	c.send("PUT", "", "", "x-amz-acl", "public-read").expectError(409, "BucketAlreadyOwnedByYou")
+	c.withUser(user{}).send("GET", "", "").expectError(403, "AccessDenied")
 	c.withNode(topology.ClusterB, 0).send("HEAD", "", "").expectStatus(200)
 	c.send("GET", "?location", "").expectTexts("LocationConstraint", "")
 	c.send("GET", "?versioning", "").expectStatus(200).expectTexts("Status")

@@ -28,7 +28,9 @@ func (v *Verifier) AuthenticateForm(form Fields, bucket string) (FormPermit, err
 	encodedPolicy, hasPolicy := form.Lookup("policy")
 	var identity Identity
 	var err error
-	switch {
+	switch hasSignature := form.Has("x-amz-signature") || form.Has("signature"); {
+	case hasPolicy != hasSignature:
+		err = s3error.New(s3error.InvalidArgument, "A signed form needs both a policy and a signature.")
 	case form.Get("x-amz-algorithm") == algorithmV4:
 		identity, err = v.verifyMessageV4(&signatureV4{
 			credential:    form.Get("x-amz-credential"),
@@ -38,7 +40,7 @@ func (v *Verifier) AuthenticateForm(form Fields, bucket string) (FormPermit, err
 		}, func(*signingKey) []byte { return []byte(encodedPolicy) })
 	case form.Has("awsaccesskeyid"):
 		identity, err = v.verifyMessageV2(form.Get("awsaccesskeyid"), encodedPolicy, form.Get("signature"))
-	case hasPolicy || form.Has("x-amz-signature") || form.Has("signature"):
+	case hasPolicy:
 		err = s3error.New(s3error.InvalidArgument, "A signed form needs x-amz-algorithm %s or AWSAccessKeyId.", algorithmV4)
 	default:
 		return permit, nil
@@ -75,22 +77,24 @@ func parsePolicy(encoded string) (*postPolicy, error) {
 	if err != nil {
 		return nil, err
 	}
-	var document struct {
-		Expiration time.Time `json:"expiration"`
-		Conditions []any     `json:"conditions"`
-	}
+	var document map[string]any // A struct would match names in any case.
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err := decoder.Decode(&document); err != nil {
 		return nil, err
 	}
-	if document.Expiration.IsZero() {
-		return nil, errors.New("expiration is missing")
+	conditions, _ := document["conditions"].([]any)
+	expiration, hasExpiration := document["expiration"].(string)
+	if len(document) != 2 || len(conditions) == 0 || !hasExpiration || !json.Valid(text) {
+		return nil, errors.New("expected one JSON object with only an expiration and a list of conditions")
 	}
-	policy := &postPolicy{expiration: document.Expiration, maxSize: math.MaxInt64}
-	for _, condition := range document.Conditions {
+	policy := &postPolicy{maxSize: math.MaxInt64}
+	if policy.expiration, err = time.Parse(time.RFC3339, expiration); err != nil {
+		return nil, fmt.Errorf("expiration %q is not an ISO 8601 time", expiration)
+	}
+	for _, condition := range conditions {
 		if !policy.addCondition(condition) {
-			return nil, fmt.Errorf("condition %v is not an exact match, eq, starts-with or content-length-range", condition)
+			return nil, fmt.Errorf("condition %v is not a valid exact match, eq, starts-with or content-length-range", condition)
 		}
 	}
 	return policy, nil
@@ -100,12 +104,15 @@ func parsePolicy(encoded string) (*postPolicy, error) {
 func (p *postPolicy) addCondition(condition any) bool {
 	if matches, ok := condition.(map[string]any); ok {
 		for field, value := range matches {
+			if !isScalar(value) {
+				return false
+			}
 			p.conditions = append(p.conditions, fieldCondition{field: strings.ToLower(field), value: fmt.Sprint(value)})
 		}
-		return true
+		return len(matches) > 0
 	}
 	elements, _ := condition.([]any)
-	if len(elements) != 3 {
+	if len(elements) != 3 || !isScalar(elements[2]) {
 		return false
 	}
 	first, second := fmt.Sprint(elements[1]), fmt.Sprint(elements[2])
@@ -118,7 +125,15 @@ func (p *postPolicy) addCondition(condition any) bool {
 		minSize, minError := strconv.ParseInt(first, 10, 64)
 		maxSize, maxError := strconv.ParseInt(second, 10, 64)
 		p.minSize, p.maxSize = max(p.minSize, minSize), min(p.maxSize, maxSize)
-		return minError == nil && maxError == nil
+		return minError == nil && maxError == nil && 0 <= minSize && minSize <= maxSize
+	}
+	return false
+}
+
+func isScalar(value any) bool {
+	switch value.(type) {
+	case string, json.Number, bool:
+		return true
 	}
 	return false
 }

@@ -3,6 +3,7 @@ package auth
 import (
 	"encoding/base64"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,26 @@ func TestFormIsCheckedAgainstItsPolicy(t *testing.T) {
 	expired := newTestVerifier(100*365*24*time.Hour, new(testSecret))
 	if _, err := expired.AuthenticateForm(signForm(testPolicy), "photos"); s3error.GetCode(err) != s3error.AccessDenied {
 		t.Errorf("expired policy: error %v, expected AccessDenied", err)
+	}
+}
+
+func TestMalformedPolicyIsRefused(t *testing.T) {
+	verifier := newTestVerifier(0, new(testSecret))
+	for _, edit := range [][2]string{
+		{`"expiration"`, `"EXPIRATION"`}, {`"conditions"`, `"CONDITIONS"`}, {`{"expiration"`, `{"other": 1, "expiration"`},
+		{"T00:00:00.000Z", ""}, {"]]}", "]]} {}"}, {`{"bucket"`, `{}, {"bucket"`}, {`"photos"`, `["photos"]`}, {`"user/"`, "null"},
+		{"1, 10000000", "-1, 10"}, {"1, 10000000", "10, 1"}, {"1, 10000000", "1"},
+	} {
+		form := signForm(strings.Replace(testPolicy, edit[0], edit[1], 1))
+		if _, err := verifier.AuthenticateForm(form, "photos"); s3error.GetCode(err) != s3error.InvalidPolicyDocument {
+			t.Errorf("policy with %s in place of %s: error %v, expected InvalidPolicyDocument", edit[1], edit[0], err)
+		}
+	}
+	for _, missing := range []string{"policy", "x-amz-signature"} {
+		form := slices.DeleteFunc(signForm(testPolicy), func(field object.Pair) bool { return field.Name == missing })
+		if _, err := verifier.AuthenticateForm(form, "photos"); s3error.GetCode(err) != s3error.InvalidArgument {
+			t.Errorf("form without %s: error %v, expected InvalidArgument", missing, err)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ package auth
 
 import (
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -59,6 +60,9 @@ func (f Fields) Add(name, value string) Fields {
 	return append(f, object.Pair{Name: name, Value: value})
 }
 
+// Sorted returns a copy of f in the order of names and then values.
+func (f Fields) Sorted() Fields { return slices.SortedFunc(slices.Values(f), comparePairs) }
+
 // SetTarget fills in RawPath, Path and Query from the target of a request line.
 func (r *Request) SetTarget(target string) error {
 	rawPath, rawQuery, _ := strings.Cut(target, "?")
@@ -90,12 +94,12 @@ func ParseQuery(fields Fields, rawQuery string) (Fields, error) {
 	return fields, nil
 }
 
-// copyQueryToHeaders makes x-amz-* query parameters visible as headers. A
-// presigned URL carries them in the query because it cannot carry headers.
+// copyQueryToHeaders makes content-md5 and x-amz-* query parameters visible as headers.
+// A presigned URL carries them in the query because it cannot carry headers.
 func (r *Request) copyQueryToHeaders() {
 	for _, parameter := range r.Query {
 		name := strings.ToLower(parameter.Name)
-		if strings.HasPrefix(name, "x-amz-") && !isPresignParameter(parameter.Name) && !r.Headers.Has(name) {
+		if (strings.HasPrefix(name, "x-amz-") || name == "content-md5") && !isPresignParameter(parameter.Name) && !r.Headers.Has(name) {
 			r.Headers = append(r.Headers, object.Pair{Name: name, Value: parameter.Value})
 		}
 	}

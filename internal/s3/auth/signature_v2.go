@@ -5,8 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
-	"net/mail"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,7 +21,7 @@ func (v *Verifier) verifyHeaderV2(request *Request, parameters string) (Identity
 		return Identity{}, s3error.New(s3error.InvalidArgument, "The Authorization header does not have the form AWS AccessKeyId:Signature.")
 	}
 	date, amzDate := request.Headers.Get("date"), request.Headers.Get("x-amz-date")
-	requestTime, err := mail.ParseDate(cmp.Or(amzDate, date))
+	requestTime, err := ParseDate(cmp.Or(amzDate, date))
 	if err != nil {
 		return Identity{}, s3error.New(s3error.AccessDenied, "Authentication requires a valid Date or x-amz-date header.")
 	}
@@ -53,7 +51,7 @@ func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature strin
 	// signed as the headers that they stand for.
 	request.copyQueryToHeaders()
 	message := appendLines(nil, request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), date)
-	for _, header := range slices.SortedFunc(slices.Values(request.Headers), comparePairs) {
+	for _, header := range request.Headers.Sorted() {
 		if strings.HasPrefix(header.Name, "x-amz-") {
 			message = appendLines(message, header.Name+":"+header.Value)
 		}
@@ -87,7 +85,7 @@ func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Iden
 func formatSubresourcesV2(query Fields) string {
 	var text strings.Builder
 	separator := "?"
-	for _, parameter := range slices.SortedFunc(slices.Values(query), comparePairs) {
+	for _, parameter := range query.Sorted() {
 		if !isSubresourceV2(parameter.Name) {
 			continue
 		}

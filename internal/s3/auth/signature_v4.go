@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,7 +50,7 @@ func (v *Verifier) verifyHeaderV4(request *Request, parameters string) (Identity
 		return Identity{}, s3error.New(s3error.InvalidRequest, "The request lacks the required header %s.", payloadHashHeader)
 	}
 	if signature.timestamp == "" {
-		if date, err := http.ParseTime(request.Headers.Get("date")); err == nil {
+		if date, err := ParseDate(request.Headers.Get("date")); err == nil {
 			signature.timestamp = date.Format(timestampLayout)
 		}
 	}
@@ -98,7 +97,7 @@ func (v *Verifier) verifyQueryV4(request *Request) (Identity, error) {
 	return v.verifyV4(request, &signature)
 }
 
-func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (Identity, error) {
+func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (identity Identity, err error) {
 	if signature.signedHeaders == "" || signature.signature == "" {
 		return Identity{}, s3error.New(signature.malformedCode, "SignedHeaders and Signature are required.")
 	}
@@ -107,12 +106,17 @@ func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (Identity,
 	}
 	buffer := v.buffers.Get().(*[]byte)
 	defer v.buffers.Put(buffer)
-	*buffer = appendCanonicalRequest((*buffer)[:0], request, signature)
-	digest := sha256.Sum256(*buffer)
-	identity, err := v.verifyMessageV4(signature, func(key *signingKey) []byte {
-		*buffer = hex.AppendEncode(key.appendPrefix((*buffer)[:0], algorithmV4, signature.timestamp), digest[:])
-		return *buffer
-	})
+	for _, normalizeValue := range whitespaceRules {
+		*buffer = appendCanonicalRequest((*buffer)[:0], request, signature, normalizeValue)
+		digest := sha256.Sum256(*buffer)
+		identity, err = v.verifyMessageV4(signature, func(key *signingKey) []byte {
+			*buffer = hex.AppendEncode(key.appendPrefix((*buffer)[:0], algorithmV4, signature.timestamp), digest[:])
+			return *buffer
+		})
+		if s3error.GetCode(err) != s3error.SignatureDoesNotMatch {
+			break
+		}
+	}
 	if err == nil {
 		request.copyQueryToHeaders()
 	}
@@ -166,16 +170,12 @@ func containsName(signedHeaders, name string) bool {
 	return false
 }
 
-func appendCanonicalRequest(buffer []byte, request *Request, signature *signatureV4) []byte {
+func appendCanonicalRequest(buffer []byte, request *Request, signature *signatureV4, normalizeValue func(string) string) []byte {
 	buffer = appendLines(buffer, request.Method)
 	buffer = append(AppendEscaped(buffer, request.Path, true), '\n')
 	buffer = append(appendCanonicalQuery(buffer, request.Query), '\n')
 	for name := range strings.SplitSeq(signature.signedHeaders, ";") {
-		value := request.Headers.Get(name)
-		if strings.Contains(value, "  ") || strings.Contains(value, "\t") {
-			value = strings.Join(strings.Fields(value), " ")
-		}
-		buffer = appendLines(append(append(buffer, name...), ':'), value)
+		buffer = appendLines(append(append(buffer, name...), ':'), normalizeValue(request.Headers.Get(name)))
 	}
 	return append(appendLines(buffer, "", signature.signedHeaders), signature.payloadHash...)
 }

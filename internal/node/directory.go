@@ -14,8 +14,13 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// diskFormatVersion covers the layout of the data directory and the encoding of its rows.
-const diskFormatVersion = 2
+const (
+	// diskFormatVersion covers the layout of the data directory and the encoding of its rows.
+	diskFormatVersion = 3
+	// oldestDiskFormatVersion is the lowest version that opens in place. Such a directory is
+	// stamped with diskFormatVersion before anything else is written, so an older build refuses it.
+	oldestDiskFormatVersion = 2
+)
 
 // The entries of a data directory, besides the last known control configuration.
 const (
@@ -63,14 +68,16 @@ func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", identityFile, err)
-	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("its format version is %d, but this build reads only version %d", stored.FormatVersion, expected.FormatVersion)
+	case stored.FormatVersion < oldestDiskFormatVersion || stored.FormatVersion > expected.FormatVersion:
+		return fmt.Errorf("its format version is %d, but this build reads only versions %d to %d", stored.FormatVersion, oldestDiskFormatVersion, expected.FormatVersion)
 	case stored.DeploymentID != expected.DeploymentID:
 		return fmt.Errorf("it belongs to deployment %s, but deployment_id is %s", stored.DeploymentID, expected.DeploymentID)
 	case stored.Node != expected.Node:
 		return fmt.Errorf("it belongs to node %s, not %s", stored.Node, expected.Node)
 	case stored.ShardCount != expected.ShardCount:
 		return fmt.Errorf("it has %d shards, but shard_count is %d", stored.ShardCount, expected.ShardCount)
+	case stored.FormatVersion < expected.FormatVersion:
+		return writeIdentity(fileSystem, directory, expected)
 	}
 	return nil
 }
@@ -85,6 +92,10 @@ func stampIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
 			return fmt.Errorf("it holds %s but no %s, so its owner is unknown", name, identityFile)
 		}
 	}
+	return writeIdentity(fileSystem, directory, stamp)
+}
+
+func writeIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
 	encoded, err := json.Marshal(stamp)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -21,13 +22,26 @@ func TestDataDirectoryAdmitsOnlyItsOwner(t *testing.T) {
 			t.Errorf("openDataDirectory(%+v) = %v, expected an error with %q", candidate, err, expected)
 		}
 	}
+	if err := segmentlog.CreateDirectory(fileSystem, directory); err != nil {
+		t.Fatal(err)
+	}
+	stampVersion := func(version int) {
+		if err := writeIdentity(fileSystem, directory, identity{version, "first", a0, 6}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, version := range []int{oldestDiskFormatVersion - 1, diskFormatVersion + 1} {
+		stampVersion(version)
+		requireRefusal(owner, "format version")
+	}
+	stampVersion(oldestDiskFormatVersion)
 	if _, err := openDataDirectory(fileSystem, directory, owner); err != nil {
 		t.Fatal(err)
 	}
 	requireRefusal(owner, "another process")
 
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	requireRefusal(identity{diskFormatVersion + 1, "first", a0, 6}, "format version")
+	requireRefusal(identity{oldestDiskFormatVersion, "first", a0, 6}, "format version")
 	requireRefusal(identity{diskFormatVersion, "second", a0, 6}, "deployment_id")
 	requireRefusal(identity{diskFormatVersion, "first", a1, 6}, "belongs to node a0")
 	requireRefusal(identity{diskFormatVersion, "first", a0, 7}, "shard_count")

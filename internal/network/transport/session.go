@@ -15,7 +15,7 @@ import (
 
 const (
 	// protocolName is negotiated by ALPN and carries the wire format version.
-	protocolName = "epochstore/2"
+	protocolName = "epochstore/3"
 
 	acceptHandshakeTimeout = 10 * time.Second
 	acceptRetryDelay       = 100 * time.Millisecond

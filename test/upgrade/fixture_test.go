@@ -1,0 +1,168 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
+	t.Parallel()
+	directory, m := extractFixture(t)
+	cluster := testcluster.Start(t, devcluster.Options{Directory: directory})
+	a, b := newRootClient(t, cluster.GetConfig(), clusterA), newRootClient(t, cluster.GetConfig(), clusterB)
+	expected := listExpectedObjects()
+	checkDeployment := func() {
+		t.Helper()
+		cluster.WaitUntilHealthy()
+		cluster.WaitUntilDrained()
+		for _, c := range []client{a, b} {
+			checkCatalog(c, m)
+			checkObjects(c, expected)
+		}
+		cluster.RunCommand("verify")
+	}
+	finishUpload := func(c client, path string) {
+		t.Helper()
+		if listed := listElements(t, c.requireSuccess(http.MethodGet, "photos?uploads", "").body, "UploadId"); !slices.Contains(listed, m.UploadIDs[path]) {
+			t.Errorf("%s lists the uploads %v, expected %s of %s among them", c.endpoint, listed, m.UploadIDs[path], path)
+		}
+		c.uploadPart(path, m.UploadIDs[path], 2, "new part")
+		c.completeUpload(path, m.UploadIDs[path])
+		expected[path] = objectState{body: makeBody(path, partSize) + "new part", caption: "upload"}
+	}
+
+	checkDeployment()
+	if status := cluster.GetStatus(); status.Epoch != 2 || status.Primary != clusterB {
+		t.Errorf("cluster %s is the primary of epoch %d, expected b and 2", status.Primary, status.Epoch)
+	}
+	if report := cluster.RunCommand("drain-report", "1"); !strings.Contains(report, "conflict/overwritten") {
+		t.Errorf("the drain report does not name the superseded key conflict/overwritten:\n%s", report)
+	}
+	// Replicas repair each other, which would hide a data directory that did not open.
+	if quarantined, err := filepath.Glob(filepath.Join(directory, "data", "*", "corrupt-*")); err != nil || len(quarantined) > 0 {
+		t.Errorf("the quarantined directories are %v (error: %v), expected none", quarantined, err)
+	}
+
+	finishUpload(b, "photos/promoted/open-upload")
+	cluster.RunCommand("switchover", "--to", "a")
+	finishUpload(a, "photos/rows/open-upload")
+	finishUpload(a, "photos/log/open-upload")
+
+	// The second start reads rows and log entries of both releases.
+	sites := []topology.Site{topology.Witness, clusterA, clusterB}
+	for _, site := range sites {
+		cluster.StopCluster(site)
+	}
+	for _, site := range sites {
+		cluster.RequireNoError(cluster.StartCluster(site))
+	}
+	cluster.RequireNoError(cluster.WaitUntilWritable(cluster.NewContext(), clusterA))
+	checkDeployment()
+}
+
+// extractFixture returns the directory of the released cluster, with new certificates.
+func extractFixture(t *testing.T) (directory string, m manifest) {
+	lockFixturePorts(t)
+	directory = t.TempDir()
+	extractArchive(t, fixturePath, directory)
+	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
+	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &m)))
+
+	file, err := config.Load(filepath.Join(directory, config.FileName))
+	requireNoError(t, err)
+	authority, err := pki.NewAuthority(file.DeploymentID)
+	requireNoError(t, err)
+	certificates := file.GetCertificateDirectory()
+	requireNoError(t, errors.Join(os.Mkdir(certificates, 0o700), authority.Save(certificates), authority.SaveIdentity(certificates, pki.Operator)))
+	for _, node := range file.Nodes {
+		requireNoError(t, authority.SaveIdentity(certificates, node.Name.String()))
+	}
+	return directory, m
+}
+
+// lockFixturePorts waits until no other test process uses the fixture's ports. The port before them is the lock.
+func lockFixturePorts(t *testing.T) {
+	testcluster.GetBinary(t) // The lock is not held during the build.
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
+		lock, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(fixtureBasePort-1)))
+		if err == nil {
+			t.Cleanup(func() { requireNoError(t, lock.Close()) })
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("lock the ports of the fixture: %v", err)
+		}
+	}
+}
+
+func checkCatalog(root client, m manifest) {
+	t := root.t
+	t.Helper()
+	ann, anonymous := root.withKey(m.Keys["ann"]), root.withKey(accessKey{})
+	for bucket, owner := range map[string]client{"photos": root, "ann-bucket": ann, "bob-bucket": root.withKey(m.Keys["bob"])} {
+		if names := listElements(t, owner.requireSuccess(http.MethodGet, "", "").body, "Name"); !slices.Equal(names, []string{bucket}) {
+			t.Errorf("%s lists the buckets %v, expected only %s", root.endpoint, names, bucket)
+		}
+	}
+	for _, check := range []struct {
+		client               client
+		target, expectedText string
+	}{
+		{root.withKey(m.Keys["revoked"]), "", "InvalidAccessKeyId"},
+		{root, "removed", "NoSuchBucket"},
+		{root, "photos?cors", corsOrigin},
+		{ann, "ann-bucket/private", makeBody("ann-bucket/private", smallSize)},
+		{ann, "photos", "AccessDenied"},
+		{anonymous, "ann-bucket", "<Key>private</Key>"},
+		{anonymous, "ann-bucket/private", "AccessDenied"},
+	} {
+		if received := check.client.sendRequest(http.MethodGet, check.target, ""); !strings.Contains(received.body, check.expectedText) {
+			t.Errorf("GET %s/%s returned %.300q, expected %.50q in it", root.endpoint, check.target, received.body, check.expectedText)
+		}
+	}
+}
+
+func checkObjects(c client, expected map[string]objectState) {
+	t := c.t
+	t.Helper()
+	var listed []string
+	for _, key := range listElements(t, c.requireSuccess(http.MethodGet, "photos?list-type=2", "").body, "Key") {
+		listed = append(listed, "photos/"+key)
+	}
+	if paths := slices.Sorted(maps.Keys(expected)); !slices.Equal(listed, paths) {
+		t.Errorf("%s lists %v, expected %v", c.endpoint, listed, paths)
+	}
+	for path, state := range expected {
+		received := c.requireSuccess(http.MethodGet, path, "")
+		actual := objectState{
+			body:     received.body,
+			caption:  received.header.Get(captionHeader),
+			tag:      strings.Join(listElements(t, c.requireSuccess(http.MethodGet, path+"?tagging", "").body, "Value"), ","),
+			isPublic: c.withKey(accessKey{}).sendRequest(http.MethodHead, path, "").status == http.StatusOK,
+		}
+		if actual != state {
+			t.Errorf("%s/%s is %+.40v with %d bytes, expected %+.40v with %d", c.endpoint, path, actual, len(actual.body), state, len(state.body))
+		}
+	}
+	for _, path := range deletedPaths {
+		if status := c.sendRequest(http.MethodHead, path, "").status; status != http.StatusNotFound {
+			t.Errorf("HEAD %s/%s returned status %d, expected 404", c.endpoint, path, status)
+		}
+	}
+}

@@ -8,11 +8,12 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple blobState DropBlobs
+//msgp:tuple DropBlobs
+//msgp:vartuple blobState
 //msgp:ignore UnreferencedBlob
 
-// A blob is unreferenced while it is staged, referenced while a record or an
-// upload's part names it, and unreferenced again after that. The leader drops
+// A blob is unreferenced while it is staged, referenced while any record names
+// it, and unreferenced again after that. The leader drops
 // unreferenced blobs that have been idle for a while, which lets a read of
 // replaced content finish.
 
@@ -25,6 +26,8 @@ type blobState struct {
 	IndexLimit uint32 // Above the index of every chunk.
 	Size       int64
 	IsReleased bool // It has been referenced before.
+	// ExtraReferenceCount is the number of references to a referenced blob beyond the first.
+	ExtraReferenceCount uint32
 }
 
 func (c *StageChunk) apply(tx *transaction) (any, error) {
@@ -46,49 +49,77 @@ func (c *StageChunk) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-// areBlobsStaged reports whether the blob of every part is complete and unreferenced.
-func areBlobsStaged(reader rowReader, parts []object.Part) (bool, error) {
+// loadBlob returns the state of a blob, which is zero if it has no chunk.
+func loadBlob(reader rowReader, id object.BlobID) (blob blobState, isReferenced bool, err error) {
+	if isReferenced, err = getValue(reader, makeBlobKey(prefixReferencedBlob, id), &blob); err == nil && !isReferenced {
+		_, err = getValue(reader, makeBlobKey(prefixUnreferencedBlob, id), &blob)
+	}
+	return blob, isReferenced, err
+}
+
+// areBlobsComplete reports whether the shard stores every chunk of parts.
+func areBlobsComplete(reader rowReader, parts []object.Part) (bool, error) {
 	for _, part := range parts {
-		var blob blobState // An empty part has no chunk and no row.
-		if _, err := getValue(reader, makeBlobKey(prefixUnreferencedBlob, part.Blob), &blob); err != nil {
+		blob, _, err := loadBlob(reader, part.Blob)
+		if chunkCount := object.CountChunks(part.Size); err != nil || blob.Size != part.Size || blob.ChunkCount != chunkCount || blob.IndexLimit != chunkCount {
 			return false, err
-		}
-		if chunkCount := object.CountChunks(part.Size); blob.Size != part.Size || blob.ChunkCount != chunkCount || blob.IndexLimit != chunkCount {
-			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// referenceBlobs protects the staged blobs of parts from being dropped. It
-// changes nothing unless all are complete.
+// referenceBlobs adds a reference to each blob of parts, which protects it from being
+// dropped. It changes nothing unless all are complete.
 func (tx *transaction) referenceBlobs(parts []object.Part) (WriteStatus, error) {
-	if isStaged, err := areBlobsStaged(tx.batch, parts); err != nil || !isStaged {
+	if isComplete, err := areBlobsComplete(tx.batch, parts); err != nil || !isComplete {
 		return StatusMissingChunks, err
 	}
-	return StatusApplied, tx.moveBlobs(parts, prefixUnreferencedBlob, prefixReferencedBlob)
+	return StatusApplied, tx.updateBlobs(parts, func(blob *blobState, isReferenced bool) bool {
+		if isReferenced {
+			blob.ExtraReferenceCount++
+		}
+		return true
+	})
 }
 
-// releaseBlobs lets the blobs of parts be dropped, all at the same time.
+// releaseBlobs removes a reference from each blob of parts. Those that have no other are dropped at the same time.
 func (tx *transaction) releaseBlobs(parts []object.Part) error {
-	return tx.moveBlobs(parts, prefixReferencedBlob, prefixUnreferencedBlob)
+	return tx.updateBlobs(parts, func(blob *blobState, _ bool) bool {
+		if blob.ExtraReferenceCount == 0 {
+			return false
+		}
+		blob.ExtraReferenceCount--
+		return true
+	})
 }
 
-func (tx *transaction) moveBlobs(parts []object.Part, fromPrefix, toPrefix byte) error {
+// updateBlobs passes each stored blob of parts to update, which reports whether it is referenced afterwards.
+func (tx *transaction) updateBlobs(parts []object.Part, update func(blob *blobState, isReferenced bool) bool) error {
 	for _, part := range parts {
-		var blob blobState
-		fromKey := makeBlobKey(fromPrefix, part.Blob)
-		found, err := getValue(tx.batch, fromKey, &blob)
+		blob, wasReferenced, err := loadBlob(tx.batch, part.Blob)
 		if err != nil {
 			return err
 		}
-		if found {
-			blob.Anchor, blob.IsReleased = parts[0].Blob, true
-			tx.batch.Delete(fromKey)
-			tx.setValue(makeBlobKey(toPrefix, part.Blob), &blob)
+		if blob.ChunkCount == 0 {
+			continue
 		}
+		if blob.IsReleased = true; len(parts) > 1 { // An uploaded part leaves the anchor of its object alone.
+			blob.Anchor = parts[0].Blob
+		}
+		isReferenced := update(&blob, wasReferenced)
+		if isReferenced != wasReferenced {
+			tx.batch.Delete(makeBlobStateKey(part.Blob, wasReferenced))
+		}
+		tx.setValue(makeBlobStateKey(part.Blob, isReferenced), &blob)
 	}
 	return nil
+}
+
+func makeBlobStateKey(id object.BlobID, isReferenced bool) []byte {
+	if isReferenced {
+		return makeBlobKey(prefixReferencedBlob, id)
+	}
+	return makeBlobKey(prefixUnreferencedBlob, id)
 }
 
 // DropBlobs deletes those of Blobs that are unreferenced. It has no result.

@@ -15,6 +15,15 @@ func (r *testReplica) stagePart(id byte, number uint16, data string) object.Part
 	return object.Part{Blob: blob, Size: int64(len(data)), Number: number}
 }
 
+func (r *testReplica) removeObsoleteParts(stable object.Version) {
+	for from := new(object.Key); from != nil; {
+		parts, next, err := r.ListObsoleteParts(*from, stable)
+		requireNoError(r.t, err)
+		r.run(&RemoveParts{Stable: stable, Parts: parts})
+		from = next
+	}
+}
+
 // requireReadable drops every blob that can be dropped, and checks which of parts remain.
 func (r *testReplica) requireReadable(parts map[*object.Part]bool) {
 	r.t.Helper()
@@ -68,5 +77,6 @@ func TestCompletionKeepsOnlyTheListedParts(t *testing.T) {
 	requireStatus(t, complete(replaced), StatusInvalidPart)
 	requireStatus(t, complete(kept), StatusApplied)
 	requireStatus(t, complete(kept), StatusNoSuchUpload)
+	replica.removeObsoleteParts(object.Version{})
 	replica.requireReadable(map[*object.Part]bool{&replaced: false, &kept: true, &unlisted: false})
 }

@@ -44,6 +44,9 @@ const (
 	kindDropBlobs
 	kindExpireUpload
 	kindMarkForCopy
+	kindSweepPrefixes
+	kindRemoveParts
+	kindConvertUpload
 )
 
 func (*Write) getKind() commandKind             { return kindWrite }
@@ -57,6 +60,9 @@ func (*CollectTombstones) getKind() commandKind { return kindCollectTombstones }
 func (*DropBlobs) getKind() commandKind         { return kindDropBlobs }
 func (*ExpireUpload) getKind() commandKind      { return kindExpireUpload }
 func (*MarkForCopy) getKind() commandKind       { return kindMarkForCopy }
+func (*SweepPrefixes) getKind() commandKind     { return kindSweepPrefixes }
+func (*RemoveParts) getKind() commandKind       { return kindRemoveParts }
+func (*ConvertUpload) getKind() commandKind     { return kindConvertUpload }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:             func() Command { return new(Write) },
@@ -70,6 +76,9 @@ var commandConstructors = [...]func() Command{
 	kindDropBlobs:         func() Command { return new(DropBlobs) },
 	kindExpireUpload:      func() Command { return new(ExpireUpload) },
 	kindMarkForCopy:       func() Command { return new(MarkForCopy) },
+	kindSweepPrefixes:     func() Command { return new(SweepPrefixes) },
+	kindRemoveParts:       func() Command { return new(RemoveParts) },
+	kindConvertUpload:     func() Command { return new(ConvertUpload) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller
@@ -143,13 +152,17 @@ const (
 	OperationDelete
 	// OperationEdit sets the metadata registers in Registers from Record.
 	OperationEdit
-	// OperationCreateUpload starts the multipart upload UploadID. It keeps
-	// Record (owner, checksum algorithm and metadata) for the completion.
-	OperationCreateUpload
+	// operationCreateLocalUpload is OperationCreateUpload in the first storage format.
+	operationCreateLocalUpload
 	// OperationPutPart adds the staged Part to UploadID, replacing one of the same number.
 	OperationPutPart
 	// OperationAbortUpload discards UploadID and its parts.
 	OperationAbortUpload
+	// OperationCreateUpload starts the multipart upload UploadID. It keeps
+	// Record (owner, checksum algorithm and metadata) for the completion.
+	OperationCreateUpload
+	// OperationDeletePrefix deletes every object and upload whose name starts with Key.Name.
+	OperationDeletePrefix
 )
 
 // Write is a user's change. Its result is a WriteResult.

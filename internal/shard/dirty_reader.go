@@ -40,6 +40,7 @@ type DirtyReader struct {
 type readAheadRow struct {
 	rowstore.Row
 	exists, isOversized bool
+	covering            object.Version // The result of findCoveringVersion.
 }
 
 // DirtyObject is a dirty entry with its object.
@@ -80,7 +81,9 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntr
 		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
 			return nil, err
 		}
-		if dirty.Record = &records[count].Record; !row.Body.IsEmpty() && needsBody(dirty.Entry, dirty.Record) {
+		dirty.Record = &records[count].Record
+		applyCoveringVersion(dirty.Record, row.covering)
+		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && needsBody(dirty.Entry, dirty.Record) {
 			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.Location.Length)
 		}
 	}
@@ -111,7 +114,13 @@ func (r *DirtyReader) readAhead() error {
 			entries, rowKeys = append(entries, entry), append(rowKeys, makeRecordKey(entry.Key))
 		}
 	}
-	rows := make([]readAheadRow, count)
+	rows, current := make([]readAheadRow, count), r.shard.getView()
+	for index := range rows {
+		var err error
+		if rows[index].covering, err = current.findCoveringVersion(entries[index].Key); err != nil {
+			return err
+		}
+	}
 	err := r.shard.table.Load().GetMany(rowKeys, func(index int, row rowstore.Row) {
 		if rows[index].isOversized = len(row.Value) > maxReadAheadValueSize; !rows[index].isOversized {
 			rows[index].Row, rows[index].exists = rowstore.Row{Value: bytes.Clone(row.Value), Body: row.Body}, true

@@ -17,18 +17,23 @@ const (
 	prefixDeferredNormal   = 'f' // position -> DirtyEntry
 	prefixFence            = 'g' // bucket -> FenceBucket
 	prefixSuperseded       = 'k' // epoch, index -> SupersededKey
-	prefixUpload           = 'm' // bucket, name, 0, upload -> Upload
-	prefixRecord           = 'o' // bucket, name -> storedRecord, with an inline body
-	prefixPart             = 'p' // upload, part number -> UploadedPart
+	prefixPrefixLengths    = 'l' // -> prefixLengths
+	prefixLocalUpload      = 'm' // bucket, name, 0, upload -> Upload
+	prefixRecord           = 'o' // namespace and bucket, name -> storedRecord, with an inline body
+	prefixLocalPart        = 'p' // upload, part number -> UploadedPart
 	prefixSession          = 's' // node -> sessionList
 	prefixTombstone        = 't' // position -> a queue's page of tombstoneEntry
 	prefixUnreferencedBlob = 'u' // blob -> blobState
+	prefixSweep            = 'w' // bucket, prefix -> sweepProgress
 )
 
 // objectKeyHeaderSize is the length of the prefix and the bucket ID.
 const objectKeyHeaderSize = 1 + 8
 
-var stateKey = []byte{prefixState}
+var (
+	stateKey         = []byte{prefixState}
+	prefixLengthsKey = []byte{prefixPrefixLengths}
+)
 
 func appendPositionKey(buffer []byte, prefix byte, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, prefix), position)
@@ -48,18 +53,20 @@ func decodeRecordKey(rowKey []byte) object.Key {
 	return object.Key{Bucket: object.BucketID(decodePositionKey(rowKey)), Name: string(rowKey[objectKeyHeaderSize:])}
 }
 
+func makeSweepKey(prefix object.Key) []byte { return appendObjectKey(nil, prefixSweep, prefix) }
+
 func makeBlobKey(prefix byte, blob object.BlobID) []byte { return append([]byte{prefix}, blob[:]...) }
 
 func makeChunkKey(blob object.BlobID, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(makeBlobKey(prefixChunk, blob), index)
 }
 
-func makeUploadKey(key object.Key, upload object.UploadID) []byte {
-	return append(append(appendObjectKey(nil, prefixUpload, key), 0), upload[:]...)
+func makeLocalUploadKey(key object.Key, upload object.UploadID) []byte {
+	return append(append(appendObjectKey(nil, prefixLocalUpload, key), 0), upload[:]...)
 }
 
-func makePartKey(upload object.UploadID, number uint16) []byte {
-	return binary.BigEndian.AppendUint16(append([]byte{prefixPart}, upload[:]...), number)
+func makeLocalPartKey(upload object.UploadID, number uint16) []byte {
+	return binary.BigEndian.AppendUint16(append([]byte{prefixLocalPart}, upload[:]...), number)
 }
 
 func makeSupersededKey(epoch object.Epoch, index uint64) []byte {

@@ -48,22 +48,21 @@ type Verdict struct {
 }
 
 // judgeOffer loads row, and decides the effect of offer. It also returns the record to merge the offer into.
-func (m *Merge) judgeOffer(reader rowReader, row *recordRow, stable object.Version, offer *Offer) (Verdict, object.Record, error) {
-	err := row.load(reader, offer.Key)
+func (m *Merge) judgeOffer(source view, row *recordRow, offer *Offer) (Verdict, object.Record, error) {
+	err := row.load(source, offer.Key)
 	if err != nil {
 		return Verdict{}, object.Record{}, err
 	}
-	local := row.Record
-	if !row.exists && !m.RestoreMissing {
-		// The record may be a collected tombstone, which a delayed offer must not undo.
-		local = object.NewTombstone(stable)
+	if !m.RestoreMissing {
+		row.assumeTombstone(source.state.Stable)
 	}
+	local := row.Record
 	verdict := Verdict{Outcome: Outcome(local.FindNewerRegisters(&offer.Record)), Changed: offer.Record.FindNewerRegisters(&local)}
 
 	if content := &offer.Record.Content; verdict.Changed.Has(object.ContentRegister) && !content.Deleted {
 		hasBytes := offer.HasBody || content.Size == 0
 		if !content.IsInline() {
-			hasBytes, err = areBlobsStaged(reader, content.Parts)
+			hasBytes, err = areBlobsComplete(source.rows, content.Parts)
 		}
 		if !hasBytes {
 			verdict = Verdict{Outcome: OutcomeNeedContent}
@@ -76,7 +75,7 @@ func (m *Merge) judgeOffer(reader rowReader, row *recordRow, stable object.Versi
 // applied state. Registers only rise, so a register that it does not report as
 // changed is settled for good, even on a replica that lags.
 func (s *Shard) JudgeOffer(merge *Merge, offer *Offer) (Verdict, error) {
-	verdict, _, err := merge.judgeOffer(s.table.Load(), new(recordRow), s.published.Load().Stable, offer)
+	verdict, _, err := merge.judgeOffer(s.getView(), new(recordRow), offer)
 	return verdict, err
 }
 
@@ -111,7 +110,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 		}
 	}
 	row := &tx.buffers.row
-	verdict, local, err := m.judgeOffer(tx.batch, row, tx.state.Stable, offer)
+	verdict, local, err := m.judgeOffer(tx.getView(), row, offer)
 	if err != nil || verdict.Changed == 0 {
 		return verdict.Outcome, err
 	}
@@ -120,5 +119,8 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 			return 0, err
 		}
 	}
-	return verdict.Outcome, tx.replaceRecord(row, new(object.Merge(local, offer.Record)), body)
+	if err := tx.replaceRecord(row, new(object.Merge(local, offer.Record)), body); err != nil {
+		return 0, err
+	}
+	return verdict.Outcome, tx.endCompletedUpload(offer.Key, content, false, 0)
 }

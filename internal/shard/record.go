@@ -21,43 +21,94 @@ type recordRow struct {
 	storedRecord
 	key    object.Key
 	rowKey []byte
-	body   rowstore.Body
 	exists bool
+
+	// The content in the table. Record differs while a prefix tombstone awaits its sweep.
+	storedVersion object.Version
+	storedParts   []object.Part
+	body          rowstore.Body
 }
 
-// load replaces r by the row of key, and reuses the memory of the previous row.
-func (r *recordRow) load(reader rowReader, key object.Key) error {
+// load replaces r by the row of key, and reuses the memory of the previous row. It merges
+// the prefix tombstones that cover key into Record, even if the row does not exist.
+func (r *recordRow) load(source view, key object.Key) error {
+	covering, err := source.findCoveringVersion(key)
+	if err == nil {
+		err = r.loadStored(source.rows, key)
+	}
+	applyCoveringVersion(&r.Record, covering)
+	return err
+}
+
+// loadStored is load without the prefix tombstones.
+func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 	r.key, r.rowKey = key, appendObjectKey(slices.Grow(r.rowKey[:0], objectKeyHeaderSize+len(key.Name)), prefixRecord, key)
 	row, found, err := reader.Get(r.rowKey)
-	if r.exists, r.body = found, row.Body; err != nil || !found {
+	if r.exists, r.body = found, row.Body; found {
+		err = decodeValue(r.rowKey, row, &r.storedRecord)
+	} else {
 		r.storedRecord = storedRecord{}
-		return err
 	}
-	return decodeValue(r.rowKey, row, &r.storedRecord)
+	r.storedVersion, r.storedParts = r.Record.Content.Version, r.Record.Content.Parts
+	return err
+}
+
+// assumeTombstone makes a missing record a tombstone at stable, or at the prefix tombstone
+// that covers it. It may have been collected, which a delayed offer must not undo.
+func (r *recordRow) assumeTombstone(stable object.Version) {
+	if !r.exists {
+		r.Record = object.NewTombstone(object.MaxVersion(stable, r.Record.Content.Version))
+	}
 }
 
 // loadRecord returns a row that is valid until the next call.
 func (tx *transaction) loadRecord(key object.Key) (*recordRow, error) {
-	return &tx.buffers.row, tx.buffers.row.load(tx.batch, key)
+	return &tx.buffers.row, tx.buffers.row.load(tx.getView(), key)
+}
+
+// writeRecord issues the next version to all registers of record, which has no inline body, and stores it in row.
+func (tx *transaction) writeRecord(row *recordRow, record object.Record, time int64) error {
+	tx.state.Version.Sequence++
+	record.SetVersions(object.AllRegisters, tx.state.Version)
+	if err := tx.markDirty(row, &record, time); err != nil {
+		return err
+	}
+	return tx.replaceRecord(row, &record, rowstore.Body{})
 }
 
 // replaceRecord stores record in row. If that changes the content, it releases
 // the previous content's blobs, and body becomes the inline body.
 func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body rowstore.Body) error {
-	if record.Content.Version != row.Record.Content.Version {
-		if err := tx.releaseBlobs(row.Record.Content.Parts); err != nil {
-			return err
-		}
-		if err := tx.releaseBody(row.body); err != nil {
+	if record.Content.Version != row.storedVersion {
+		if err := tx.releaseContent(row); err != nil {
 			return err
 		}
 		row.body = body
 	}
+	if record.IsVisible() && !row.Record.IsVisible() || isCompletion(record) {
+		tx.emptyRanges.recordCreation(row.key)
+	}
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
-	if !record.Content.Deleted {
-		return nil
+	switch {
+	case row.key.GetNamespace() == object.NamespacePrefixes:
+		tx.restartSweep(row, record.Content.Version)
+	case record.Content.Deleted:
+		return tx.scheduleCollection(row.key, record.GetLatestVersion())
 	}
-	return tx.enqueue(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: row.key, Version: record.GetLatestVersion()})
+	return nil
+}
+
+// removeRecord deletes row without leaving a tombstone.
+func (tx *transaction) removeRecord(row *recordRow) error {
+	tx.batch.Delete(row.rowKey)
+	return tx.releaseContent(row)
+}
+
+func (tx *transaction) releaseContent(row *recordRow) error {
+	if err := tx.releaseBlobs(row.storedParts); err != nil {
+		return err
+	}
+	return tx.releaseBody(row.body)
 }

@@ -35,6 +35,7 @@ type Shard struct {
 	// deferredFloors holds, per priority, a position below which no deferred
 	// entry exists, so that a search skips the rows already deleted.
 	deferredFloors [PriorityCount]atomic.Uint64
+	emptyRanges    emptyRanges
 
 	readMutex   sync.Mutex
 	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.
@@ -56,6 +57,10 @@ func (s *Shard) Load(table *rowstore.Table) error {
 	if _, err := getValue(table, stateKey, &s.state); err != nil {
 		return err
 	}
+	if _, err := getValue(table, prefixLengthsKey, &s.state.prefixLengths); err != nil {
+		return err
+	}
+	s.emptyRanges.discardAll()
 	if err := s.loadFences(); err != nil {
 		return err
 	}
@@ -85,7 +90,10 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 }
 
 // Publish makes the state of the last Apply visible to readers.
-func (s *Shard) Publish() { s.published.Store(s.state.clone()) }
+func (s *Shard) Publish() {
+	s.published.Store(s.state.clone())
+	s.emptyRanges.markCommitted()
+}
 
 // GetEpoch returns the highest epoch that the shard has logged.
 func (s *Shard) GetEpoch() object.Epoch { return s.published.Load().Version.Epoch }

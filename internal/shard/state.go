@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 //msgp:tuple state
@@ -26,6 +27,8 @@ type state struct {
 	Stable     object.Version // No tombstone above it has been collected. It only rises.
 
 	Copy CopyProgress
+
+	prefixLengths prefixLengths `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
 func newState() state {
@@ -45,6 +48,14 @@ func (s *state) observe(epoch object.Epoch, revision uint64) {
 		s.Version = object.Version{Epoch: epoch}
 	}
 	s.Revision = max(s.Revision, revision)
+}
+
+func (s *state) raiseStable(stable object.Version) { s.Stable = object.MaxVersion(s.Stable, stable) }
+
+// holdsEpoch reports whether the shard may issue versions in its logged epoch.
+func (tx *transaction) holdsEpoch() bool {
+	epoch := tx.state.Version.Epoch
+	return epoch > 0 && topology.GetOwner(epoch) == tx.cluster
 }
 
 func (c *AdvanceEpoch) apply(tx *transaction) (any, error) {

@@ -18,6 +18,10 @@ type tombstoneEntry struct {
 	Version object.Version // The record's latest version at the time.
 }
 
+func (tx *transaction) scheduleCollection(key object.Key, version object.Version) error {
+	return tx.enqueue(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: key, Version: version})
+}
+
 // CollectTombstones raises the stable version, and removes a bounded number of
 // the tombstones whose four registers are all at or below it. It has no result.
 type CollectTombstones struct {
@@ -26,7 +30,7 @@ type CollectTombstones struct {
 
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
-	state.Stable = object.MaxVersion(state.Stable, c.Stable)
+	state.raiseStable(c.Stable)
 	head := state.Tombstones.Head
 	tx.savePage(&tx.buffers.tombstonePage)
 	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+MaxTombstonesPerCommand))
@@ -37,17 +41,28 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if entry.Version.After(state.Stable) {
 			break
 		}
-		row, err := tx.loadRecord(entry.Key)
-		if err != nil {
+		if err := tx.collectTombstone(entry.Key); err != nil {
 			return nil, err
-		}
-		if row.Record.Content.Deleted && !row.Record.GetLatestVersion().After(state.Stable) {
-			tx.batch.Delete(row.rowKey)
 		}
 		head++
 	}
 	tx.advanceQueue(&state.Tombstones, prefixTombstone, head)
 	return nil, nil
+}
+
+// collectTombstone removes the record of key if it is a tombstone at or below the stable version.
+func (tx *transaction) collectTombstone(key object.Key) error {
+	row := &tx.buffers.row
+	if err := row.loadStored(tx.batch, key); err != nil || !row.Record.Content.Deleted || row.Record.GetLatestVersion().After(tx.state.Stable) {
+		return err
+	}
+	if key.GetNamespace() == object.NamespacePrefixes {
+		if _, isUnswept, err := tx.batch.Get(makeSweepKey(key)); err != nil || isUnswept {
+			return err // The end of the sweep schedules it again.
+		}
+		tx.countPrefix(key.Name, -1)
+	}
+	return tx.removeRecord(row)
 }
 
 // GetTombstoneCount returns an upper bound on the number of tombstones.

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:ignore transaction buffers
+//msgp:ignore transaction buffers view
 
 // transaction is the context of one call of Shard.Apply.
 type transaction struct {
@@ -35,6 +35,16 @@ type buffers struct {
 type rowReader interface {
 	Get(key []byte) (rowstore.Row, bool, error)
 }
+
+// view is a shard's rows, with a state that is not newer than they are.
+type view struct {
+	rows  rowReader
+	state *state
+}
+
+func (s *Shard) getView() view { return view{rows: s.table.Load(), state: s.published.Load()} }
+
+func (tx *transaction) getView() view { return view{rows: tx.batch, state: &tx.state} }
 
 // getValue decodes the row at key into value, and reports whether it exists.
 func getValue(reader rowReader, key []byte, value msgp.Unmarshaler) (bool, error) {

@@ -1,21 +1,26 @@
 package shard
 
 import (
-	"bytes"
-
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple Upload UploadedPart ExpireUpload
+//msgp:tuple Upload UploadedPart
 
-// Upload is a multipart upload in progress. It exists only in the cluster where
-// it was created; the completed object replicates like any other.
+// A multipart upload is a record without a body in object.NamespaceUploads, and each part is
+// a record with one blob in object.NamespaceParts. The completed object refers to the same blobs.
+//
+// A completion gives the object and the upload's tombstone one version. They ship
+// separately, but take effect together in either order: the object's merge ends the upload,
+// and a tombstone that names its upload in Content.Upload leaves it open until the object is there.
+
+// Upload is a multipart upload in progress.
 type Upload struct {
-	Key           object.Key
+	Key           object.Key // Of the object.
 	ID            object.UploadID
 	CreatedAt     int64         // Unix milliseconds.
 	Record        object.Record // As given to OperationCreateUpload.
-	MaxPartNumber uint16
+	MaxPartNumber uint16        // Set only in a local upload.
 }
 
 // UploadedPart is one part of an Upload.
@@ -25,103 +30,159 @@ type UploadedPart struct {
 	ModifiedAt int64 // Unix milliseconds.
 }
 
-func (tx *transaction) createUpload(w *Write) {
-	tx.setValue(makeUploadKey(w.Key, *w.UploadID), &Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record})
+// describeUpload returns the open upload that has the given key and record.
+func describeUpload(key object.Key, record *object.Record) *Upload {
+	upload := &Upload{Key: key.GetObjectKey(), ID: key.GetUploadID(), CreatedAt: record.Headers.ModifiedAt, Record: *record}
+	upload.Record.Content.Deleted, upload.Record.Content.Upload = false, nil
+	return upload
 }
 
-func (tx *transaction) putPart(key object.Key, id object.UploadID, uploaded *UploadedPart) (WriteStatus, error) {
-	var upload Upload
-	uploadKey := makeUploadKey(key, id)
-	if found, err := getValue(tx.batch, uploadKey, &upload); err != nil || !found {
-		return StatusNoSuchUpload, err
+// loadUpload loads the upload with the given key into row, and reports whether it is open.
+func (v view) loadUpload(row *recordRow, key object.Key) (bool, error) {
+	if err := row.load(v, key); err != nil {
+		return false, err
 	}
-	if status, err := tx.referenceBlobs([]object.Part{uploaded.Part}); err != nil || status != StatusApplied {
-		return status, err
-	}
-	if err := tx.removePart(id, uploaded.Part.Number, true); err != nil {
-		return 0, err
-	}
-	tx.setValue(makePartKey(id, uploaded.Part.Number), uploaded)
-	upload.MaxPartNumber = max(upload.MaxPartNumber, uploaded.Part.Number)
-	tx.setValue(uploadKey, &upload)
-	return StatusApplied, nil
+	return v.isListed(key, &row.Record)
 }
 
-func (tx *transaction) removePart(id object.UploadID, number uint16, releasesBlob bool) error {
-	var uploaded UploadedPart
-	partKey := makePartKey(id, number)
-	if found, err := getValue(tx.batch, partKey, &uploaded); err != nil || !found {
+// isListed reports whether record is a visible object or an open upload.
+func (v view) isListed(key object.Key, record *object.Record) (bool, error) {
+	if !isCompletion(record) {
+		return record.IsVisible(), nil
+	}
+	var completed recordRow
+	err := completed.load(v, key.GetObjectKey())
+	return record.Content.Version.After(object.MaxVersion(completed.Record.Content.Version, v.state.Stable)), err
+}
+
+// isCompletion reports whether record is the tombstone of a completed upload.
+func isCompletion(record *object.Record) bool {
+	return record.Content.Deleted && record.Content.Upload != nil
+}
+
+// makeCompletion returns the tombstone of the upload in row that produced content.
+func makeCompletion(row *recordRow, content *object.Content) *object.Record {
+	completion := row.Record
+	completion.Content.Deleted, completion.Content.Upload = true, content.Upload
+	completion.SetVersions(object.AllRegisters, content.Version)
+	return &completion
+}
+
+func (tx *transaction) createUpload(upload *Upload, time int64) error {
+	row, err := tx.loadRecord(upload.Key.MakeUploadKey(upload.ID))
+	if err != nil {
 		return err
 	}
-	tx.batch.Delete(partKey)
-	if !releasesBlob {
-		return nil
-	}
-	return tx.releaseBlobs([]object.Part{uploaded.Part})
+	record := upload.Record
+	record.Headers.ModifiedAt = upload.CreatedAt
+	return tx.writeRecord(row, record, time)
 }
 
-// removeUpload ends an upload. The blobs of keptParts stay referenced, for the
-// completed object; the others are released.
-func (tx *transaction) removeUpload(key object.Key, id object.UploadID, keptParts []object.Part) (WriteStatus, error) {
-	var upload Upload
-	uploadKey := makeUploadKey(key, id)
-	if found, err := getValue(tx.batch, uploadKey, &upload); err != nil || !found {
-		return StatusNoSuchUpload, err
+func (tx *transaction) putPart(key object.Key, id object.UploadID, uploaded *UploadedPart, time int64) (WriteStatus, error) {
+	uploadKey := key.MakeUploadKey(id)
+	isOpen, err := tx.getView().loadUpload(&tx.buffers.row, uploadKey)
+	if err != nil {
+		return 0, err
 	}
-	isKept := make(map[uint16]bool, len(keptParts))
-	for _, part := range keptParts {
-		var uploaded UploadedPart
-		if found, err := getValue(tx.batch, makePartKey(id, part.Number), &uploaded); err != nil || !found || uploaded.Part.Blob != part.Blob {
+	if !isOpen {
+		return tx.putLocalPart(key, id, uploaded)
+	}
+	return tx.writePart(uploadKey, uploaded, time)
+}
+
+func (tx *transaction) writePart(uploadKey object.Key, uploaded *UploadedPart, time int64) (WriteStatus, error) {
+	record := object.Record{
+		Content: object.Content{Size: uploaded.Part.Size, MD5: uploaded.MD5, Parts: []object.Part{uploaded.Part}},
+		Headers: object.Headers{ModifiedAt: uploaded.ModifiedAt},
+	}
+	if status, err := tx.referenceBlobs(record.Content.Parts); err != nil || status != StatusApplied {
+		return status, err
+	}
+	row, err := tx.loadRecord(uploadKey.MakePartKey(uploaded.Part.Number))
+	if err != nil {
+		return 0, err
+	}
+	return StatusApplied, tx.writeRecord(row, record, time)
+}
+
+func (tx *transaction) abortUpload(key object.Key, id object.UploadID, time int64) (WriteStatus, error) {
+	row := &tx.buffers.row
+	isOpen, err := tx.getView().loadUpload(row, key.MakeUploadKey(id))
+	if err != nil {
+		return 0, err
+	}
+	if !isOpen {
+		return tx.removeLocalUpload(key, id, nil)
+	}
+	return StatusApplied, tx.writeRecord(row, object.NewTombstone(object.Version{}), time)
+}
+
+// attachUploadedParts makes content, which completes an upload of key, refer to the blobs of its parts.
+func (tx *transaction) attachUploadedParts(key object.Key, content *object.Content) (WriteStatus, error) {
+	row, uploadKey := new(recordRow), key.MakeUploadKey(*content.Upload)
+	isOpen, err := tx.getView().loadUpload(row, uploadKey)
+	if err != nil {
+		return 0, err
+	}
+	if !isOpen {
+		return tx.removeLocalUpload(key, *content.Upload, content.Parts)
+	}
+	for _, part := range content.Parts {
+		err := row.loadStored(tx.batch, uploadKey.MakePartKey(part.Number))
+		if stored := row.Record.Content.Parts; err != nil || len(stored) == 0 || stored[0].Blob != part.Blob {
 			return StatusInvalidPart, err
 		}
-		isKept[part.Number] = true
 	}
-	for index := range upload.MaxPartNumber {
-		if err := tx.removePart(id, index+1, !isKept[index+1]); err != nil {
-			return 0, err
+	return tx.referenceBlobs(content.Parts)
+}
+
+// endCompletedUpload ends the upload, if any, that produced the content of object key.
+// isIssuedHere is false for content that is merged. It reuses the row of loadRecord.
+func (tx *transaction) endCompletedUpload(key object.Key, content *object.Content, isIssuedHere bool, time int64) error {
+	if content.Upload == nil || !key.IsObject() {
+		return nil
+	}
+	row, err := tx.loadRecord(key.MakeUploadKey(*content.Upload))
+	if err != nil || !row.Record.IsVisible() {
+		return err
+	}
+	completion := makeCompletion(row, content)
+	if isIssuedHere { // The object may be replaced before it ships.
+		if err := tx.markDirty(row, completion, time); err != nil {
+			return err
 		}
 	}
-	tx.batch.Delete(uploadKey)
-	return StatusApplied, nil
+	return tx.replaceRecord(row, completion, rowstore.Body{})
 }
 
-// ExpireUpload discards an abandoned upload, whatever the cluster's role. It has no result.
-type ExpireUpload struct {
-	Key object.Key
-	ID  object.UploadID
-}
-
-func (e *ExpireUpload) apply(tx *transaction) (any, error) {
-	_, err := tx.removeUpload(e.Key, e.ID, nil)
-	return nil, err
-}
-
-// GetUpload returns the upload, or nil if it does not exist.
-func (s *Shard) GetUpload(key object.Key, id object.UploadID) (*Upload, error) {
-	upload := new(Upload)
-	if found, err := getValue(s.table.Load(), makeUploadKey(key, id), upload); err != nil || !found {
-		return nil, err
+// ReadUpload returns an open upload and up to limit of its parts, with numbers above
+// after. It returns nil if there is no such upload.
+func (s *Shard) ReadUpload(key object.Key, id object.UploadID, after uint16, limit int) (*Upload, []UploadedPart, error) {
+	upload, parts, err := s.readLocalUpload(key, id, after, limit) // First, because it can turn into records.
+	if err != nil || upload != nil {
+		return upload, parts, err
 	}
-	return upload, nil
+	// The parts are read first: an upload that is open afterwards had not yet lost them.
+	uploadKey := key.MakeUploadKey(id)
+	if limit > 0 {
+		if parts, err = s.listParts(uploadKey, after, limit); err != nil {
+			return nil, nil, err
+		}
+	}
+	var row recordRow
+	if isOpen, err := s.getView().loadUpload(&row, uploadKey); err != nil || !isOpen {
+		return nil, nil, err
+	}
+	return describeUpload(uploadKey, &row.Record), parts, nil
 }
 
-// ListParts returns up to limit parts of an upload, with numbers above after.
-func (s *Shard) ListParts(id object.UploadID, after uint16, limit int) ([]UploadedPart, error) {
-	var parts []UploadedPart
-	lower := makePartKey(id, after)
-	err := scanValues(s.table.Load(), append(lower, 0), makeUpperBound(bytes.Clone(lower[:1+len(id)])), func(_ []byte, part *UploadedPart) bool {
-		if len(parts) < limit {
-			parts = append(parts, *part)
+func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts []UploadedPart, err error) {
+	lower := append(makeRecordKey(uploadKey.MakePartKey(after)), 0)
+	err = scanValues(s.table.Load(), lower, makeRecordKey(makePartsEnd(uploadKey)), func(_ []byte, stored *storedRecord) bool {
+		if record := &stored.Record; record.IsVisible() {
+			parts = append(parts, UploadedPart{Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt})
 		}
 		return len(parts) < limit
 	})
 	return parts, err
-}
-
-// ScanUploads visits the uploads of every key from from on, ordered by bucket,
-// name and ID, until visit returns false.
-func (s *Shard) ScanUploads(from object.Key, visit func(*Upload) bool) error {
-	return scanValues(s.table.Load(), appendObjectKey(nil, prefixUpload, from), []byte{prefixUpload + 1}, func(_ []byte, upload *Upload) bool {
-		return visit(upload)
-	})
 }

@@ -34,13 +34,19 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 	switch w.Operation {
 	case OperationPut, OperationDelete, OperationEdit:
 		return w.changeRecord(tx, result)
-	case OperationCreateUpload:
-		tx.createUpload(w)
+	case OperationDeletePrefix:
+		var err error
+		result.Version, err = tx.deletePrefix(w.Key, w.Time)
+		return StatusApplied, err
+	case operationCreateLocalUpload:
+		tx.createLocalUpload(w)
 		return StatusApplied, nil
+	case OperationCreateUpload:
+		return StatusApplied, tx.createUpload(&Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record}, w.Time)
 	case OperationPutPart:
-		return tx.putPart(w.Key, *w.UploadID, w.Part)
+		return tx.putPart(w.Key, *w.UploadID, w.Part, w.Time)
 	case OperationAbortUpload:
-		return tx.removeUpload(w.Key, *w.UploadID, nil)
+		return tx.abortUpload(w.Key, *w.UploadID, w.Time)
 	}
 	return 0, fmt.Errorf("unknown operation %d", w.Operation)
 }
@@ -82,7 +88,10 @@ func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus,
 	if err := tx.markDirty(row, &change, w.Time); err != nil {
 		return 0, err
 	}
-	return StatusApplied, tx.replaceRecord(row, new(object.Merge(row.Record, change)), body)
+	if err := tx.replaceRecord(row, new(object.Merge(row.Record, change)), body); err != nil {
+		return 0, err
+	}
+	return StatusApplied, tx.endCompletedUpload(w.Key, &change.Content, true, w.Time)
 }
 
 // attachContent takes ownership of the bytes of an uploaded body: the inline
@@ -93,7 +102,7 @@ func (tx *transaction) attachContent(key object.Key, content *object.Content) (r
 		return body, StatusApplied, err
 	}
 	if content.Upload != nil {
-		status, err := tx.removeUpload(key, *content.Upload, content.Parts)
+		status, err := tx.attachUploadedParts(key, content)
 		return rowstore.Body{}, status, err
 	}
 	status, err := tx.referenceBlobs(content.Parts)

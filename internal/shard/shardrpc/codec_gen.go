@@ -68,8 +68,8 @@ func (z *ChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Position.Name)
@@ -87,6 +87,7 @@ func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendString(o, string(z.Owner))
+	o = msgp.AppendBool(o, z.IsDeleted)
 	return
 }
 
@@ -98,8 +99,8 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -162,6 +163,11 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Owner = object.UserID(zb0003)
 	}
+	z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDeleted")
+		return
+	}
 	o = bts
 	return
 }
@@ -174,7 +180,7 @@ func (z *ListEntry) Msgsize() (s int) {
 	} else {
 		s += z.Position.Upload.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner))
+	s += msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize
 	return
 }
 
@@ -247,8 +253,8 @@ func (z *ListPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendBool(o, z.IsUploads)
 	o = msgp.AppendString(o, z.Prefix)
@@ -266,6 +272,7 @@ func (z *ListQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendString(o, z.From)
 	return
 }
 
@@ -277,8 +284,8 @@ func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -341,6 +348,11 @@ func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Limit")
 		return
 	}
+	z.From, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	o = bts
 	return
 }
@@ -353,7 +365,7 @@ func (z *ListQuery) Msgsize() (s int) {
 	} else {
 		s += z.After.Upload.Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 

@@ -78,14 +78,8 @@ func handleReadUpload(request Request) (err error) {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode upload request: %w", err)
 	}
-	// The parts are read first: an upload that exists afterwards had not yet lost them.
 	var reply UploadReply
-	if input.PartLimit > 0 {
-		if reply.Parts, err = request.Shard.ListParts(input.ID, input.AfterPart, input.PartLimit); err != nil {
-			return err
-		}
-	}
-	if reply.Upload, err = request.Shard.GetUpload(input.Key, input.ID); err != nil {
+	if reply.Upload, reply.Parts, err = request.Shard.ReadUpload(input.Key, input.ID, input.AfterPart, input.PartLimit); err != nil {
 		return err
 	}
 	reply.Revision = request.Shard.GetRevision()

@@ -26,7 +26,7 @@ type Page struct {
 // shard is read linearizably.
 //
 // The first round asks each leader node for a little more than its share of the
-// page. A second round, for all that is missing, follows only if a node's
+// page. Another round, for all that is missing, follows only if a node's
 // entries end before the page does.
 func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuery) (Page, error) {
 	var page Page
@@ -38,7 +38,13 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 			return Page{}, err
 		}
 		entries, hasMore := mergePages(replies)
-		page.Entries = append(page.Entries, entries...)
+		for _, entry := range entries {
+			if entry.IsDeleted {
+				query.From = entry.Position.Name
+			} else {
+				page.Entries, query.After = append(page.Entries, entry), entry.Position
+			}
+		}
 		for _, reply := range replies {
 			page.Revision = max(page.Revision, reply.Revision)
 		}
@@ -48,7 +54,6 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 		if page.IsTruncated || !hasMore {
 			return page, nil
 		}
-		query.After = entries[len(entries)-1].Position
 	}
 }
 

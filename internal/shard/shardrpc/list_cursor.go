@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -21,7 +22,7 @@ type cursor interface {
 func mergeCursors(cursors []cursor, query *ListQuery) (entries []ListEntry, hasMore bool) {
 	heads := make([]*ListEntry, len(cursors))
 	for index, source := range cursors {
-		heads[index] = source.seek(max(query.Prefix, query.After.Name))
+		heads[index] = source.seek(max(query.Prefix, query.After.Name, query.From))
 	}
 	for {
 		lowest := -1 // A node leads few shards, so a linear search is faster than a heap.
@@ -40,6 +41,9 @@ func mergeCursors(cursors []cursor, query *ListQuery) (entries []ListEntry, hasM
 		if entry.Position.Compare(query.After) > 0 {
 			if len(entries) == query.Limit {
 				return entries, true
+			}
+			if heads[lowest].IsDeleted {
+				return append(entries, *heads[lowest]), true
 			}
 			entries = append(entries, entry)
 		}
@@ -74,70 +78,86 @@ func seekPastPrefix(source cursor, prefix string) *ListEntry {
 }
 
 func openCursor(replica *shard.Shard, query *ListQuery) (cursor, error) {
-	if query.IsUploads {
-		return &uploadCursor{shard: replica, query: query}, nil
+	prefix := object.Key{Bucket: query.Bucket, Name: query.Prefix}
+	if !query.IsUploads {
+		records, err := replica.NewCursor(prefix)
+		return recordCursor{records, query}, err
 	}
-	objects, err := replica.NewCursor(query.Bucket, query.Prefix)
-	return objectCursor{objects}, err
+	uploads, err := replica.ListLocalUploads(&prefix) // First, because they can turn into records.
+	if err != nil {
+		return nil, err
+	}
+	records, err := replica.NewCursor(prefix.MakeUploadPrefix())
+	merged := &uploadCursor{records: recordCursor{records, query}}
+	for _, upload := range uploads {
+		position := ListPosition{Name: upload.Key.Name, Upload: &upload.ID}
+		merged.local = append(merged.local, ListEntry{Position: position, Time: upload.CreatedAt, Owner: upload.Record.Content.Owner})
+	}
+	return merged, err
 }
 
-type objectCursor struct {
-	objects *shard.Cursor
+// recordCursor iterates over the records of objects or uploads.
+type recordCursor struct {
+	records *shard.Cursor
+	query   *ListQuery
 }
 
-func (c objectCursor) seek(name string) *ListEntry { return c.makeEntry(c.objects.Seek(name)) }
-func (c objectCursor) next() *ListEntry            { return c.makeEntry(c.objects.Next()) }
-func (c objectCursor) close() error                { return c.objects.Close() }
+func (c recordCursor) seek(name string) *ListEntry {
+	key := object.Key{Bucket: c.query.Bucket, Name: name}
+	if c.query.IsUploads {
+		key = key.MakeUploadPrefix()
+	}
+	return c.makeEntry(c.records.Seek(key))
+}
 
-func (c objectCursor) makeEntry(isValid bool) *ListEntry {
+func (c recordCursor) next() *ListEntry { return c.makeEntry(c.records.Next()) }
+func (c recordCursor) close() error     { return c.records.Close() }
+
+func (c recordCursor) makeEntry(isValid bool) *ListEntry {
 	if !isValid {
 		return nil
 	}
-	record := c.objects.Record
-	return &ListEntry{
-		Position: ListPosition{Name: c.objects.Name},
-		Size:     record.Content.Size,
-		ETag:     record.Content.GetETag(),
-		Time:     record.Headers.ModifiedAt,
-		Owner:    record.Content.Owner,
+	key, record := c.records.Key, c.records.Record
+	entry := &ListEntry{Position: ListPosition{Name: key.GetObjectKey().Name}, IsDeleted: record == nil}
+	if c.query.IsUploads {
+		entry.Position.Upload = new(key.GetUploadID())
 	}
+	if record != nil {
+		entry.Size, entry.ETag, entry.Time, entry.Owner = record.Content.Size, record.Content.GetETag(), record.Headers.ModifiedAt, record.Content.Owner
+	}
+	return entry
 }
 
-// uploadCursor buffers the uploads of one name at a time.
+// uploadCursor merges a shard's local uploads into its upload records. It only moves forward.
 type uploadCursor struct {
-	shard   *shard.Shard
-	query   *ListQuery
-	uploads []ListEntry // The current entry is the first.
-	err     error
+	records  cursor
+	record   *ListEntry // The current entry of records.
+	hasEnded bool       // records has no further entry.
+	local    []ListEntry
 }
 
 func (c *uploadCursor) seek(name string) *ListEntry {
-	c.uploads = nil
-	c.err = c.shard.ScanUploads(object.Key{Bucket: c.query.Bucket, Name: name}, func(upload *shard.Upload) bool {
-		switch {
-		case upload.Key.Bucket != c.query.Bucket:
-			return false
-		case upload.Key.Name < name: // The row key of a shorter name can follow name, because the ID ends it.
-			return true
-		case !strings.HasPrefix(upload.Key.Name, c.query.Prefix), len(c.uploads) > 0 && upload.Key.Name != c.uploads[0].Position.Name:
-			return false
-		}
-		position := ListPosition{Name: upload.Key.Name, Upload: &upload.ID}
-		c.uploads = append(c.uploads, ListEntry{Position: position, Time: upload.CreatedAt, Owner: upload.Record.Content.Owner})
-		return true
-	})
-	if c.err != nil || len(c.uploads) == 0 {
-		return nil
+	c.local = slices.DeleteFunc(c.local, func(entry ListEntry) bool { return entry.Position.Name < name })
+	if !c.hasEnded {
+		c.record = c.records.seek(name)
 	}
-	return &c.uploads[0]
+	return c.selectLowest()
 }
 
 func (c *uploadCursor) next() *ListEntry {
-	if len(c.uploads) == 1 {
-		return c.seek(c.uploads[0].Position.Name + "\x00")
+	if c.selectLowest() == c.record {
+		c.record = c.records.next()
+	} else {
+		c.local = c.local[1:]
 	}
-	c.uploads = c.uploads[1:]
-	return &c.uploads[0]
+	return c.selectLowest()
 }
 
-func (c *uploadCursor) close() error { return c.err }
+func (c *uploadCursor) selectLowest() *ListEntry {
+	if c.hasEnded = c.record == nil; len(c.local) > 0 && (c.hasEnded || c.local[0].Position.Compare(c.record.Position) <= 0) {
+		return &c.local[0]
+	}
+	return c.record
+}
+
+func (c *uploadCursor) close() error { return c.records.close() }

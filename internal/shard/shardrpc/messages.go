@@ -61,10 +61,14 @@ type ListQuery struct {
 	// After excludes every entry up to it, and the common prefix that contains it.
 	After ListPosition
 	Limit int
+	// From is where an earlier round stopped reading deleted records. No lower name is read.
+	From string
 }
 
+// matchesPrefix reports whether a change to key can affect the listing.
 func (q *ListQuery) matchesPrefix(key object.Key) bool {
-	return key.Bucket == q.Bucket && strings.HasPrefix(key.Name, q.Prefix)
+	isPrefix, key := key.GetNamespace() == object.NamespacePrefixes, key.GetObjectKey()
+	return key.Bucket == q.Bucket && (strings.HasPrefix(key.Name, q.Prefix) || isPrefix && strings.HasPrefix(q.Prefix, key.Name))
 }
 
 // ListPosition orders the entries of a listing.
@@ -99,6 +103,9 @@ type ListEntry struct {
 	ETag     string
 	Time     int64 // Last-Modified of an object or the start of an upload, in Unix milliseconds.
 	Owner    object.UserID
+	// IsDeleted marks the deleted record at which a node stopped, to bound the work of one
+	// request. It ends that node's reply, and is never part of a Page.
+	IsDeleted bool
 }
 
 // listRequest asks one node for a merged page of the shards that it leads.

@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:vartuple prefixLength
+//msgp:ignore prefixCursor coveringPrefix
+
+// A prefix tombstone is a tombstone in object.NamespacePrefixes. It acts as a delete, at its
+// version, of every object and upload under the prefix, whether or not the shard has seen it.
+// Each read merges it into the records that it covers, until the sweep has done so in the table.
+//
+// A prefix tombstone is collected after its sweep. So a reader must look for prefix
+// tombstones before it reads a record; in the other order it could miss both.
+
+// prefixLengths lists the lengths that the shard's prefix tombstones have, in ascending
+// order. A key is looked up only at these lengths. It is copied on write.
+type prefixLengths []prefixLength
+
+type prefixLength struct {
+	Length int
+	Count  int64
+	// LastByteMask has the bit getLastByteBit of each prefix. Most prefixes end in a
+	// delimiter, so it rules out most lengths without a lookup.
+	LastByteMask uint64
+}
+
+func getLastByteBit(prefix string) uint64 {
+	if prefix == "" {
+		return 1
+	}
+	return 1 << (prefix[len(prefix)-1] % 64)
+}
+
+// countPrefix records that the tombstone of prefix was created (increment 1) or collected (-1).
+func (tx *transaction) countPrefix(prefix string, increment int64) {
+	lengths := slices.Clone(tx.state.prefixLengths)
+	index, found := slices.BinarySearchFunc(lengths, len(prefix), func(entry prefixLength, length int) int { return cmp.Compare(entry.Length, length) })
+	if !found {
+		lengths = slices.Insert(lengths, index, prefixLength{Length: len(prefix)})
+	}
+	lengths[index].LastByteMask |= getLastByteBit(prefix)
+	if lengths[index].Count += increment; lengths[index].Count == 0 {
+		lengths = slices.Delete(lengths, index, index+1)
+	}
+	tx.state.prefixLengths = lengths
+	tx.setValue(prefixLengthsKey, lengths)
+}
+
+// deletePrefix issues the tombstone of the objects whose names start with prefix.Name.
+func (tx *transaction) deletePrefix(prefix object.Key, time int64) (object.Version, error) {
+	row, err := tx.loadRecord(prefix.MakePrefixKey())
+	if err != nil {
+		return object.Version{}, err
+	}
+	err = tx.writeRecord(row, object.NewTombstone(object.Version{}), time)
+	return tx.state.Version, err
+}
+
+// findCoveringVersion returns the version at which key counts as deleted whatever its own
+// row says, or zero. The tombstone of an upload is a prefix tombstone for its parts.
+func (v view) findCoveringVersion(key object.Key) (object.Version, error) {
+	switch key.GetNamespace() { //nolint:exhaustive // Nothing covers a prefix tombstone.
+	case object.NamespaceObjects, object.NamespaceUploads:
+		return v.findPrefixVersion(key)
+	case object.NamespaceParts:
+		return v.findUploadEnd(key.GetUploadKey(), object.Version{})
+	}
+	return object.Version{}, nil
+}
+
+// findPrefixVersion returns the version of the highest prefix tombstone that covers key, or zero.
+func (v view) findPrefixVersion(key object.Key) (highest object.Version, err error) {
+	if len(v.state.prefixLengths) == 0 {
+		return highest, nil
+	}
+	key = key.GetObjectKey().MakePrefixKey()
+	rowKey := makeRecordKey(key)
+	for _, entry := range v.state.prefixLengths {
+		if entry.Length > len(key.Name) {
+			break
+		}
+		if entry.LastByteMask&getLastByteBit(key.Name[:entry.Length]) == 0 {
+			continue
+		}
+		row, found, err := v.rows.Get(rowKey[:objectKeyHeaderSize+entry.Length])
+		if found {
+			var stored storedRecord
+			err = decodeValue(rowKey, row, &stored)
+			highest = object.MaxVersion(highest, stored.Record.Content.Version)
+		}
+		if err != nil {
+			return highest, err
+		}
+	}
+	return highest, nil
+}
+
+// applyCoveringVersion merges a delete at version, which may be zero, into record.
+func applyCoveringVersion(record *object.Record, version object.Version) {
+	if version.After(record.Content.Version) {
+		*record = object.Merge(*record, object.NewTombstone(version))
+	}
+}
+
+// prefixCursor is findPrefixVersion for a scan. It reads the prefix tombstones as
+// of the moment it was opened, and is fastest for keys in ascending order.
+type prefixCursor struct {
+	iterator rowstore.Iterator // Zero if the shard has no prefix tombstone.
+	isValid  bool              // The iterator is at the first row above target.
+	target   []byte            // The last key, as the row key of a prefix tombstone.
+	covering []coveringPrefix  // The prefixes of target, shortest first.
+}
+
+type coveringPrefix struct {
+	rowKeyLength int
+	highest      object.Version // Of this prefix and the shorter ones.
+}
+
+func (s *Shard) openPrefixCursor() (cursor prefixCursor, err error) {
+	if len(s.published.Load().prefixLengths) > 0 {
+		cursor.iterator, err = s.table.Load().NewIterator(makeRecordKey(object.Key{}.MakePrefixKey()), []byte{prefixRecord + 1})
+	}
+	return cursor, err
+}
+
+func (c *prefixCursor) findPrefixVersion(key object.Key) (object.Version, error) {
+	if c.iterator.Iterator == nil || key.GetNamespace() == object.NamespacePrefixes {
+		return object.Version{}, nil
+	}
+	target := makeRecordKey(key.GetObjectKey().MakePrefixKey())
+	sharedLength := countSharedBytes(target, c.target)
+	if c.target == nil || bytes.Compare(target, c.target) < 0 {
+		c.isValid, sharedLength = c.iterator.SeekGE(target[:objectKeyHeaderSize]), 0
+	}
+	c.target = target
+	c.covering = slices.DeleteFunc(c.covering, func(prefix coveringPrefix) bool { return prefix.rowKeyLength > sharedLength })
+	for c.isValid && bytes.Compare(c.iterator.Key(), target) <= 0 {
+		rowKey := c.iterator.Key()
+		if length := countSharedBytes(rowKey, target); length < len(rowKey) {
+			c.isValid = c.iterator.SeekGE(target[:length+1]) // The lowest prefix of target above rowKey.
+			continue
+		}
+		var stored storedRecord
+		if err := decodeValue(rowKey, c.iterator.Row(), &stored); err != nil {
+			return object.Version{}, err
+		}
+		c.covering = append(c.covering, coveringPrefix{len(rowKey), object.MaxVersion(c.getHighest(), stored.Record.Content.Version)})
+		c.isValid = c.iterator.Next()
+	}
+	return c.getHighest(), nil
+}
+
+func (c *prefixCursor) getHighest() object.Version {
+	if len(c.covering) == 0 {
+		return object.Version{}
+	}
+	return c.covering[len(c.covering)-1].highest
+}
+
+func (c *prefixCursor) close() error {
+	if c.iterator.Iterator == nil {
+		return nil
+	}
+	return c.iterator.Close()
+}
+
+// countSharedBytes returns the length of the longest common prefix of x and y.
+func countSharedBytes(x, y []byte) (count int) {
+	for count < min(len(x), len(y)) && x[count] == y[count] {
+		count++
+	}
+	return count
+}

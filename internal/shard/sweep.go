@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:vartuple sweepProgress SweepPrefixes SweepStep
+
+// maxSweepLength is the number of prefixes and rows in one SweepPrefixes. It limits how
+// long the command delays a user's write.
+const maxSweepLength = 256
+
+// sweepProgress is stored for each prefix tombstone that is not yet merged into every
+// row under it. It is local to the cluster.
+type sweepProgress struct {
+	Version    object.Version // Of the prefix tombstone.
+	NextRowKey []byte         // The rows below it are swept.
+}
+
+// restartSweep schedules the sweep of the prefix tombstone in row, which is rising to version.
+func (tx *transaction) restartSweep(row *recordRow, version object.Version) {
+	if !row.exists {
+		tx.countPrefix(row.key.Name, 1)
+	}
+	tx.setValue(makeSweepKey(row.key), &sweepProgress{Version: version})
+}
+
+// SweepPrefixes raises the stable version, and merges prefix tombstones into rows
+// that they cover. It never clears a dirty entry, and has no result.
+type SweepPrefixes struct {
+	Stable object.Version // As in CollectTombstones.
+	Steps  []SweepStep
+}
+
+// SweepStep advances the sweep of one prefix tombstone.
+type SweepStep struct {
+	Prefix  object.Key // In object.NamespacePrefixes.
+	Version object.Version
+	RowKeys [][]byte // All covered rows from the sweep's position up to the last of these.
+	IsLast  bool
+}
+
+func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
+	tx.state.raiseStable(s.Stable)
+	for index := range s.Steps {
+		step := &s.Steps[index]
+		for _, rowKey := range step.RowKeys {
+			if err := tx.sweepRow(rowKey); err != nil {
+				return nil, err
+			}
+		}
+		if err := tx.advanceSweep(step); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// sweepRow stores what reads of a record already return. A tombstone that could be collected
+// is not stored: at or below the stable version it is not dirty, and the peer has the delete.
+func (tx *transaction) sweepRow(rowKey []byte) error {
+	row, err := tx.loadRecord(decodeRecordKey(rowKey))
+	switch {
+	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
+		return err
+	case row.Record.GetLatestVersion().After(tx.state.Stable):
+		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
+	}
+	return tx.removeRecord(row)
+}
+
+// advanceSweep stores the position after step, unless a newer tombstone has restarted the
+// sweep. The last step makes the prefix tombstone eligible for collection.
+func (tx *transaction) advanceSweep(step *SweepStep) error {
+	var progress sweepProgress
+	sweepKey := makeSweepKey(step.Prefix)
+	if found, err := getValue(tx.batch, sweepKey, &progress); err != nil || !found || progress.Version != step.Version {
+		return err
+	}
+	if step.IsLast {
+		tx.batch.Delete(sweepKey)
+		return tx.scheduleCollection(step.Prefix, step.Version)
+	}
+	if count := len(step.RowKeys); count > 0 {
+		progress.NextRowKey = append(bytes.Clone(step.RowKeys[count-1]), 0)
+		tx.setValue(sweepKey, &progress)
+	}
+	return nil
+}
+
+// PlanSweep returns the next steps of the sweeps whose prefixes are at or above from.
+func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
+	table, remaining := s.table.Load(), maxSweepLength
+	// A step's rows are read after its progress. Any row that it misses was written
+	// later, and so with the prefix tombstone merged in.
+	scanError := scanValues(table, makeSweepKey(from), []byte{prefixSweep + 1}, func(sweepKey []byte, progress *sweepProgress) bool {
+		step := SweepStep{Prefix: decodeRecordKey(sweepKey), Version: progress.Version}
+		step.RowKeys, err = listCoveredRows(table, step.Prefix.GetObjectKey(), progress.NextRowKey, remaining)
+		step.IsLast = len(step.RowKeys) < remaining
+		steps, remaining = append(steps, step), remaining-len(step.RowKeys)-1
+		return err == nil && remaining > 0
+	})
+	return steps, errors.Join(err, scanError)
+}
+
+// listCoveredRows returns the keys of up to limit rows under prefix, starting at row key from.
+func listCoveredRows(table *rowstore.Table, prefix object.Key, from []byte, limit int) (rowKeys [][]byte, err error) {
+	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix())} { // In ascending order.
+		iterator, err := table.NewIterator(lower, makeUpperBound(lower))
+		if err != nil {
+			return nil, err
+		}
+		for isValid := iterator.SeekGE(from); isValid && len(rowKeys) < limit; isValid = iterator.Next() {
+			rowKeys = append(rowKeys, bytes.Clone(iterator.Key()))
+		}
+		if err := iterator.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return rowKeys, nil
+}

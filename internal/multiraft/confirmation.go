@@ -30,8 +30,9 @@ const (
 
 // probe asks a peer for its state, and tells a leader what the sender's disk holds.
 type probe struct {
-	nonce uint64 // Identifies one start of the replica.
-	last  EntryID
+	nonce       uint64 // Identifies one start of the replica.
+	last        EntryID
+	incarnation uint32
 }
 
 type probeReply struct {
@@ -74,7 +75,7 @@ type confirmation struct {
 }
 
 func newConfirmation(last EntryID, term uint64) confirmation {
-	isEmpty := last == initialEntry && term <= initialEntry.Term
+	isEmpty := last == initialEntry && term <= getInitialTerm(getIncarnation(term))
 	return confirmation{nonce: rand.Uint64(), lastAtOpen: last, isEmpty: isEmpty, replies: map[topology.NodeID]probeReply{}}
 }
 
@@ -92,7 +93,7 @@ func (r *replica) admitMessage(from topology.NodeID, message *raftpb.Message) bo
 		r.sendProbe(from)
 		return false
 	}
-	if !c.isConfirmed {
+	if !c.isConfirmed || getIncarnation(message.Term) != r.getIncarnation() {
 		return false
 	}
 	switch message.Type {
@@ -116,7 +117,7 @@ func (r *replica) admitMessage(from topology.NodeID, message *raftpb.Message) bo
 }
 
 func (r *replica) sendProbe(to topology.NodeID) {
-	r.loop.outbox.getFrame(r.group.id, to).writeProbe(r.group.id, probe{nonce: r.confirmation.nonce, last: r.log.getLast()})
+	r.loop.outbox.getFrame(r.group.id, to).writeProbe(r.group.id, probe{nonce: r.confirmation.nonce, last: r.log.getLast(), incarnation: r.getIncarnation()})
 }
 
 // sendProbes probes every possible member until the confirmation and while the vote floor
@@ -137,6 +138,9 @@ func (r *replica) sendProbes() {
 }
 
 func (r *replica) handleProbe(from topology.NodeID, request probe) {
+	if request.incarnation != r.getIncarnation() {
+		return
+	}
 	status := r.node.BasicStatus()
 	reply := probeReply{nonce: request.nonce}
 	if status.RaftState == raft.StateLeader && r.hasLostEntries(from, request.last) {

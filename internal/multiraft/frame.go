@@ -39,7 +39,7 @@ func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
 }
 
 func (w *partWriter) writeProbe(group GroupID, request probe) {
-	w.writeUvarints(uint64(group), uint64(itemProbe), request.nonce, request.last.Term, request.last.Index)
+	w.writeUvarints(uint64(group), uint64(itemProbe), request.nonce, request.last.Term, request.last.Index, uint64(request.incarnation))
 }
 
 func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
@@ -59,7 +59,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		}
 		item.message.Entries = d.readEntries(item.message.Index + 1)
 	case itemProbe:
-		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID()}
+		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID(), incarnation: uint32(d.readUvarint())}
 	case itemProbeReply:
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,7 @@ type Options struct {
 type Host struct {
 	options   Options
 	startTime time.Time
+	startID   uint64          // Random.
 	ctx       context.Context // Ends the host's goroutines.
 	cancel    context.CancelFunc
 	workers   workerSet
@@ -75,7 +77,7 @@ type Host struct {
 func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	host := &Host{options: options, startTime: time.Now(), marks: Marks{}}
+	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), marks: Marks{}}
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Store)
@@ -119,25 +121,18 @@ func (h *Host) SetGroups(assignments []Assignment) {
 	if h.ctx.Err() != nil {
 		return
 	}
-	previous := *h.groups.Load()
 	groups := make(map[GroupID]*Group, len(assignments))
 	for _, assignment := range assignments {
-		group := previous[assignment.ID]
-		if group == nil {
-			created, err := openReplica(h, assignment.ID, newStoredReplica(assignment.InitialReplicas))
-			if err != nil {
-				h.fail(fmt.Errorf("create group %v: %w", assignment.ID, err))
-				return
-			}
-			group = created.group
-			h.loop.inbox.post(func() { h.loop.addReplica(created) })
+		group, err := h.convergeReplica(assignment)
+		if err != nil {
+			h.fail(fmt.Errorf("create incarnation %d of group %v: %w", assignment.Incarnation, assignment.ID, err))
+			return
 		}
 		groups[assignment.ID] = group
 		desired := slices.Clone(assignment.Replicas)
 		h.loop.inbox.post(func() { h.loop.replicasByID[assignment.ID].desiredVoters = desired })
 	}
-	h.groups.Store(&groups)
-	for id, group := range previous {
+	for id, group := range *h.groups.Swap(&groups) {
 		if groups[id] == nil {
 			h.destroyGroup(group)
 		}
@@ -147,14 +142,7 @@ func (h *Host) SetGroups(assignments []Assignment) {
 // destroyGroup logs the removal before it drops the table, so that a crash in
 // between leaves an orphaned table and never a log without its table.
 func (h *Host) destroyGroup(group *Group) {
-	removed := make(chan struct{})
-	h.loop.inbox.post(func() {
-		h.loop.removeReplica(group.id)
-		close(removed)
-	})
-	select {
-	case <-removed:
-	case <-h.ctx.Done():
+	if h.runOnLoop(func() { h.loop.removeReplica(group.id) }) != nil {
 		return
 	}
 	group.workers.stop()

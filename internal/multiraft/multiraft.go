@@ -7,6 +7,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -113,8 +114,11 @@ type EntryID struct {
 }
 
 // isBefore reports whether a log that ends at e is less up to date than one that ends at other.
-func (e EntryID) isBefore(other EntryID) bool {
-	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+func (e EntryID) isBefore(other EntryID) bool { return e.Compare(other) < 0 }
+
+// Compare orders entries by term, then by index.
+func (e EntryID) Compare(other EntryID) int {
+	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
 }
 
 // Marks holds, for each group of a node, a committed entry that is durable on

@@ -1,0 +1,72 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func (c *testCluster) chooseSeed(seed topology.NodeID) {
+	survey, err := c.getHost(seed).GetSurvey()
+	c.check(err)
+	c.assignment.Incarnation++
+	c.assignment.Seed = Seed{Node: seed, StartID: survey.StartID}
+}
+
+func TestNewIncarnationKeepsEntriesThatTheSeedDidNotKnowToBeCommitted(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		leader, absent, seed := threeNodes[0], threeNodes[1], threeNodes[2]
+		c.write(20)
+		c.reportMarks()
+		c.crash(absent)
+		c.write(5)
+		c.crash(leader) // Before a heartbeat announces the last commit index.
+		for _, id := range []topology.NodeID{leader, absent} {
+			c.nodes[id].disk = vfs.NewCrashableMem()
+			c.start(id)
+		}
+		c.expectNoLeader()
+
+		c.chooseSeed(seed)
+		c.assign(threeNodes...)
+		c.waitForLeader(leader)
+		c.verify(threeNodes...)
+		c.reportMarks()
+		c.crash(threeNodes...)
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestReplicasOfAnOlderIncarnationAreDiscarded(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(20)
+		c.verify(threeNodes...)
+		c.crash(threeNodes[:2]...)
+		c.chooseSeed(threeNodes[2])
+		c.assign(threeNodes...)
+		c.write(5)
+		c.start(threeNodes[:2]...)
+		c.waitForLeader(threeNodes[0])
+		c.verify(threeNodes...)
+	})
+}
+
+func TestSeedThatRestartedDoesNotStartTheIncarnation(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		seed := threeNodes[2]
+		c.write(20)
+		c.verify(threeNodes...)
+		c.chooseSeed(seed)
+		c.crash(threeNodes...)
+		c.start(threeNodes...)
+		c.expectNoLeader()
+
+		c.chooseSeed(seed)
+		c.assign(threeNodes...)
+		c.waitForLeader(threeNodes[0])
+		c.verify(threeNodes...)
+	})
+}

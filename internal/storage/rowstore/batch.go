@@ -1,8 +1,6 @@
 package rowstore
 
 import (
-	"bytes"
-
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
@@ -11,9 +9,9 @@ import (
 // Get may be passed to Set. It must not be used after Commit or Abort.
 type Batch struct {
 	table      *Table
-	tree       *writeback.Tree
 	rows       *writeback.Batch
 	readBuffer []byte
+	lists      bodyListWriter
 	hasWrites  bool
 	err        error
 }
@@ -31,7 +29,8 @@ func (t *Table) newTreeBatch(tree *writeback.Tree) *Batch {
 }
 
 func (t *Table) openBatchLocked(tree *writeback.Tree) *Batch {
-	t.batch = Batch{table: t, tree: tree, rows: tree.NewBatch(), readBuffer: t.batch.readBuffer}
+	lists := bodyListWriter{page: t.batch.lists.page, readKey: t.batch.lists.readKey}
+	t.batch = Batch{table: t, rows: tree.NewBatch(), readBuffer: t.batch.readBuffer, lists: lists}
 	return &t.batch
 }
 
@@ -44,16 +43,16 @@ func (b *Batch) recordError(err error) {
 // Get is like Table.Get, but also sees the batch's own writes. The row's Value is
 // valid until the next Get or the end of the batch.
 func (b *Batch) Get(key []byte) (row Row, found bool, err error) {
-	return decodeResult(b.rows.Get(key, &b.readBuffer))
+	row, found, err = decodeResult(b.rows.Get(key, &b.readBuffer))
+	b.lists.observeRead(key, row.Body)
+	return row, found, err
 }
 
-// Set writes a row. It copies key and value.
+// Set writes a row. It copies key and value. A key must not start with three 0xff bytes.
 func (b *Batch) Set(key, value []byte, body Body) {
-	if b.table.store.isVictim(body) {
-		b.table.carriedRows = append(b.table.carriedRows, rowAddress{tree: b.tree, key: bytes.Clone(key)})
-	}
-	var header [1 + relocatedReferenceSize]byte
+	var header [1 + packedReferenceSize]byte
 	b.rows.Set(key, appendRowHeader(header[:0], body), value)
+	b.listBody(key, body)
 	b.hasWrites = true
 }
 
@@ -66,6 +65,7 @@ func (b *Batch) Delete(key []byte) {
 // Commit makes the writes visible atomically and ends the batch. They are
 // durable after the next Store.Flush.
 func (b *Batch) Commit() error {
+	b.saveBodyPage()
 	if err := b.err; err != nil {
 		b.Abort()
 		return err

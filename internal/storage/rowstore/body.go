@@ -27,7 +27,7 @@ func (s *Store) SetBodyFetcher(fetchBody BodyFetcher) { s.fetchBody.Store(&fetch
 
 // readVerified returns the bytes of body from the local log.
 func (s *Store) readVerified(body Body, buffer []byte) ([]byte, error) {
-	if body.IsEmpty() {
+	if !body.IsInLog() {
 		return buffer[:0], nil
 	}
 	data, err := s.log.Read(body.Location, buffer)
@@ -37,7 +37,7 @@ func (s *Store) readVerified(body Body, buffer []byte) ([]byte, error) {
 	return data, err
 }
 
-// ReadBody returns the verified bytes of a body that was read from the row at
+// ReadBody returns the verified bytes of a body in the log that was read from the row at
 // key, in buffer if its capacity suffices. It follows a relocation and repairs
 // a corrupt body from another replica. If the bytes are gone because the row has
 // changed, it returns ErrBodyReplaced.
@@ -51,7 +51,7 @@ func (t *Table) ReadBody(key []byte, body Body, buffer []byte) ([]byte, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case row.Body.IsEmpty() || row.Body.getIdentity() != body.getIdentity():
+		case !row.Body.IsInLog() || row.Body.getIdentity() != body.getIdentity():
 			return nil, ErrBodyReplaced
 		case row.Body.Location == body.Location:
 			return t.repairBody(key, row, readError)
@@ -143,7 +143,7 @@ const (
 	maxScanPageDuration = 20 * time.Millisecond
 )
 
-// scanBodies calls visit with pages of the bodies that isSelected accepts, among
+// scanBodies calls visit with pages of the log bodies that isSelected accepts, among
 // the rows from lower on. Each page is a separate view of the tree, so a slow visit
 // retains no Pebble files. resumeKey follows the page's last row, and is nil for the last page.
 func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelected func(Body) bool,
@@ -158,7 +158,7 @@ func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, lower []by
 				resumeKey = bytes.Clone(key)
 				return false
 			}
-			if !row.Body.IsEmpty() && isSelected(row.Body) {
+			if row.Body.IsInLog() && isSelected(row.Body) {
 				page = append(page, bodyReference{key: bytes.Clone(key), body: row.Body})
 			}
 			return true

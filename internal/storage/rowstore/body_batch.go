@@ -1,7 +1,6 @@
 package rowstore
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -17,18 +16,18 @@ const (
 var spanBuffers = sync.Pool{New: func() any { return new([maxSpanBytes]byte) }}
 
 // ReadBodies returns the verified bytes of small bodies, with one read for those that
-// are close together in the log. An element is nil if its body is empty or could not be
+// are close together in the log. An element is nil if its body is not in the log or could not be
 // read; ReadBody then follows a relocation or repairs it.
 func (t *Table) ReadBodies(bodies []Body) [][]byte {
 	var order []int
 	totalBytes := 0
 	for index, body := range bodies {
-		if !body.IsEmpty() {
+		if body.IsInLog() {
 			order, totalBytes = append(order, index), totalBytes+int(body.Location.Length)
 		}
 	}
 	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Compare(bodies[a].Location.GetEndPosition(), bodies[b].Location.GetEndPosition())
+		return compareLogPositions(bodies[a], bodies[b])
 	})
 	buffer := spanBuffers.Get().(*[maxSpanBytes]byte)
 	defer spanBuffers.Put(buffer)

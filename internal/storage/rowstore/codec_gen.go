@@ -3,6 +3,7 @@
 package rowstore
 
 import (
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -161,12 +162,21 @@ func (z *exportRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *rowDescription) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, z.Key)
 	o = msgp.AppendBytes(o, z.Value)
 	o = msgp.AppendUint32(o, z.BodyLength)
 	o = msgp.AppendUint32(o, z.BodyCRC)
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
 	return
 }
 
@@ -178,8 +188,8 @@ func (z *rowDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
@@ -202,6 +212,22 @@ func (z *rowDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "BodyCRC")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Packed = nil
+	} else {
+		if z.Packed == nil {
+			z.Packed = new(pack.Extent)
+		}
+		bts, err = z.Packed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -209,5 +235,10 @@ func (z *rowDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *rowDescription) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.Key) + msgp.BytesPrefixSize + len(z.Value) + msgp.Uint32Size + msgp.Uint32Size
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
+	}
 	return
 }

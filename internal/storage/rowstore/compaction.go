@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
@@ -18,16 +19,16 @@ import (
 
 const (
 	compactionPollInterval = time.Second
-	// A cycle scans every row, so it starts only after the log has grown by
+	// A cycle looks up the bodies of every segment, so it starts only after the log has grown by
 	// 1/growthDivisor, and by at least minGrowthSegments. This keeps the cost
 	// per byte written constant.
 	growthDivisor     = 4
 	minGrowthSegments = 4
 	// Deletes free space without growing the log. They are found by a cycle that
 	// runs after idleCycleInterval, or sooner when the disk is full, but for at
-	// most 1/idleDutyDivisor of the time, the scan's pauses included.
+	// most 1/idleDutyDivisor of the time.
 	idleCycleInterval = time.Minute
-	idleDutyDivisor   = 3
+	idleDutyDivisor   = 50
 
 	// A segment is emptied if at most this share of it is live. Copying costs
 	// CPU and disk bandwidth, so the share rises only as free space runs out.
@@ -49,19 +50,9 @@ const (
 
 type segmentSet map[uint32]struct{}
 
-// isVictim reports whether body is in a segment that compaction is emptying.
-func (s *Store) isVictim(body Body) bool {
-	victims := s.victims.Load()
-	if victims == nil || body.IsEmpty() {
-		return false
-	}
-	_, isVictim := (*victims)[body.Location.Segment]
-	return isVictim
-}
-
-// compactor reclaims log space by mark and sweep. A cycle measures the live
-// bytes of each segment, relocates the bodies of the emptiest ones, flushes the
-// rows and removes those segments.
+// compactor removes the segments that no row refers to. Packing normally empties them in
+// order. For the bodies that stay in the log, a cycle measures the live bytes of each segment
+// and relocates those of the emptiest ones.
 type compactor struct {
 	store   *Store
 	limiter *rate.Limiter
@@ -72,6 +63,8 @@ type compactor struct {
 	lastMutationCount uint64
 	lastWrittenBytes  uint64
 	lastScanDuration  time.Duration
+	// minSegmentCount is the fewest segments that were below the retention floor since then.
+	minSegmentCount int
 
 	// emptied holds the segments to which only blockingExports can refer.
 	emptied         segmentSet
@@ -79,6 +72,7 @@ type compactor struct {
 }
 
 func (c *compactor) run(ctx context.Context) {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	c.limiter = rate.NewLimiter(minRelocationBytesPerSecond, relocationBatchBytes)
 	// After a start, the first cycle waits for growth or for idleCycleInterval like any other.
 	c.lastStart, c.lastMutationCount = time.Now(), math.MaxUint64
@@ -90,25 +84,73 @@ func (c *compactor) run(ctx context.Context) {
 }
 
 func (c *compactor) step(ctx context.Context) error {
-	if len(c.emptied) == 0 && c.isCycleDue() {
-		if err := c.runCycle(ctx); err != nil {
+	if !c.store.areBodiesListed() {
+		return c.store.listOldBodies(ctx)
+	}
+	if len(c.emptied) == 0 {
+		if err := c.emptySegments(ctx); err != nil {
 			return err
 		}
 	}
 	return c.removeEmptied()
 }
 
-func (c *compactor) isCycleDue() bool {
+// emptySegments sets emptied to the oldest segments that no row refers to, and to the victims of a cycle if one is due.
+func (c *compactor) emptySegments(ctx context.Context) error {
 	s := c.store
-	floor := s.retentionFloor.Load()
-	if floor == 0 {
-		return false
+	floor, segments := s.retentionFloor.Load(), s.log.ListSegments()
+	// The newest segment on disk may still be open for writing.
+	segments = slices.DeleteFunc(segments[:len(segments)-1], func(segment segmentlog.Segment) bool { return segment.ID >= floor })
+	var candidates []uint32
+	for ; len(segments) > 0; segments = segments[1:] {
+		if liveBytes, err := s.measureLiveBytes(ctx, segments[0].ID, 0); err != nil {
+			return err
+		} else if liveBytes > 0 {
+			break
+		}
+		candidates = append(candidates, segments[0].ID)
 	}
-	log := s.log.GetStatistics()
-	segmentSize := uint64(s.log.GetSegmentSize())
-	if uint64(floor-min(floor, c.lastFloor))*segmentSize >= max(minGrowthSegments*segmentSize, log.SizeBytes/growthDivisor) {
+	c.minSegmentCount = min(c.minSegmentCount, len(segments))
+	// A full disk gets the space of the empty segments before a cycle needs it.
+	if len(segments) > 0 && c.isCycleDue(floor, len(segments)) && (len(candidates) == 0 || !s.log.IsFull()) {
+		victims, err := c.runCycle(ctx, floor, segments)
+		if err != nil {
+			return err
+		}
+		candidates = append(candidates, victims...)
+	}
+	return c.markEmptied(ctx, candidates)
+}
+
+// markEmptied schedules the removal of those candidates that no row refers to.
+func (c *compactor) markEmptied(ctx context.Context, candidates []uint32) error {
+	s, emptied := c.store, segmentSet{}
+	for _, segment := range candidates {
+		if isReferenced, err := s.isSegmentReferenced(ctx, segment); err != nil {
+			return err
+		} else if !isReferenced {
+			emptied[segment] = struct{}{}
+		}
+	}
+	if len(emptied) == 0 {
+		return nil
+	}
+	// After a crash, the rows must not refer to the segments again.
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.emptied, c.blockingExports = emptied, slices.Collect(maps.Keys(s.exports))
+	return nil
+}
+
+func (c *compactor) isCycleDue(floor uint32, segmentCount int) bool {
+	s := c.store
+	if segmentCount-c.minSegmentCount >= max(minGrowthSegments, segmentCount/growthDivisor) {
 		return true
 	}
+	log := s.log.GetStatistics()
 	hasChanged := floor != c.lastFloor || s.counters.mutations.Load() != c.lastMutationCount
 	elapsed := time.Since(c.lastStart)
 	if log.IsFull {
@@ -117,41 +159,30 @@ func (c *compactor) isCycleDue() bool {
 	return hasChanged && elapsed >= max(idleCycleInterval, idleDutyDivisor*c.lastScanDuration)
 }
 
-func (c *compactor) runCycle(ctx context.Context) error {
+func (c *compactor) runCycle(ctx context.Context, floor uint32, segments []segmentlog.Segment) (victims []uint32, err error) {
 	s := c.store
 	// Relocation keeps up with the writes at the live share of their rate; it runs at twice that.
 	log := s.log.GetStatistics()
 	writeRate := float64(log.WrittenBytes-c.lastWrittenBytes) / time.Since(c.lastStart).Seconds()
 	c.limiter.SetLimit(rate.Limit(max(minRelocationBytesPerSecond, 2*getMaxLiveShare(log)*writeRate)))
 	c.lastStart, c.lastWrittenBytes = time.Now(), log.WrittenBytes
-	c.lastFloor, c.lastMutationCount = s.retentionFloor.Load(), s.counters.mutations.Load()
+	c.lastFloor, c.lastMutationCount, c.minSegmentCount = floor, s.counters.mutations.Load(), len(segments)
 
-	victims, err := c.selectVictims(ctx, c.lastFloor)
+	victims, err = c.selectVictims(ctx, segments)
 	c.lastScanDuration = time.Since(c.lastStart)
 	if err != nil || len(victims) == 0 {
-		return err
+		return nil, err
 	}
-	s.victims.Store(&victims)
-	defer s.victims.Store(nil)
-	retained := segmentSet{}
-	for _, table := range s.getTables() {
-		if err := c.relocateTable(ctx, table, retained); err != nil {
-			return err
+	for _, segment := range victims {
+		err := s.walkSegment(ctx, segment, func(table *Table, tree *writeback.Tree, rows []KeyedRow) error {
+			return c.relocateBodies(ctx, table, tree, rows)
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	// Relocations are not in the log's entries, so a crash could not redo them.
-	if err := s.Flush(); err != nil {
-		return err
-	}
 	s.counters.compactions.Add(1)
-	c.emptied = maps.Clone(victims)
-	for segment := range retained {
-		delete(c.emptied, segment)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	c.blockingExports = slices.Collect(maps.Keys(s.exports))
-	return nil
+	return victims, nil
 }
 
 func getMaxLiveShare(log segmentlog.Statistics) float64 {
@@ -165,29 +196,19 @@ func getMaxLiveShare(log segmentlog.Statistics) float64 {
 	}
 }
 
-// selectVictims returns the segments below floor that are worth emptying. Its
-// measurement is only a guide: safety rests on relocateTable.
-func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet, error) {
+// selectVictims returns those of segments that are worth emptying. Its
+// measurement is only a guide: safety rests on isSegmentReferenced.
+func (c *compactor) selectVictims(ctx context.Context, segments []segmentlog.Segment) (victims []uint32, err error) {
 	s := c.store
-	segments := s.log.ListSegments()
-	// The newest segment on disk may still be open for writing.
-	segments = slices.DeleteFunc(segments[:len(segments)-1], func(segment segmentlog.Segment) bool { return segment.ID >= floor })
-	if len(segments) == 0 {
-		return nil, nil
-	}
-	liveBytes := map[uint32]uint64{}
-	countBody := func(body Body) bool {
-		liveBytes[body.Location.Segment] += uint64(max(body.Location.Length, minRelocationCost))
-		return false
-	}
 	for _, table := range s.getTables() {
 		if err := table.discardExpiredStaging(); ignoreClosed(err) != nil {
 			return nil, err
 		}
-		for _, tree := range table.getTrees() {
-			if err := s.scanBodies(ctx, tree, nil, countBody, func([]bodyReference, []byte) error { return nil }); ignoreClosed(err) != nil {
-				return nil, err
-			}
+	}
+	log, liveBytes := s.log.GetStatistics(), map[uint32]uint64{}
+	for _, segment := range segments {
+		if liveBytes[segment.ID], err = s.measureLiveBytes(ctx, segment.ID, uint64(getMaxLiveShare(log)*float64(segment.Size))); err != nil {
+			return nil, err
 		}
 	}
 
@@ -195,51 +216,18 @@ func (c *compactor) selectVictims(ctx context.Context, floor uint32) (segmentSet
 		return float64(liveBytes[segment.ID]) / float64(segment.Size)
 	}
 	slices.SortFunc(segments, func(a, b segmentlog.Segment) int { return cmp.Compare(getLiveShare(a), getLiveShare(b)) })
-	log := s.log.GetStatistics()
 	budget := maxRelocatedSegmentsWhenFull * uint64(s.log.GetSegmentSize())
 	if !log.IsFull {
 		budget = max(budget, log.AvailableBytes/2)
 	}
-	victims := segmentSet{}
 	for _, segment := range segments {
 		if getLiveShare(segment) > getMaxLiveShare(log) || liveBytes[segment.ID] > budget {
 			break
 		}
 		budget -= liveBytes[segment.ID]
-		victims[segment.ID] = struct{}{}
+		victims = append(victims, segment.ID)
 	}
 	return victims, nil
-}
-
-// relocateTable moves all of a table's bodies out of the victims. It adds to
-// retained the segments that hold a body which could be neither read nor repaired.
-//
-// A batch may move a Body to a key that the scan has passed, or to another tree.
-// Every batch that starts after the victims are published records such rows in
-// carriedRows, and none can obtain a victim's Body once no row has one.
-func (c *compactor) relocateTable(ctx context.Context, table *Table, retained segmentSet) error {
-	s := c.store
-	table.takeCarriedRows() // Waits for a batch that started before the victims were published.
-	for _, tree := range table.getTrees() {
-		err := s.scanBodies(ctx, tree, nil, s.isVictim, func(page []bodyReference, _ []byte) error {
-			return c.relocateBodies(ctx, table, tree, page, retained)
-		})
-		if ignoreClosed(err) != nil {
-			return err
-		}
-	}
-	for carried := table.takeCarriedRows(); len(carried) > 0; carried = table.takeCarriedRows() {
-		for _, address := range carried {
-			row, _, err := decodeResult(address.tree.Get(address.key, new([]byte)))
-			if _, isRetained := retained[row.Body.Location.Segment]; s.isVictim(row.Body) && !isRetained {
-				err = c.relocateBodies(ctx, table, address.tree, []bodyReference{{key: address.key, body: row.Body}}, retained)
-			}
-			if ignoreClosed(err) != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // ignoreClosed drops the error of a tree that was dropped, whose bodies are dead.
@@ -250,27 +238,17 @@ func ignoreClosed(err error) error {
 	return err
 }
 
-func (t *Table) takeCarriedRows() []rowAddress {
-	t.lock()
-	defer t.unlock()
-	carried := t.carriedRows
-	t.carriedRows = nil
-	return carried
-}
-
 // relocateBodies copies bodies to the end of the log. It reads outside the
 // table's batch, so that it delays the table's writer only for the appends.
-func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writeback.Tree, references []bodyReference, retained segmentSet) error {
+func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writeback.Tree, references []KeyedRow) error {
 	s := c.store
 	for len(references) > 0 {
 		var bodies [][]byte
 		size := 0
 		for len(bodies) < min(len(references), relocationBatchRowCount) && size < relocationBatchBytes {
 			reference := references[len(bodies)]
-			data, err := table.loadBody(tree, reference)
-			if errors.Is(err, ErrBodyCorrupt) {
-				retained[reference.body.Location.Segment] = struct{}{}
-			} else if err != nil {
+			data, err := table.loadBody(tree, bodyReference{key: reference.Key, body: reference.Body})
+			if err != nil && !errors.Is(err, ErrBodyCorrupt) { // A corrupt body keeps its segment.
 				return err
 			}
 			bodies = append(bodies, data)
@@ -279,7 +257,7 @@ func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writ
 		batch := table.newTreeBatch(tree)
 		for index, data := range bodies {
 			if data != nil {
-				batch.relocateBody(references[index].key, references[index].body, data)
+				batch.relocateBody(references[index].Key, references[index].Body, data)
 			}
 		}
 		if err := batch.Commit(); err != nil {

@@ -36,7 +36,7 @@ type Import struct {
 }
 
 // Import copies an export into the table's staging tree, superseding any other
-// import. It transfers only the bodies that neither the table nor an interrupted
+// import. It transfers only the log bodies that neither the table nor an interrupted
 // import already holds. The table's visible rows do not change.
 func (t *Table) Import(ctx context.Context, call ExportCaller) (*Import, error) {
 	t.lock()
@@ -133,6 +133,9 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 	})
 	for index, row := range rows {
 		body := stagedBodies[index]
+		if row.Packed != nil {
+			body = NewPackedBody(*row.Packed)
+		}
 		if row.BodyLength > 0 && body.IsEmpty() {
 			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !row.matchesRow(active.Row()) {
 				missing = append(missing, row)

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
@@ -15,8 +16,9 @@ import (
 type rowDescription struct {
 	Key        []byte
 	Value      []byte
-	BodyLength uint32
+	BodyLength uint32 // Of a body in the log.
 	BodyCRC    uint32
+	Packed     *pack.Extent
 }
 
 // exportRequest asks for the bodies at BodyKeys or, if there are none, for the
@@ -33,7 +35,11 @@ type exportReply struct {
 }
 
 func describeRow(key []byte, row Row) rowDescription {
-	return rowDescription{Key: key, Value: row.Value, BodyLength: row.Body.Location.Length, BodyCRC: row.Body.CRC}
+	description := rowDescription{Key: key, Value: row.Value, BodyLength: row.Body.Location.Length, BodyCRC: row.Body.CRC}
+	if row.Body.IsPacked() {
+		description.Packed = new(row.Body.Packed)
+	}
+	return description
 }
 
 // matchesRow reports whether row, which has the same key, has the described body.

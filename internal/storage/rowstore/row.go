@@ -1,25 +1,45 @@
 package rowstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
-// Body refers to bytes in the log. The zero Body means that a row has none.
+// Body refers to bytes in the local log or in a pack. The zero Body means that a row has none.
 type Body struct {
 	Location segmentlog.Location
 	// CRC is object.ComputeCRC of the bytes.
 	CRC uint32
+	// Packed replaces Location once the body is in a pack. This package stores it and never reads the pack.
+	Packed pack.Extent
 
 	// origin is the end position of the body's first location, or zero if the
 	// body has never been relocated.
 	origin uint64
 }
 
+// NewPackedBody returns the body at extent.
+func NewPackedBody(extent pack.Extent) Body { return Body{CRC: extent.CRC, Packed: extent} }
+
 // IsEmpty reports whether b refers to no bytes.
-func (b Body) IsEmpty() bool { return b.Location.Length == 0 }
+func (b Body) IsEmpty() bool { return b.GetLength() == 0 }
+
+// IsInLog reports whether b refers to bytes in the local log.
+func (b Body) IsInLog() bool { return b.Location.Length > 0 }
+
+// IsPacked reports whether b refers to bytes in a pack.
+func (b Body) IsPacked() bool { return !b.Packed.IsEmpty() }
+
+// GetLength returns the size of the body, wherever it is.
+func (b Body) GetLength() uint32 { return max(b.Location.Length, b.Packed.Length) }
+
+func compareLogPositions(a, b Body) int {
+	return cmp.Compare(a.Location.GetEndPosition(), b.Location.GetEndPosition())
+}
 
 // getIdentity returns a number that is unique to the body on this node and
 // survives relocation.
@@ -42,12 +62,20 @@ type Row struct {
 const (
 	referenceSize          = 16
 	relocatedReferenceSize = referenceSize + 8
+	packedReferenceSize    = 20 + len(pack.Key{})
 )
 
 // appendRowHeader appends the part of an encoded row that precedes the value.
 func appendRowHeader(buffer []byte, body Body) []byte {
 	if body.IsEmpty() {
 		return append(buffer, 0)
+	}
+	if body.IsPacked() {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(packedReferenceSize)), body.Packed.Pack)
+		for _, field := range [...]uint32{body.Packed.Offset, body.Packed.Length, body.CRC} {
+			buffer = binary.LittleEndian.AppendUint32(buffer, field)
+		}
+		return append(buffer, body.Packed.Key[:]...)
 	}
 	start := len(buffer)
 	buffer = append(buffer, referenceSize)
@@ -76,6 +104,14 @@ func decodeRow(encoded []byte) Row {
 	var body Body
 	switch size {
 	case 0:
+	case packedReferenceSize:
+		body = NewPackedBody(pack.Extent{
+			Pack:   binary.LittleEndian.Uint64(reference),
+			Offset: binary.LittleEndian.Uint32(reference[8:]),
+			Length: binary.LittleEndian.Uint32(reference[12:]),
+			CRC:    binary.LittleEndian.Uint32(reference[16:]),
+			Key:    pack.Key(reference[20:]),
+		})
 	case relocatedReferenceSize:
 		body.origin = binary.LittleEndian.Uint64(reference[referenceSize:])
 		fallthrough

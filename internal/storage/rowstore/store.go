@@ -1,5 +1,5 @@
 // Package rowstore keeps ordered tables of rows in package writeback, each row with
-// an optional body in the segment log. It knows nothing about what the rows mean,
+// an optional body in the segment log or in a pack. It knows nothing about what the rows mean,
 // so compaction, scrubbing, repair and snapshots work for every state machine.
 //
 // A crash loses the most recent commits to a table and keeps a prefix of them, which
@@ -21,6 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -47,8 +48,9 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	// Log holds the bodies. It must stay open until the store is closed.
-	Log    *segmentlog.Log
-	Logger *slog.Logger
+	Log       *segmentlog.Log
+	Logger    *slog.Logger
+	Scheduler *scheduler.Scheduler
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
 	// MemoryBytes bounds the memtables, the row cache and the block cache together.
@@ -87,7 +89,7 @@ type Store struct {
 	counters counters
 
 	retentionFloor atomic.Uint32
-	victims        atomic.Pointer[segmentSet] // The segments being emptied, or nil.
+	bodiesListed   chan struct{} // Closed once the body lists are complete.
 	fetchBody      atomic.Pointer[BodyFetcher]
 
 	lifetime context.Context // Ends with Close or a fatal error.
@@ -102,6 +104,7 @@ type Store struct {
 // Open opens or creates a store and starts its compaction and scrub.
 func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
@@ -125,18 +128,22 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}
 	s := &Store{
-		options:  options,
-		log:      options.Log,
-		trees:    trees,
-		lifetime: lifetime,
-		cancel:   cancel,
-		tables:   map[uint32]*Table{},
-		exports:  map[*Export]struct{}{},
+		options:      options,
+		log:          options.Log,
+		trees:        trees,
+		lifetime:     lifetime,
+		cancel:       cancel,
+		tables:       map[uint32]*Table{},
+		bodiesListed: make(chan struct{}),
+		exports:      map[*Export]struct{}{},
 	}
 	for _, id := range trees.ListTrees() {
 		s.OpenTable(getTableID(id))
 	}
-	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment()}
+	if len(s.tables) == 0 || s.areBodiesListed() {
+		s.markBodiesListed()
+	}
+	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment(), minSegmentCount: len(s.log.ListSegments()) - 1}
 	s.workers.Go(func() { logCompactor.run(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
 	return s, nil

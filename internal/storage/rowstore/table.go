@@ -21,13 +21,13 @@ type Table struct {
 	// active is replaced before the previous tree is closed.
 	active atomic.Pointer[writeback.Tree]
 
+	// pruneLock is a semaphore that is held to remove entries from the body lists, before writeLock.
+	pruneLock chan struct{}
+
 	// writeLock is a semaphore that the open batch holds. It guards the rest.
 	writeLock chan struct{}
 	batch     Batch
 	staging   *writeback.Tree // Nil once the table is dropped.
-	// carriedRows lists the rows that were written with a body in a segment that
-	// compaction is emptying.
-	carriedRows []rowAddress
 	// currentImport is the import that may write to the staging tree, if any.
 	currentImport *Import
 	// stagingExpiry is when the staged rows stop being kept for a resumed import.
@@ -35,14 +35,8 @@ type Table struct {
 	stagingExpiry time.Time
 }
 
-// rowAddress names a row in either tree of a table.
-type rowAddress struct {
-	tree *writeback.Tree
-	key  []byte
-}
-
 func newTable(store *Store, id uint32) *Table {
-	t := &Table{store: store, id: id, writeLock: make(chan struct{}, 1), stagingExpiry: time.Now().Add(stagingLifetime)}
+	t := &Table{store: store, id: id, pruneLock: make(chan struct{}, 1), writeLock: make(chan struct{}, 1), stagingExpiry: time.Now().Add(stagingLifetime)}
 	t.active.Store(store.trees.OpenTree(getActiveTreeID(id)))
 	t.staging = store.trees.OpenTree(getStagingTreeID(id))
 	return t
@@ -55,6 +49,10 @@ func (t *Table) unlock() { <-t.writeLock }
 func (t *Table) getTrees() []*writeback.Tree {
 	t.lock()
 	defer t.unlock()
+	return t.getTreesLocked()
+}
+
+func (t *Table) getTreesLocked() []*writeback.Tree {
 	if t.staging == nil {
 		return nil
 	}
@@ -91,7 +89,7 @@ func (t *Table) GetMany(keys [][]byte, visit func(index int, row Row)) error {
 // [lower, upper). A nil bound is unbounded.
 func (t *Table) NewIterator(lower, upper []byte) (iterator Iterator, err error) {
 	err = t.readActive(func(tree *writeback.Tree) error {
-		iterator.Iterator, err = tree.NewIterator(lower, upper)
+		iterator.Iterator, err = tree.NewIterator(lower, excludeBodyLists(upper))
 		return err
 	})
 	return iterator, err
@@ -111,7 +109,7 @@ type rowSource interface {
 // scanRows calls visit for each row in [lower, upper) until it returns false.
 // The arguments of visit are valid only during the call.
 func scanRows(source rowSource, lower, upper []byte, visit func(key []byte, row Row) bool) error {
-	iterator, err := source.NewIterator(lower, upper)
+	iterator, err := source.NewIterator(lower, excludeBodyLists(upper))
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -42,6 +44,8 @@ type Node struct {
 	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
 	replication atomic.Pointer[replication.Service]
 	maintenance atomic.Pointer[maintenance.Service]
+	disks       *disk.Set
+	packs       *packstore.Store
 	gateway     *gateway.Gateway
 	s3          *s3.Server
 
@@ -75,7 +79,7 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.openStorage, n.openRaftHost, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
+	steps := []func() error{n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
 		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}

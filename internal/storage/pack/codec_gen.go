@@ -125,10 +125,11 @@ func (z *Extent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Fragment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
 	o = msgp.AppendUint64(o, z.Reservation)
+	o = msgp.AppendBool(o, z.IsDamaged)
 	return
 }
 
@@ -161,6 +162,14 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -175,15 +184,15 @@ func (z *Fragment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Fragment) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FragmentID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Pack.Shard))
@@ -191,6 +200,7 @@ func (z *FragmentID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Pack.Number)
 	o = msgp.AppendUint8(o, z.Index)
 	o = msgp.AppendUint64(o, z.Reservation)
+	o = msgp.AppendUint32(o, z.Encoding)
 	return
 }
 
@@ -265,6 +275,14 @@ func (z *FragmentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Encoding, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -279,7 +297,7 @@ func (z *FragmentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FragmentID) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -376,8 +394,8 @@ func (z *Key) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.ID.Shard))
@@ -389,11 +407,13 @@ func (z *Layout) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.CellSize)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fragments)))
 	for za0001 := range z.Fragments {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, uint64(z.Fragments[za0001].Disk))
 		o = msgp.AppendUint64(o, z.Fragments[za0001].Reservation)
+		o = msgp.AppendBool(o, z.Fragments[za0001].IsDamaged)
 	}
+	o = msgp.AppendUint32(o, z.Encoding)
 	return
 }
 
@@ -527,6 +547,14 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
+				z.Fragments[za0001].IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fragments", za0001, "IsDamaged")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -535,6 +563,14 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Encoding, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Encoding")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -553,7 +589,7 @@ func (z *Layout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Layout) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Fragments) * (18 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Fragments) * (28 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize)) + msgp.Uint32Size
 	return
 }
 

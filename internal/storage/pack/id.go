@@ -31,8 +31,19 @@ type FragmentID struct {
 	Pack        ID
 	Index       uint8
 	Reservation uint64 // See Fragment.Reservation.
+	Encoding    uint32 // See Layout.Encoding.
 }
 
 func (id FragmentID) String() string {
-	return fmt.Sprintf("%s-%d-%d", id.Pack, id.Index, id.Reservation)
+	return fmt.Sprintf("%s-%d-%d-%x", id.Pack, id.Index, id.Reservation, id.Encoding)
+}
+
+// ParseFragmentID parses the form that String returns.
+func ParseFragmentID(name string) (FragmentID, error) {
+	var id FragmentID
+	_, err := fmt.Sscanf(name, "%d-%x-%d-%d-%d-%x", &id.Pack.Shard, &id.Pack.Incarnation, &id.Pack.Number, &id.Index, &id.Reservation, &id.Encoding)
+	if err != nil || id.String() != name {
+		return FragmentID{}, fmt.Errorf("%q is not the name of a fragment", name)
+	}
+	return id, nil
 }

@@ -19,6 +19,9 @@ type Layout struct {
 	DataCount uint8
 	CellSize  int64
 	Fragments []Fragment
+	// Encoding is drawn at random whenever the pack is encoded, so that a late
+	// fragment of an abandoned attempt cannot replace one of this layout.
+	Encoding uint32
 }
 
 // Fragment is the location of one fragment. The zero Fragment is missing.
@@ -27,6 +30,9 @@ type Fragment struct {
 	// Reservation is the number under which the file was written. While it is
 	// reserved, the file is no orphan even though no layout contains it.
 	Reservation uint64
+	// IsDamaged is set if the disk has reported the file as corrupt or absent. Its
+	// intact blocks remain readable until a repair has replaced it.
+	IsDamaged bool
 }
 
 // IsMissing reports whether the fragment has not been written.
@@ -35,29 +41,28 @@ func (f Fragment) IsMissing() bool { return f.Disk == 0 }
 // GetParityCount returns m.
 func (l *Layout) GetParityCount() int { return len(l.Fragments) - int(l.DataCount) }
 
-// CountMissing returns the number of fragments that have not been written.
+// CountMissing returns the number of fragments that are unwritten or damaged.
 func (l *Layout) CountMissing() int {
 	missingCount := 0
 	for _, fragment := range l.Fragments {
-		if fragment.IsMissing() {
+		if fragment.IsMissing() || fragment.IsDamaged {
 			missingCount++
 		}
 	}
 	return missingCount
 }
 
-// IsComplete reports whether every fragment was written, which is full strength.
+// IsComplete reports whether every fragment is written and intact, which is full strength.
 func (l *Layout) IsComplete() bool { return l.CountMissing() == 0 }
 
 // GetFragmentID returns the name of the fragment at index.
 func (l *Layout) GetFragmentID(index int) FragmentID {
-	return FragmentID{Pack: l.ID, Index: uint8(index), Reservation: l.Fragments[index].Reservation}
+	return FragmentID{Pack: l.ID, Index: uint8(index), Reservation: l.Fragments[index].Reservation, Encoding: l.Encoding}
 }
 
 // Contains reports whether the layout places the file id on disk.
 func (l *Layout) Contains(disk topology.DiskID, id FragmentID) bool {
-	return id.Pack == l.ID && int(id.Index) < len(l.Fragments) &&
-		l.Fragments[id.Index] == Fragment{Disk: disk, Reservation: id.Reservation}
+	return int(id.Index) < len(l.Fragments) && l.Fragments[id.Index].Disk == disk && l.GetFragmentID(int(id.Index)) == id
 }
 
 // Strength is the redundancy that a write must reach before it returns.

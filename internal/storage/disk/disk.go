@@ -1,0 +1,133 @@
+// Package disk keeps checksummed fragment files on the pack disks of one node.
+// A disk that is missing, failed, full or stalled affects only its own files.
+//
+// The directory of a disk holds:
+//
+//	disk.json              the format version and the identity
+//	LOCK
+//	incoming/NUMBER        files that are being written
+//	fragments/SHARD/NAME   complete, synced files, named by pack.FragmentID
+package disk
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	incomingDirectory = "incoming"
+	// FragmentDirectory holds a subdirectory of fragment files for each shard.
+	FragmentDirectory = "fragments"
+)
+
+// Disk is one pack directory. It is safe for concurrent use.
+type Disk struct {
+	options   *Options
+	fs        vfs.FS
+	directory string
+	resource  *scheduler.Resource
+	requests  chan checkRequest // To the monitor.
+	probeNow  chan struct{}     // Signals an I/O error to the monitor.
+	lock      io.Closer         // Only the monitor uses it.
+
+	incomingCount, readBytes, writtenBytes atomic.Uint64
+
+	mutex  sync.Mutex
+	health health
+	// durableShards holds the shards whose directory is known to survive a power loss.
+	durableShards map[topology.ShardID]bool
+	created       []pack.FragmentID
+	damaged       map[pack.FragmentID]bool
+}
+
+// GetID returns the identity of the disk, or zero if its stamp has not been read.
+func (d *Disk) GetID() topology.DiskID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.health.id
+}
+
+func (d *Disk) getShardDirectory(shard topology.ShardID) string {
+	return d.fs.PathJoin(d.directory, FragmentDirectory, strconv.Itoa(int(shard)))
+}
+
+func (d *Disk) getFragmentPath(id pack.FragmentID) string {
+	return d.fs.PathJoin(d.getShardDirectory(id.Pack.Shard), id.String())
+}
+
+// runOperation runs one file operation in the turn of the class of ctx.
+func (d *Disk) runOperation(ctx context.Context, byteCount int, operation func() error) error {
+	credit, err := d.resource.Acquire(ctx, int64(byteCount))
+	if err != nil {
+		return err
+	}
+	err = operation()
+	credit.Release(err)
+	return d.observeError(err)
+}
+
+// ListFragments returns the fragments of shard on the disk. It ignores files with other names.
+func (d *Disk) ListFragments(ctx context.Context, shard topology.ShardID) (ids []pack.FragmentID, err error) {
+	var names []string
+	err = d.runOperation(ctx, PieceSize, func() (err error) {
+		names, err = d.fs.List(d.getShardDirectory(shard))
+		return ignoreNotExist(err)
+	})
+	for _, name := range names {
+		if id, err := pack.ParseFragmentID(name); err == nil && id.Pack.Shard == shard {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// Delete removes a fragment, if it exists. A power loss may bring it back as an orphan.
+func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
+	err := d.runOperation(ctx, PieceSize, func() error { return ignoreNotExist(d.fs.Remove(d.getFragmentPath(id))) })
+	if err == nil {
+		d.ClearDamage(id)
+	}
+	return err
+}
+
+// TakeCreated returns the fragments that were written since the last call.
+func (d *Disk) TakeCreated() (ids []pack.FragmentID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	ids, d.created = d.created, nil
+	return ids
+}
+
+// ListDamaged returns the fragments in which a read has found damage.
+func (d *Disk) ListDamaged() []pack.FragmentID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.damaged))
+}
+
+// ClearDamage removes id from ListDamaged, once its shard has recorded the damage.
+func (d *Disk) ClearDamage(id pack.FragmentID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.damaged, id)
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

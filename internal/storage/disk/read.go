@@ -1,0 +1,110 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+// MaxReadSize is the largest range of one Read.
+const MaxReadSize = 4 * PieceSize
+
+// ErrDamaged reports that a block of a fragment is unreadable or has a wrong checksum.
+var ErrDamaged = errors.New("the fragment is damaged")
+
+// blockBuffer holds the blocks of any range of MaxReadSize bytes.
+type blockBuffer [(MaxReadSize/blockDataSize + 1) * blockSize]byte
+
+var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
+
+// Read verifies size bytes of a fragment from offset on, and passes them to use as consecutive
+// parts that are valid only during the call. The error for an absent fragment is fs.ErrNotExist.
+func (d *Disk) Read(ctx context.Context, id pack.FragmentID, offset int64, size int, use func(parts ...[]byte)) error {
+	if offset < 0 || size <= 0 || size > MaxReadSize {
+		return fmt.Errorf("read of %d bytes at offset %d: expected 1 to %d bytes at a non-negative offset", size, offset, MaxReadSize)
+	}
+	file, err := d.fs.Open(d.getFragmentPath(id))
+	if err != nil {
+		return d.observeError(err)
+	}
+	defer file.Close()
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer blockBuffers.Put(buffer)
+
+	start := int(offset % blockDataSize)
+	lastIndex, end := (start+size-1)/blockDataSize, (start+size-1)%blockDataSize+1
+	parts, err := d.readBlocks(ctx, id, file, offset/blockDataSize, buffer[:(lastIndex+1)*blockSize])
+	if err != nil {
+		return err
+	}
+	if len(parts) <= lastIndex || len(parts[lastIndex]) < end {
+		return fmt.Errorf("read of %d bytes at offset %d passes the end of fragment %s", size, offset, id)
+	}
+	parts[lastIndex] = parts[lastIndex][:end]
+	parts[0] = parts[0][start:]
+	use(parts...)
+	return nil
+}
+
+// Verify reads a whole fragment from the medium, not from the page cache, and checks every block.
+func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
+	file, err := d.fs.Open(d.getFragmentPath(id), vfs.SequentialReadsOption)
+	if err != nil {
+		return d.observeError(err)
+	}
+	defer file.Close()
+	evictFromPageCache(file)
+	defer evictFromPageCache(file)
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer blockBuffers.Put(buffer)
+
+	const blockCount = PieceSize / blockDataSize
+	for blockIndex := int64(0); ; blockIndex += blockCount {
+		parts, err := d.readBlocks(ctx, id, file, blockIndex, buffer[:blockCount*blockSize])
+		if err != nil || len(parts[len(parts)-1]) < blockDataSize {
+			return err
+		}
+	}
+}
+
+// readBlocks returns the data of the blocks from firstIndex on, until buffer is full or the fragment ends.
+func (d *Disk) readBlocks(ctx context.Context, id pack.FragmentID, file vfs.File, firstIndex int64, buffer []byte) ([][]byte, error) {
+	var size int
+	err := d.runOperation(ctx, len(buffer), func() (err error) {
+		if size, err = file.ReadAt(buffer, firstIndex*blockSize); err != nil && err != io.EOF {
+			return d.recordDamage(id, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.readBytes.Add(uint64(size))
+	seed, parts := newChecksumSeed(id), make([][]byte, 0, len(buffer)/blockSize)
+	for start := 0; start < len(buffer) && start <= size; start += blockSize {
+		blockIndex := firstIndex + int64(len(parts))
+		data, isIntact := seed.decodeBlock(blockIndex, buffer[start:min(start+blockSize, size)])
+		if !isIntact {
+			return nil, d.recordDamage(id, fmt.Errorf("block %d is truncated or has a wrong checksum", blockIndex))
+		}
+		parts = append(parts, data)
+	}
+	return parts, nil
+}
+
+func (d *Disk) recordDamage(id pack.FragmentID, cause error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.damaged[id] {
+		d.damaged[id] = true
+		d.health.damageCount++
+		d.options.Logger.Error("fragment is damaged", "path", d.getFragmentPath(id), "error", cause)
+	}
+	return fmt.Errorf("%s: %w: %w", d.getFragmentPath(id), ErrDamaged, cause)
+}

@@ -1,0 +1,178 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// responseTimeout bounds the wait for a disk when it is opened or closed.
+	responseTimeout = 5 * time.Second
+	// normalSyncDuration is the sync duration up to which disks are chosen by free space alone.
+	normalSyncDuration = 50 * time.Millisecond
+)
+
+var (
+	// ErrFull reports that every disk in service has reached its reserve.
+	ErrFull = errors.New("the pack disks are full")
+	// ErrNoDisk reports that every disk is missing, failed or retiring.
+	ErrNoDisk = errors.New("no pack disk is in service")
+)
+
+// Options configures a Set. Every field is required.
+type Options struct {
+	FS           vfs.FS
+	Node         topology.NodeID
+	DeploymentID string
+	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes.
+	GetReserveBytes func(totalBytes uint64) uint64
+	Scheduler       *scheduler.Scheduler
+	Logger          *slog.Logger
+}
+
+// Set holds the pack disks of a node. It is safe for concurrent use.
+type Set struct {
+	options Options
+
+	mutex    sync.Mutex
+	disks    []*Disk // Copy-on-write.
+	monitors map[*Disk]monitor
+	isClosed bool
+}
+
+type monitor struct {
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+// NewSet returns a set without disks.
+func NewSet(options Options) *Set { return &Set{options: options, monitors: map[*Disk]monitor{}} }
+
+// Open adds the disk in directory, unless the set has it, and returns why it is out of service. Such
+// a disk stays in the set and enters service when it works. If mayFormat is set, an empty
+// directory becomes a new disk; otherwise it is taken for a mount point without its disk.
+func (s *Set) Open(directory string, mayFormat bool) (*Disk, error) {
+	d, request := s.addDisk(directory), checkRequest{mayFormat, make(chan error, 1)}
+	timeout, err := time.After(responseTimeout), errOpening
+	select {
+	case d.requests <- request:
+		select {
+		case err = <-request.result:
+		case <-timeout:
+		}
+	case <-timeout:
+	}
+	if err != nil {
+		return d, fmt.Errorf("pack directory %s: %w", directory, err)
+	}
+	return d, nil
+}
+
+func (s *Set) addDisk(directory string) *Disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.IndexFunc(s.disks, func(d *Disk) bool { return d.directory == directory }); index >= 0 {
+		return s.disks[index]
+	}
+	d := &Disk{
+		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(),
+		requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
+	}
+	if !s.isClosed {
+		ctx, stop := context.WithCancel(context.Background())
+		stopped := make(chan struct{})
+		s.disks, s.monitors[d] = append(slices.Clip(s.disks), d), monitor{stop, stopped}
+		go func() {
+			defer close(stopped)
+			d.runMonitor(ctx)
+		}()
+	}
+	return d
+}
+
+// Remove takes d out of the set and releases its directory, so that it can be unmounted.
+func (s *Set) Remove(d *Disk) {
+	s.mutex.Lock()
+	running, found := s.monitors[d]
+	delete(s.monitors, d)
+	s.disks = slices.DeleteFunc(slices.Clone(s.disks), func(other *Disk) bool { return other == d })
+	s.mutex.Unlock()
+	if found {
+		running.stop()
+		select {
+		case <-running.stopped:
+		case <-time.After(responseTimeout):
+		}
+	}
+}
+
+// Close removes every disk.
+func (s *Set) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	for _, d := range s.List() {
+		s.Remove(d)
+	}
+}
+
+// List returns the disks. The caller must not modify the result.
+func (s *Set) List() []*Disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.disks
+}
+
+// Find returns the disk with the given ID, or nil.
+func (s *Set) Find(id topology.DiskID) *Disk {
+	for _, d := range s.List() {
+		if id != 0 && d.GetID() == id {
+			return d
+		}
+	}
+	return nil
+}
+
+// Allocate chooses the disk for a new fragment of size bytes: required, or if that is zero
+// a random one, weighted by free space and against slow syncs. The caller must call
+// release when its Write has returned.
+func (s *Set) Allocate(size int64, required topology.DiskID) (chosen *Disk, release func(), err error) {
+	err = ErrNoDisk
+	lowestKey := math.Inf(1)
+	for _, d := range s.List() {
+		status := d.GetStatus()
+		switch {
+		case required != 0 && status.ID != required:
+		case status.State == StateFull:
+			err = ErrFull
+		case status.State.IsWritable():
+			slowness := max(status.SyncSeconds/normalSyncDuration.Seconds(), 1)
+			if key := rand.ExpFloat64() * slowness * slowness / float64(status.AvailableBytes); key < lowestKey {
+				chosen, lowestKey = d, key
+			}
+		}
+	}
+	if chosen == nil {
+		return nil, nil, err
+	}
+	chosen.mutex.Lock()
+	defer chosen.mutex.Unlock()
+	if chosen.health.isRetiring {
+		return nil, nil, ErrNoDisk
+	}
+	chosen.health.writerCount++
+	chosen.health.availableBytes -= min(chosen.health.availableBytes, uint64(size))
+	return chosen, func() { chosen.updateHealth(func(h *health) { h.writerCount-- }) }, nil
+}

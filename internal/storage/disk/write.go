@@ -1,0 +1,112 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// writebackSize is the number of bytes after which their writeback starts, so that the
+// final sync does not queue a whole fragment ahead of the other users of the device.
+const writebackSize = 8 * PieceSize
+
+// Write stores a fragment of size bytes durably. receivePiece supplies its bytes in
+// order, in pieces of PieceSize but for the last. After an error the fragment is
+// absent or complete.
+func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receivePiece func() ([]byte, error)) error {
+	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(d.incomingCount.Add(1), 10))
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return d.observeError(err)
+	}
+	if err = d.writePieces(ctx, file, newChecksumSeed(id), size, receivePiece); err == nil {
+		err = d.measureSync(func() error { return d.publishFile(file, path, id) })
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, ignoreNotExist(d.fs.Remove(path)))
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.created = append(d.created, id)
+	return nil
+}
+
+func (d *Disk) writePieces(ctx context.Context, file vfs.File, seed checksumSeed, size int64, receivePiece func() ([]byte, error)) error {
+	for offset := int64(0); offset < size; offset += PieceSize {
+		piece, err := receivePiece()
+		if err != nil {
+			return err
+		}
+		if expected := min(PieceSize, size-offset); int64(len(piece)) != expected {
+			return fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
+		}
+		isLast := offset+PieceSize >= size
+		err = d.runOperation(ctx, len(piece), func() error { return d.writeBlocks(file, seed, offset/blockDataSize, piece, isLast) })
+		if end := offset + PieceSize; err == nil && !isLast && end%writebackSize == 0 {
+			_, err = file.SyncTo(end / blockDataSize * blockSize)
+			err = d.observeError(err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) writeBlocks(file vfs.File, seed checksumSeed, blockIndex int64, piece []byte, isLast bool) error {
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer blockBuffers.Put(buffer)
+	blocks := buffer[:0]
+	for data := range slices.Chunk(piece, blockDataSize) {
+		blocks = seed.appendBlock(blocks, blockIndex, data)
+		blockIndex++
+	}
+	if isLast && len(piece)%blockDataSize == 0 {
+		blocks = seed.appendBlock(blocks, blockIndex, nil)
+	}
+	size, err := file.Write(blocks)
+	d.writtenBytes.Add(uint64(size))
+	return err
+}
+
+// publishFile syncs the complete file at path and durably gives it the name of fragment id.
+func (d *Disk) publishFile(file vfs.File, path string, id pack.FragmentID) error {
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	if err := d.createShardDirectory(id.Pack.Shard); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(path, d.getFragmentPath(id)); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard))
+}
+
+// createShardDirectory syncs the parent even if the directory exists, because a
+// concurrent write or a killed process may have created it without syncing yet.
+func (d *Disk) createShardDirectory(shard topology.ShardID) error {
+	d.mutex.Lock()
+	durableShards := d.durableShards
+	isDurable := durableShards[shard]
+	d.mutex.Unlock()
+	if isDurable {
+		return nil
+	}
+	directory := d.getShardDirectory(shard)
+	if err := errors.Join(d.fs.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.fs, d.fs.PathDir(directory))); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	durableShards[shard] = true
+	return nil
+}

@@ -1,0 +1,105 @@
+package packstore
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+type planFunc func(*View, *pack.Layout) (Plan, bool)
+
+// repairPack runs through the first node, and deletes the replaced fragments.
+func (c *testCluster) repairPack(layout *pack.Layout, makePlan planFunc) *pack.Layout {
+	c.t.Helper()
+	plan, found := makePlan(c.nodes[0].GetView(), layout)
+	if !found {
+		c.t.Fatalf("there is no plan for %+v", layout)
+	}
+	repaired, err := c.nodes[0].Repair(scheduler.WithClass(c.t.Context(), scheduler.ClassRepair), layout, plan, c.reserveID().Number)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.nodes[0].DeleteReplaced(layout, &repaired)
+	time.Sleep(time.Second)
+	return &repaired
+}
+
+func (c *testCluster) requireNoPlan(layout *pack.Layout, makePlan planFunc) {
+	c.t.Helper()
+	if plan, found := makePlan(c.nodes[0].GetView(), layout); found {
+		c.t.Fatalf("the plan is %+v, expected none", plan)
+	}
+}
+
+func TestRepairedFragmentsRestoreThePack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 5, 5), newData(1<<20)
+		layout := c.writePack(data, pack.FullStrength)
+		c.requireNoPlan(layout, (*View).PlanRepair)
+		clear(c.getFragmentFile(layout, 0))
+		layout.Fragments[0].IsDamaged, layout.Fragments[4] = true, pack.Fragment{}
+		if count := c.nodes[0].GetView().CountSpareFragments(layout); count != 0 {
+			t.Fatalf("CountSpareFragments = %d, expected 0", count)
+		}
+		layout = c.repairPack(layout, (*View).PlanRepair)
+		c.requireCode(layout, code{3, 2}, 0)
+		c.getHolder(layout, 1).stop()
+		c.getHolder(layout, 2).stop()
+		c.requireRange(c.getHolder(layout, 3), layout, 0, data)
+	})
+}
+
+func TestCodeNarrowsAfterTheRepairDelayAndWidensAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 10, 5), newData(1<<20)
+		layout := c.writePack(data, pack.FullStrength)
+		c.nodes[1].stop()
+		c.nodes[6].stop()
+		waitForReports()
+		c.requireNoPlan(layout, (*View).PlanRepair)
+		time.Sleep(testRepairDelay)
+		layout = c.repairPack(layout, (*View).PlanRepair)
+		c.requireCode(layout, code{5, 3}, 0)
+		c.requireNoPlan(layout, (*View).PlanEncoding)
+
+		c.startNode(c.nodes[1])
+		c.startNode(c.nodes[6])
+		waitForReports()
+		layout = c.repairPack(layout, (*View).PlanEncoding)
+		c.requireCode(layout, code{7, 3}, 0)
+		c.requireRange(c.nodes[1], layout, 0, data)
+		if count := c.nodes[2].countFiles(); count != 1 {
+			t.Errorf("a node has %d files, expected 1", count)
+		}
+	})
+}
+
+func TestBalancerMovesAFragmentToAnEmptyDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 4, 4), newData(1000)
+		setUsedPercents := func(percents ...uint64) {
+			for index, percent := range percents {
+				c.nodes[index].setUsedPercent(percent)
+			}
+			waitForReports()
+		}
+		setUsedPercents(50, 50, 50, 100)
+		layout := c.writePack(data, pack.FullStrength)
+		setUsedPercents(50, 52, 50, 47)
+		if c.nodes[0].GetView().NewBalancer() != nil {
+			t.Fatal("disks within the tolerance are balanced")
+		}
+		setUsedPercents(50, 52, 50, 0)
+		planMove := func(v *View, layout *pack.Layout) (Plan, bool) { return v.NewBalancer().PlanMove(layout) }
+		layout = c.repairPack(layout, planMove)
+		c.requireCode(layout, replicationCode, 0)
+		c.requireNoPlan(layout, planMove)
+		c.requireRange(c.nodes[3], layout, 0, data)
+		if source, target := c.nodes[1].countFiles(), c.nodes[3].countFiles(); source != 0 || target != 1 {
+			t.Errorf("the fullest disk has %d files and the empty one %d, expected 0 and 1", source, target)
+		}
+	})
+}

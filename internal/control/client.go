@@ -208,5 +208,5 @@ func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoc
 }
 
 func (c *Client) getReport() NodeReport {
-	return NodeReport{IsLeased: c.GetRole().Role == RolePrimary, Shards: c.replicas.ListLedShards()}
+	return NodeReport{IsLeased: c.GetRole().Role == RolePrimary, Shards: c.replicas.ListLedShards(c.now()), Disk: c.replicas.GetDiskUsage()}
 }

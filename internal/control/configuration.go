@@ -90,6 +90,8 @@ type Cluster struct {
 	// Departing names, for each shard that is being moved, the replicas that are
 	// no longer in Placement but may still be in the Raft group.
 	Departing map[topology.ShardID][]topology.NodeID `json:"departing,omitempty"`
+	// Repairing lists the shards in Departing that are moved because a node is unreachable.
+	Repairing []topology.ShardID `json:"repairing,omitempty"`
 	// Restores holds the latest restore of each shard that had one in this Incarnation.
 	Restores map[topology.ShardID]ShardRestore `json:"restores,omitempty"`
 	Health   Health                            `json:"health,omitzero"`

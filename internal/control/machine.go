@@ -24,6 +24,7 @@ type logEntry struct {
 	Seed       *Configuration                      `json:"seed,omitempty"`
 	Submission *submission                         `json:"submission,omitempty"`
 	Marks      map[topology.NodeID]multiraft.Marks `json:"marks,omitempty"`
+	Backlogs   *Backlogs                           `json:"backlogs,omitempty"`
 }
 
 // requestOutcome is the remembered result of a submission.
@@ -37,7 +38,8 @@ type machineState struct {
 	configuration  *Configuration // Nil until the group is seeded.
 	recentRequests []requestOutcome
 	// marks holds the log positions that each node has reported as durable.
-	marks map[topology.NodeID]multiraft.Marks
+	marks    map[topology.NodeID]multiraft.Marks
+	backlogs Backlogs
 }
 
 // The keys of the rows that hold the fields of machineState, as JSON.
@@ -45,6 +47,7 @@ const (
 	configurationKey = "configuration"
 	requestsKey      = "requests"
 	marksKey         = "marks"
+	backlogsKey      = "backlogs"
 )
 
 // stateMachine is a replica of the control state.
@@ -70,7 +73,7 @@ func (m *stateMachine) Load(table *rowstore.Table) error {
 }
 
 func (s *machineState) getFields() map[string]any {
-	return map[string]any{configurationKey: &s.configuration, requestsKey: &s.recentRequests, marksKey: &s.marks}
+	return map[string]any{configurationKey: &s.configuration, requestsKey: &s.recentRequests, marksKey: &s.marks, backlogsKey: &s.backlogs}
 }
 
 // Apply sets the Result of each submission to its requestOutcome.
@@ -95,6 +98,9 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 		case entry.Marks != nil:
 			m.state.mergeMarks(entry.Marks)
 			changedKeys[marksKey] = true
+		case entry.Backlogs != nil:
+			m.state.backlogs = *entry.Backlogs
+			changedKeys[backlogsKey] = true
 		}
 	}
 	for key, field := range m.state.getFields() {

@@ -123,6 +123,7 @@ type SetReplicas struct {
 	Revision uint64
 	Cluster  topology.Site
 	Move     placement.Move
+	IsRepair bool // The move replaces an unreachable node.
 }
 
 func (s SetReplicas) apply(c *Configuration, _ time.Time) error {
@@ -130,15 +131,28 @@ func (s SetReplicas) apply(c *Configuration, _ time.Time) error {
 		return err
 	}
 	cluster, shard := c.Clusters[s.Cluster], s.Move.Shard
-	departing := subtractNodes(slices.Concat(cluster.Departing[shard], cluster.Placement[shard]), s.Move.Replicas)
-	if len(departing) > 0 {
-		if cluster.Departing == nil {
-			cluster.Departing = map[topology.ShardID][]topology.NodeID{}
-		}
-		cluster.Departing[shard] = departing
+	cluster.moveShard(shard, slices.Concat(cluster.Departing[shard], cluster.Placement[shard]), s.Move.Replicas)
+	if s.IsRepair {
+		cluster.Repairing = append(cluster.Repairing, shard)
 	}
-	cluster.Placement[shard] = s.Move.Replicas
 	return nil
+}
+
+// moveShard places shard, whose Raft group may include holders, on replicas.
+func (c *Cluster) moveShard(shard topology.ShardID, holders, replicas []topology.NodeID) {
+	c.endMove(shard)
+	if departing := subtractNodes(holders, replicas); len(departing) > 0 {
+		if c.Departing == nil {
+			c.Departing = map[topology.ShardID][]topology.NodeID{}
+		}
+		c.Departing[shard] = departing
+	}
+	c.Placement[shard] = replicas
+}
+
+func (c *Cluster) endMove(shard topology.ShardID) {
+	delete(c.Departing, shard)
+	c.Repairing = slices.DeleteFunc(c.Repairing, func(other topology.ShardID) bool { return other == shard })
 }
 
 // FinishMove states that the voters of a shard are its Placement.
@@ -149,7 +163,7 @@ type FinishMove struct {
 }
 
 func (f FinishMove) apply(c *Configuration, _ time.Time) error {
-	delete(c.Clusters[f.Cluster].Departing, f.Shard)
+	c.Clusters[f.Cluster].endMove(f.Shard)
 	return c.checkRevision(f.Revision)
 }
 

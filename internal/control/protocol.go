@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -20,6 +21,7 @@ const (
 	methodExchange transport.Method = 210 + iota
 	methodSealNode
 	methodReportShards
+	methodGetSurvey
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.
@@ -45,8 +47,9 @@ type exchangeMessage struct {
 
 // LocalReplicas is the Client's view of the Raft replicas on its node.
 type LocalReplicas interface {
-	// ListLedShards reports on the shards that the node leads.
-	ListLedShards() []ShardReport
+	// ListLedShards reports on the shards that the node leads and that serve.
+	ListLedShards(now time.Time) []ShardReport
+	GetDiskUsage() DiskUsage
 	// AdvanceEpoch logs epoch in the shards that the node leads, as far as it can.
 	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
 	GetMarks() multiraft.Marks
@@ -59,4 +62,9 @@ type LocalReplicas interface {
 func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configuration *Configuration) error {
 	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodSealNode, configuration)
 	return err
+}
+
+// GetSurvey describes the replicas on node.
+func (r *Remote) GetSurvey(ctx context.Context, node topology.NodeID) (multiraft.Survey, error) {
+	return transport.CallJSON[multiraft.Survey](ctx, r.transport, node, transport.LaneControl, methodGetSurvey, struct{}{})
 }

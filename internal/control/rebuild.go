@@ -28,6 +28,8 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 		return fmt.Errorf("%w: incarnation %d of cluster %s was already replaced", ErrConflict, r.Incarnation, r.Cluster)
 	case len(c.ListDrainable(r.Cluster, c.Epoch)) > 0 && !r.WriteOff:
 		return fmt.Errorf("%w: cluster %s may hold acknowledged writes that never reached %s", ErrUndrained, r.Cluster, r.Cluster.GetPeer())
+	case len(c.Clusters[r.Cluster.GetPeer()].ListRestoringShards()) > 0 && !r.WriteOff:
+		return fmt.Errorf("%w: cluster %s is being restored from cluster %s", ErrUndrained, r.Cluster.GetPeer(), r.Cluster)
 	case slices.ContainsFunc(r.Nodes, func(node topology.Node) bool { return node.ID.GetSite() != r.Cluster }):
 		return newInvalidError("every new node must belong to cluster %s", r.Cluster)
 	}

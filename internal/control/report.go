@@ -19,6 +19,13 @@ const pollInterval = 15 * time.Millisecond
 type NodeReport struct {
 	IsLeased bool          `json:"is_leased"`
 	Shards   []ShardReport `json:"shards"`
+	Disk     DiskUsage     `json:"disk"`
+}
+
+// DiskUsage describes the disk that holds a node's replicas.
+type DiskUsage struct {
+	ReplicaBytes uint64 `json:"replica_bytes"` // Of the log and the index.
+	FreeBytes    uint64 `json:"free_bytes"`    // Beyond the reserve. Uploads are refused at zero.
 }
 
 // ShardReport is a leader's view of its shard.
@@ -28,6 +35,9 @@ type ShardReport struct {
 	Voters  []topology.NodeID `json:"voters"`
 	Version object.Version    `json:"version"`
 	Shipped object.Version    `json:"shipped"`
+	Backlog Backlog           `json:"backlog,omitzero"`
+	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
+	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
 	// CopiedIncarnation is the incarnation of the other cluster that has a
 	// complete copy of the shard, or zero while a copy is in progress.
 	CopiedIncarnation uint64 `json:"copied_incarnation"`

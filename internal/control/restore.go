@@ -59,8 +59,8 @@ type RestoreShards struct {
 // RestorePlan says where one shard is restored.
 type RestorePlan struct {
 	Shard       topology.ShardID
-	Incarnation uint32            // The incarnation that is lost.
-	Replicas    []topology.NodeID // They include Seed.Node.
+	Incarnation uint32 // The incarnation that is lost.
+	Replicas    []topology.NodeID
 	Seed        multiraft.Seed
 }
 
@@ -77,8 +77,10 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 		c.activate(c.getNextEpoch(r.Cluster), ReasonRestore, now)
 	}
 	undrained := c.ListDrainable(r.Cluster, c.Epoch)
-	if len(undrained) > 0 && !r.WriteOff {
-		return fmt.Errorf("%w: the lost replicas may hold acknowledged writes that never reached cluster %s", ErrUndrained, r.Cluster.GetPeer())
+	peer := c.Clusters[r.Cluster.GetPeer()]
+	isPeerIncomplete := slices.ContainsFunc(r.Plans, func(plan RestorePlan) bool { return peer.IsRestoring(plan.Shard) })
+	if (len(undrained) > 0 || isPeerIncomplete) && !r.WriteOff {
+		return fmt.Errorf("%w: the lost replicas may hold acknowledged writes that cluster %s lacks", ErrUndrained, r.Cluster.GetPeer())
 	}
 	for _, plan := range r.Plans {
 		if err := c.restoreShard(r.Cluster, plan); err != nil {
@@ -94,22 +96,21 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 }
 
 func (c *Configuration) restoreShard(site topology.Site, plan RestorePlan) error {
-	cluster := c.Clusters[site]
+	cluster, seed := c.Clusters[site], []topology.NodeID{plan.Seed.Node}
 	switch {
 	case int(plan.Shard) >= c.ShardCount:
 		return newInvalidError("shard %d is not below the shard count of %d", plan.Shard, c.ShardCount)
 	case cluster.GetShardIncarnation(plan.Shard) != plan.Incarnation:
 		return fmt.Errorf("%w: incarnation %d of shard %d was already replaced", ErrConflict, plan.Incarnation, plan.Shard)
-	case len(plan.Replicas) != placement.ReplicaCount || len(subtractNodes(plan.Replicas, c.ListNodeIDs(site))) > 0 || !slices.Contains(plan.Replicas, plan.Seed.Node):
-		return newInvalidError("replicas %v of shard %d are not %d members of cluster %s that include the seed %q", plan.Replicas, plan.Shard, placement.ReplicaCount, site, plan.Seed.Node)
+	case len(plan.Replicas) != placement.ReplicaCount || len(subtractNodes(slices.Concat(plan.Replicas, seed), c.ListNodeIDs(site))) > 0:
+		return newInvalidError("shard %d has replicas %v and seed %q, expected %d and 1 members of cluster %s", plan.Shard, plan.Replicas, plan.Seed.Node, placement.ReplicaCount, site)
 	}
 	if cluster.Restores == nil {
 		cluster.Restores = map[topology.ShardID]ShardRestore{}
 	}
 	// The epoch keeps the number above those of a control group that a forced failover has replaced.
 	cluster.Restores[plan.Shard] = ShardRestore{Incarnation: max(plan.Incarnation+1, uint32(c.Epoch)), Seed: plan.Seed}
-	cluster.Placement[plan.Shard] = plan.Replicas
-	delete(cluster.Departing, plan.Shard)
+	cluster.moveShard(plan.Shard, seed, plan.Replicas)
 	return nil
 }
 

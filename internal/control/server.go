@@ -34,6 +34,9 @@ func NewServer(client *Client, host *multiraft.Host) *Server {
 	s := &Server{client: client, host: host, reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
 	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
+	transport.HandleJSON(client.transport, methodGetSurvey, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Survey, error) {
+		return host.GetSurvey()
+	})
 	return s
 }
 
@@ -91,7 +94,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored multiraft.Marks) {
 	// The control group's own marks would change with every entry that stores them.
 	maps.DeleteFunc(request.Marks, func(id multiraft.GroupID, mark multiraft.EntryID) bool {
-		return id.IsControl() || mark.Index <= stored[id].Index
+		return id.IsControl() || mark.Compare(stored[id]) <= 0
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -245,8 +245,23 @@ func (n *Node) startDataPath() error {
 
 // joinPeers starts to renew the lease and accepts peer connections.
 func (n *Node) joinPeers() error {
-	n.stopLater(coordinator.Start(coordinator.Options{Node: n.options.ID, Client: n.control, Host: n.host, Logger: n.options.Logger}).Close)
+	n.stopLater(coordinator.Start(coordinator.Options{
+		Node:         n.options.ID,
+		Client:       n.control,
+		Host:         n.host,
+		GetDiskUsage: n.getDiskUsage,
+		Now:          n.options.Now,
+		Logger:       n.options.Logger,
+	}).Close)
 	return n.transport.Listen(n.self.PeerAddress)
+}
+
+func (n *Node) getDiskUsage() control.DiskUsage {
+	log := n.log.GetStatistics()
+	return control.DiskUsage{
+		ReplicaBytes: log.SizeBytes + n.store.GetStatistics().IndexSizeBytes,
+		FreeBytes:    log.FreeBytes,
+	}
 }
 
 func (n *Node) serveS3() error {

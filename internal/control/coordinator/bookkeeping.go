@@ -26,6 +26,11 @@ func planBookkeeping(v *view) control.Command {
 		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
 			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
 		}
+		for _, shard := range c.Clusters[site].ListRestoringShards() {
+			if incarnation := c.Clusters[site].GetShardIncarnation(shard); v.getShards(site)[shard].RestoredIncarnation == incarnation {
+				return control.FinishRestore{Cluster: site, Shard: shard, Incarnation: incarnation}
+			}
+		}
 	}
 	for _, bucket := range c.Buckets {
 		if bucket.Deleting && v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {

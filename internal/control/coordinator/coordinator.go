@@ -32,10 +32,12 @@ const (
 
 // Options configures a Coordinator.
 type Options struct {
-	Node   topology.NodeID
-	Client *control.Client // Opened and not yet started.
-	Host   *multiraft.Host // Its control groups use Client.NewStateMachine.
-	Logger *slog.Logger
+	Node         topology.NodeID
+	Client       *control.Client // Opened and not yet started.
+	Host         *multiraft.Host // Its control groups use Client.NewStateMachine.
+	GetDiskUsage func() control.DiskUsage
+	Now          func() time.Time // The wall clock.
+	Logger       *slog.Logger
 }
 
 // Coordinator is the control plane of one node.
@@ -71,22 +73,18 @@ func Start(options Options) *Coordinator {
 		options.Host.SetGroups(configuration.ListAssignments(options.Node))
 		c.observe(configuration)
 	})
-	c.client.Start(localReplicas{options.Host})
+	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage)})
 
 	c.goroutines.Go(func() { c.runTransitions(ctx) })
-	var detector failureDetector
-	c.startPlanner(ctx, func(v *view) control.Command {
-		if command := detector.planFailover(v); command != nil {
-			return command
-		}
-		return planBookkeeping(v)
-	})
+	c.startPlanner(ctx, new(failureDetector).planRound)
+	c.startPlanner(ctx, planBookkeeping)
 	c.startPlanner(ctx, planMembership)
 	c.startPeriodic(ctx, housekeepingInterval, func(*view) {
 		if err := c.server.CommitMarks(ctx); err != nil {
 			c.logger.Debug("marks not committed", "error", err)
 		}
 	})
+	c.startPeriodic(ctx, backlogInterval, func(v *view) { c.commitBacklogs(ctx, v, options.Now()) })
 	c.startPeriodic(ctx, housekeepingInterval, func(v *view) {
 		// A new or long absent node may know none of the current voters.
 		c.client.Exchange(ctx, v.listSilentNodes(), v.configuration)
@@ -169,7 +167,7 @@ func (c *Coordinator) getLeaderView() *view {
 	if status.Term != c.leaderTerm {
 		c.leaderTerm, c.leaderSince = status.Term, now
 	}
-	v := &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports()}
+	v := &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports(), backlogs: control.GetBacklogs(group)}
 	for _, cluster := range topology.Clusters {
 		if !slices.ContainsFunc(v.configuration.ListNodeIDs(cluster), v.isAlive) {
 			c.outageAt[cluster] = now

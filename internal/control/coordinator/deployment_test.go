@@ -40,6 +40,8 @@ type deployment struct {
 	network *transporttest.Network
 	initial *control.Configuration
 	disks   map[topology.NodeID]vfs.FS
+	// diskUsages maps a topology.NodeID to the control.DiskUsage that it reports instead of an empty disk.
+	diskUsages sync.Map
 
 	mutex   sync.Mutex
 	running map[topology.NodeID]*testNode
@@ -142,14 +144,14 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		},
 	})
 	requireNoError(t, err)
-	coordinator := Start(Options{Node: id, Client: client, Host: host, Logger: logger})
+	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() control.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
 	requireNoError(t, network.Listen(id.String()))
 	// In a full node, the replication service logs the active epoch.
 	ctx, stopLogging := context.WithCancel(t.Context())
 	var logging sync.WaitGroup
 	logging.Go(func() {
 		for wait.Sleep(ctx, planInterval) == nil {
-			localReplicas{host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
+			localReplicas{Host: host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
 		}
 	})
 	return &testNode{Client: client, transport: network, host: host, stop: func() {
@@ -160,6 +162,11 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		host.Close()
 		requireNoError(t, errors.Join(err, store.Close(), log.Close()))
 	}}
+}
+
+func (d *deployment) getDiskUsage(id topology.NodeID) control.DiskUsage {
+	usage, _ := d.diskUsages.LoadOrStore(id, control.DiskUsage{FreeBytes: 1 << 30})
+	return usage.(control.DiskUsage)
 }
 
 func (d *deployment) stopNodes(ids ...topology.NodeID) {

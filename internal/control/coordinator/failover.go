@@ -1,46 +1,111 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// The detector counts rounds instead of time, which keeps a pause of the leader itself from counting.
 const (
-	// failoverRoundCount is the number of rounds, 5 s in all, for which the
-	// primary must be out of service and the standby healthy. Counting rounds
-	// instead of time keeps a pause of the leader itself from counting.
-	failoverRoundCount = int(5 * time.Second / planInterval)
+	// outageRoundCount is how long half of the primary's shards must be out of service before
+	// a failover, and how long one shard must be before it is recorded as unavailable.
+	outageRoundCount = int(5 * time.Second / planInterval)
+	// shardOutageRoundCount is how long one shard must be out of service before a failover.
+	// The other shards serve meanwhile, so it allows for the restart of two nodes.
+	shardOutageRoundCount = int(10 * time.Second / planInterval)
 	// failoverHoldDown is the least time between two automatic failovers.
 	failoverHoldDown = time.Minute
 )
 
-// failureDetector decides on automatic failovers.
+// failureDetector decides on automatic failovers, and records the health of the clusters.
 type failureDetector struct {
-	leaderSince time.Time // With phaseSince, identifies the period that roundCount belongs to.
-	phaseSince  time.Time
-	roundCount  int
+	leaderSince time.Time
+	// silentRounds counts, for each shard, the consecutive rounds without a report.
+	silentRounds map[topology.Site][]int
+
+	phaseSince time.Time
+	// standbyRounds counts the rounds of the primary's present failure in which the standby was healthy.
+	// outageRounds counts those of them in which fewer than half of the primary's shards served.
+	standbyRounds, outageRounds int
 }
 
-// planFailover promotes the standby once the primary has stopped serving: fewer
-// than half of its shards have a leader that reaches the control group. Every
-// shard of the standby must have one.
-func (d *failureDetector) planFailover(v *view) control.Command {
+// planRound promotes the standby once the primary has failed, unless too much is unshipped.
+func (d *failureDetector) planRound(v *view) control.Command {
+	c := v.configuration
+	d.countSilentRounds(v)
+	previousRounds := d.outageRounds
+	isDue := d.isFailoverDue(v)
+	backlog, _ := v.backlogs.GetTotal(c.GetPrimary())
+	if isDue && backlog.Age <= c.Settings.GetMaxFailoverLag() {
+		return control.BeginEpoch{Cluster: c.GetPrimary().GetPeer(), Reason: control.ReasonAutomatic, ExpectedEpoch: c.Epoch}
+	}
+	// A submission waits for unreachable nodes, which must not delay a failover that is nearly due.
+	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime || d.outageRounds > previousRounds && d.outageRounds < outageRoundCount {
+		return nil
+	}
+	for _, site := range topology.Clusters {
+		health := control.Health{
+			UnavailableShards: d.listUnavailableShards(v, site),
+			IsFailoverBlocked: isDue && site == c.GetPrimary(),
+			NodesWithoutSpace: v.listNodesWithoutSpace(site),
+		}
+		if !health.Equal(c.Clusters[site].Health) {
+			return control.RecordHealth{Cluster: site, Health: health}
+		}
+	}
+	return nil
+}
+
+func (d *failureDetector) countSilentRounds(v *view) {
+	if !d.leaderSince.Equal(v.leaderSince) {
+		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}}
+		for _, site := range topology.Clusters {
+			d.silentRounds[site] = make([]int, v.configuration.ShardCount)
+		}
+	}
+	for site, counts := range d.silentRounds {
+		for shard := range counts {
+			counts[shard]++
+		}
+		for shard := range v.getShards(site) {
+			counts[shard] = 0
+		}
+	}
+}
+
+// isFailoverDue reports whether the primary has been out of service, as a whole or in one
+// shard, for long enough while every shard of the standby served.
+func (d *failureDetector) isFailoverDue(v *view) bool {
 	c := v.configuration
 	primary, standby := c.GetPrimary(), c.GetPrimary().GetPeer()
-	isServing := 2*len(v.getShards(primary)) >= c.ShardCount
+	servingCount := len(v.getShards(primary))
 	isEnabled := c.Settings.AutomaticFailover && c.HasServed && c.Pending == nil
-	if isServing || !isEnabled || !d.leaderSince.Equal(v.leaderSince) || !d.phaseSince.Equal(v.phaseSince) {
-		*d = failureDetector{leaderSince: v.leaderSince, phaseSince: v.phaseSince}
-		return nil
+	if servingCount == c.ShardCount || !isEnabled || !d.phaseSince.Equal(v.phaseSince) {
+		d.phaseSince, d.standbyRounds, d.outageRounds = v.phaseSince, 0, 0
+		return false
 	}
 	if c.Clusters[standby].Rebuilding || len(v.getShards(standby)) < c.ShardCount {
-		return nil
+		return false
 	}
-	d.roundCount++
+	d.standbyRounds++
+	if d.outageRounds++; 2*servingCount >= c.ShardCount {
+		d.outageRounds = 0
+	}
+	hasFailed := d.outageRounds >= outageRoundCount || min(d.standbyRounds, slices.Max(d.silentRounds[primary])) >= shardOutageRoundCount
 	isHeldDown := c.Epochs[len(c.Epochs)-1].Reason == control.ReasonAutomatic && v.now.Sub(v.phaseSince) < failoverHoldDown
-	if d.roundCount < failoverRoundCount || isHeldDown {
-		return nil
+	return hasFailed && !isHeldDown
+}
+
+// listUnavailableShards keeps the silent shards that an earlier leader has recorded.
+func (d *failureDetector) listUnavailableShards(v *view, site topology.Site) (unavailable []topology.ShardID) {
+	recorded := v.configuration.Clusters[site].Health.UnavailableShards
+	for index, count := range d.silentRounds[site] {
+		if shard := topology.ShardID(index); count >= outageRoundCount || count > 0 && slices.Contains(recorded, shard) {
+			unavailable = append(unavailable, shard)
+		}
 	}
-	return control.BeginEpoch{Cluster: standby, Reason: control.ReasonAutomatic, ExpectedEpoch: c.Epoch}
+	return unavailable
 }

@@ -98,7 +98,9 @@ func TestShardsWaitForTheirMarksUnlessNoControlLeaderCanBeExpected(t *testing.T)
 				d.stopNodes(nodes...)
 				test.injectFault(d)
 				d.startNodes(nodes...)
-				leadsShard := func(id topology.NodeID) bool { return len(localReplicas{d.running[id].host}.ListLedShards()) > 0 }
+				leadsShard := func(id topology.NodeID) bool {
+					return len(localReplicas{Host: d.running[id].host}.ListLedShards(time.Now())) > 0
+				}
 				start := time.Now()
 				for !slices.ContainsFunc(nodes, leadsShard) && time.Since(start) <= test.maxWait {
 					time.Sleep(10 * time.Millisecond)

@@ -59,6 +59,9 @@ func planShards(v *view, site topology.Site) control.Command {
 		if hasLeader && haveSameNodes(report.Voters, cluster.Placement[shard]) {
 			return control.FinishMove{Revision: c.Revision, Cluster: site, Shard: shard}
 		}
+		if move, found := planCancellation(v, site, report); hasLeader && found {
+			return control.SetReplicas{Revision: c.Revision, Cluster: site, Move: move}
+		}
 		// A move that cannot proceed must not block the others.
 		if hasLeader && !slices.ContainsFunc(cluster.Placement[shard], v.isEvacuating) {
 			activeMoveCount++
@@ -69,21 +72,22 @@ func planShards(v *view, site topology.Site) control.Command {
 		return nil
 	}
 	targets := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool { return !v.isAlive(node.ID) || v.isEvacuating(node.ID) })
-	move, found := planEvacuation(v, site, reports, targets)
-	if !found {
-		// Balancing is optional, so it waits until the cluster is healthy.
-		isHealthy := len(reports) == c.ShardCount && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !v.isAlive(node.ID) && !v.isEvacuating(node.ID) })
-		move, found = placement.PlanBalance(cluster.Placement, targets)
-		found = found && isHealthy && cluster.Departing[move.Shard] == nil
+	withoutSpace := v.listNodesWithoutSpace(site)
+	withSpace := slices.DeleteFunc(slices.Clone(targets), func(node topology.Node) bool { return slices.Contains(withoutSpace, node.ID) })
+	if command := planEvacuation(v, site, reports, withSpace); command != nil {
+		return command
 	}
-	if !found {
+	// Balancing is optional, so it waits until the cluster is healthy.
+	isHealthy := len(reports) == c.ShardCount && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !v.isAlive(node.ID) && !v.isEvacuating(node.ID) })
+	move, found := placement.PlanBalance(cluster.Placement, targets, withoutSpace...)
+	if !found || !isHealthy || cluster.Departing[move.Shard] != nil {
 		return nil
 	}
 	return control.SetReplicas{Revision: c.Revision, Cluster: site, Move: move}
 }
 
 // planEvacuation moves one replica from a lost or leaving node to one of targets.
-func planEvacuation(v *view, site topology.Site, reports control.ShardReports, targets []topology.Node) (placement.Move, bool) {
+func planEvacuation(v *view, site topology.Site, reports control.ShardReports, targets []topology.Node) control.Command {
 	cluster := v.configuration.Clusters[site]
 	for index, replicas := range cluster.Placement {
 		shard := topology.ShardID(index)
@@ -95,9 +99,29 @@ func planEvacuation(v *view, site topology.Site, reports control.ShardReports, t
 			isLeaving := slices.Contains(v.configuration.Leaving, from)
 			if v.isLost(from) && !v.isReturning(site) || isLeaving && cluster.Departing[shard] == nil {
 				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
-					return move, true
+					return control.SetReplicas{Revision: v.configuration.Revision, Cluster: site, Move: move, IsRepair: !isLeaving}
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// planCancellation undoes the unfinished move of a shard if the node that it repairs
+// has returned, or if the copy is about to fill the disk of its target.
+func planCancellation(v *view, site topology.Site, report control.ShardReport) (placement.Move, bool) {
+	c, shard := v.configuration, report.Shard
+	cluster, nodes := c.Clusters[site], c.ListNodes(site)
+	for _, target := range cluster.Placement[shard] {
+		if slices.Contains(report.Voters, target) {
+			continue
+		}
+		sources := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool {
+			hasReturned := slices.Contains(cluster.Repairing, shard) && v.isAlive(node.ID) && !v.isEvacuating(node.ID)
+			return !slices.Contains(report.Voters, node.ID) || !hasReturned && !v.isNearlyFull(target)
+		})
+		if move, found := placement.PlanReplacement(cluster.Placement, nodes, shard, target, sources); found {
+			return move, true
 		}
 	}
 	return placement.Move{}, false

@@ -3,6 +3,8 @@ package coordinator
 import (
 	"context"
 	"iter"
+	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -14,7 +16,10 @@ import (
 // localReplicas implements control.LocalReplicas on the node's Raft host.
 type localReplicas struct {
 	*multiraft.Host
+	diskUsage *atomic.Pointer[control.DiskUsage]
 }
+
+func (r localReplicas) GetDiskUsage() control.DiskUsage { return *r.diskUsage.Load() }
 
 // iterateLedShards yields the shards that the node leads.
 func (r localReplicas) iterateLedShards() iter.Seq2[*multiraft.Group, *shard.Shard] {
@@ -28,7 +33,7 @@ func (r localReplicas) iterateLedShards() iter.Seq2[*multiraft.Group, *shard.Sha
 	}
 }
 
-func (r localReplicas) ListLedShards() []control.ShardReport {
+func (r localReplicas) ListLedShards(now time.Time) []control.ShardReport {
 	var reports []control.ShardReport
 	for group, replica := range r.iterateLedShards() {
 		status, err := replica.GetStatus()
@@ -42,6 +47,9 @@ func (r localReplicas) ListLedShards() []control.ShardReport {
 			Voters:  raftStatus.Voters,
 			Version: status.Version,
 			Shipped: status.Shipped,
+			Backlog: control.Backlog{Objects: status.BacklogObjects, Bytes: status.BacklogBytes, Age: status.GetBacklogAge(now)},
+
+			RestoredIncarnation: raftStatus.GetIncarnation(),
 		}
 		if !status.IsCopying {
 			report.CopiedIncarnation = status.PeerIncarnation

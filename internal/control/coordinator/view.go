@@ -66,6 +66,7 @@ type view struct {
 	outageAt      map[topology.Site]time.Time
 	controlVoters []topology.NodeID
 	reports       map[topology.NodeID]control.ReceivedReport
+	backlogs      control.Backlogs
 }
 
 // isAlive reports whether node has renewed recently.

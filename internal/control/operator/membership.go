@@ -57,7 +57,7 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 			}
 			// The coordinator postpones balancing while a node is down.
 			nodes := c.ListNodes(site)
-			if _, isUneven := placement.PlanBalance(cluster.Placement, nodes); isUneven && len(o.Exchange(ctx, c.ListNodeIDs(site), nil)) == len(nodes) {
+			if _, isUneven := placement.PlanBalance(cluster.Placement, nodes, cluster.Health.NodesWithoutSpace...); isUneven && len(o.Exchange(ctx, c.ListNodeIDs(site), nil)) == len(nodes) {
 				return false
 			}
 		}

@@ -47,12 +47,13 @@ func PlanReplacement(shards [][]topology.NodeID, nodes []topology.Node, shard to
 
 // PlanBalance returns a move that evens out the replica counts of nodes or,
 // once they are even, the leader counts. Applying its moves ends after finitely
-// many, because each lowers the sum of the squared counts.
-func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node) (Move, bool) {
+// many, because each lowers the sum of the squared counts. No replica moves to withoutSpace.
+func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node, withoutSpace ...topology.NodeID) (Move, bool) {
 	l := newLayout(shards, nodes)
 	targets := listIDs(nodes)
+	withSpace := slices.DeleteFunc(listIDs(nodes), func(node topology.NodeID) bool { return slices.Contains(withoutSpace, node) })
 	fewestCount := len(shards)
-	for _, target := range targets {
+	for _, target := range withSpace {
 		fewestCount = min(fewestCount, l.replicas[target])
 	}
 	var best Move
@@ -66,7 +67,7 @@ func PlanBalance(shards [][]topology.NodeID, nodes []topology.Node) (Move, bool)
 			if l.replicas[from]-fewestCount < 2 {
 				continue
 			}
-			to, found := l.findTarget(shard, from, targets)
+			to, found := l.findTarget(shard, from, withSpace)
 			gain := []int{l.replicas[from] - l.replicas[to], 0}
 			if position == 0 {
 				gain[1] = l.leaders[from] - l.leaders[to] - 1

@@ -70,6 +70,7 @@ type Statistics struct {
 	SizeBytes      uint64
 	PendingBytes   int64
 	AvailableBytes uint64
+	FreeBytes      uint64 // The part of AvailableBytes beyond the reserve.
 	IsFull         bool
 }
 
@@ -291,6 +292,7 @@ func (l *Log) GetStatistics() Statistics {
 		PendingBytes:   l.GetPendingBytes(),
 		IsFull:         l.IsFull(),
 		AvailableBytes: l.space.availableBytes.Load(),
+		FreeBytes:      l.space.freeBytes.Load(),
 	}
 	statistics.SegmentCount, statistics.SizeBytes = l.segments.getTotals()
 	return statistics

@@ -22,6 +22,7 @@ type spaceMonitor struct {
 
 	checkedAt      atomic.Pointer[time.Time]
 	availableBytes atomic.Uint64
+	freeBytes      atomic.Uint64 // Beyond the reserve.
 	isFull         atomic.Bool
 }
 
@@ -41,5 +42,7 @@ func (m *spaceMonitor) refresh() {
 		return
 	}
 	m.availableBytes.Store(usage.AvailBytes)
-	m.isFull.Store(usage.AvailBytes < cmp.Or(m.reserveBytes, min(usage.TotalBytes/20, maxDefaultReserveBytes)))
+	reserveBytes := cmp.Or(m.reserveBytes, min(usage.TotalBytes/20, maxDefaultReserveBytes))
+	m.freeBytes.Store(usage.AvailBytes - min(usage.AvailBytes, reserveBytes))
+	m.isFull.Store(usage.AvailBytes < reserveBytes)
 }

@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Backlog measures the changes that the other cluster had yet to merge at the time of a report.
+type Backlog struct {
+	Objects int64         `json:"objects,omitempty"`
+	Bytes   int64         `json:"bytes,omitempty"`
+	Age     time.Duration `json:"age,omitempty"` // Of the oldest change.
+	// SilentSince is when the reports stopped, on the control leader's wall clock, or zero while they arrive.
+	SilentSince time.Time `json:"silent_since,omitzero"`
+}
+
+// Backlogs holds the last reported Backlog of every shard. It changes every second, so it is
+// replicated beside the Configuration. It outlives a control leader that fails with the primary.
+type Backlogs struct {
+	Sequence uint64                      `json:"sequence"` // Rises with every change.
+	Shards   map[topology.Site][]Backlog `json:"shards"`
+}
+
+// GetTotal returns the sum of the backlogs of cluster, with the highest Age and the latest
+// SilentSince. It reports false if this control group has never heard from all of its shards.
+func (b Backlogs) GetTotal(cluster topology.Site) (total Backlog, isKnown bool) {
+	for _, backlog := range b.Shards[cluster] {
+		total.Objects += backlog.Objects
+		total.Bytes += backlog.Bytes
+		total.Age = max(total.Age, backlog.Age)
+		if backlog.SilentSince.After(total.SilentSince) {
+			total.SilentSince = backlog.SilentSince
+		}
+	}
+	return total, len(b.Shards[cluster]) > 0
+}
+
+// GetBacklogs returns what a replica of the control group has applied. group may be nil.
+func GetBacklogs(group *multiraft.Group) Backlogs {
+	if group == nil {
+		return Backlogs{}
+	}
+	return getState(group).backlogs
+}
+
+// CommitBacklogs replaces the replicated Backlogs.
+func (s *Server) CommitBacklogs(ctx context.Context, backlogs Backlogs) error {
+	group := s.GetGroup()
+	if group == nil {
+		return errNotLeader
+	}
+	return propose(ctx, group, logEntry{Backlogs: &backlogs})
+}

@@ -1,0 +1,146 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const surveyInterval = 200 * time.Millisecond
+
+// clusterSurvey holds the answers of the reachable nodes of one cluster.
+type clusterSurvey map[topology.NodeID]multiraft.Survey
+
+// RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
+// and returns them. Nil selects every shard. writeOff permits the loss of their unshipped writes.
+func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
+	configuration, err := o.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lost := slices.Compact(slices.Sorted(slices.Values(candidates)))
+	if candidates == nil {
+		for shard := range topology.ShardID(configuration.ShardCount) {
+			lost = append(lost, shard)
+		}
+	}
+	if highest := slices.Max(lost); int(highest) >= configuration.ShardCount {
+		return nil, fmt.Errorf("shard %d is not below the shard count of %d", highest, configuration.ShardCount)
+	}
+
+	// A shard that only lacks a leader elects one within bootTimeout.
+	var survey clusterSurvey
+	for deadline := time.Now().Add(bootTimeout); time.Now().Before(deadline); {
+		if configuration, survey, err = o.pollSurvey(ctx, cluster); err != nil {
+			return nil, err
+		}
+		lost = slices.DeleteFunc(lost, func(shard topology.ShardID) bool { return survey.hasLeader(configuration.Clusters[cluster], shard) })
+		if len(lost) == 0 {
+			return nil, nil
+		}
+	}
+	command := control.RestoreShards{Cluster: cluster, WriteOff: writeOff}
+	planned := slices.Clone(configuration.Clusters[cluster].Placement)
+	for _, shard := range lost {
+		plan, err := survey.planRestore(configuration, cluster, planned, shard)
+		if err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed", err)
+		}
+		command.Plans = append(command.Plans, plan)
+	}
+	_, err = o.Submit(ctx, command)
+	return lost, err
+}
+
+// WaitUntilRestored returns when every restored shard of cluster serves. It fails if one has no leader for bootTimeout.
+func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	for ledAt := time.Now(); ; {
+		configuration, survey, err := o.pollSurvey(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+		restoring := configuration.Clusters[cluster].ListRestoringShards()
+		if len(restoring) == 0 {
+			return configuration, nil
+		}
+		leaderless := slices.DeleteFunc(restoring, func(shard topology.ShardID) bool { return survey.hasLeader(configuration.Clusters[cluster], shard) })
+		if len(leaderless) == 0 {
+			ledAt = time.Now()
+		} else if time.Since(ledAt) > bootTimeout {
+			return nil, fmt.Errorf("shards %v lost a node during their restore; restore them again", leaderless)
+		}
+	}
+}
+
+// pollSurvey waits for surveyInterval and until no epoch is pending, and then asks every node of cluster.
+func (o *Operator) pollSurvey(ctx context.Context, cluster topology.Site) (*control.Configuration, clusterSurvey, error) {
+	_ = wait.Sleep(ctx, surveyInterval)
+	configuration, err := o.WaitUntil(ctx, func(c *control.Configuration) bool { return c.Pending == nil })
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	survey := clusterSurvey{}
+	control.CallNodes(configuration.ListNodeIDs(cluster), func(node topology.NodeID) error {
+		answer, err := o.GetSurvey(ctx, node)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			survey[node] = answer
+		}
+		return err
+	})
+	return configuration, survey, nil
+}
+
+// hasLeader reports whether a node leads the present incarnation of shard.
+func (s clusterSurvey) hasLeader(cluster *control.Cluster, shard topology.ShardID) bool {
+	for _, answer := range s {
+		if status := answer.Statuses[multiraft.GroupID(shard)]; status.IsLeader && status.GetIncarnation() == cluster.Restores[shard].Incarnation {
+			return true
+		}
+	}
+	return false
+}
+
+// planRestore chooses the reachable replica with the latest entry as the seed, and replaces
+// unreachable replicas where a failure domain is free. It records the result in planned.
+func (s clusterSurvey) planRestore(c *control.Configuration, site topology.Site, planned [][]topology.NodeID, shard topology.ShardID) (control.RestorePlan, error) {
+	cluster, nodes, group := c.Clusters[site], c.ListNodes(site), multiraft.GroupID(shard)
+	isUnreachable := func(node topology.NodeID) bool { return s[node].Statuses == nil }
+	targets := slices.DeleteFunc(c.ListStayingNodes(site), func(node topology.Node) bool {
+		return isUnreachable(node.ID) || slices.Contains(cluster.Health.NodesWithoutSpace, node.ID)
+	})
+	for _, node := range planned[shard] {
+		if move, found := placement.PlanReplacement(planned, nodes, shard, node, targets); found && isUnreachable(node) {
+			planned[shard] = move.Replicas
+		}
+	}
+	reachable := slices.DeleteFunc(slices.Clone(planned[shard]), isUnreachable)
+	if len(reachable) <= placement.ReplicaCount/2 {
+		return control.RestorePlan{}, fmt.Errorf("shard %d can be placed on only %d running nodes of cluster %s, expected at least %d; start or add nodes first",
+			shard, len(reachable), site, placement.ReplicaCount/2+1)
+	}
+	seed := reachable[0]
+	for _, node := range c.ListNodeIDs(site) {
+		if s[seed].LastEntries[group].Compare(s[node].LastEntries[group]) < 0 {
+			seed = node
+		}
+	}
+	return control.RestorePlan{
+		Shard:       shard,
+		Incarnation: cluster.GetShardIncarnation(shard),
+		Replicas:    planned[shard],
+		Seed:        multiraft.Seed{Node: seed, StartID: s[seed].StartID},
+	}, nil
+}

@@ -16,7 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// CreateUpload starts a multipart upload. It exists only in the current primary.
+// CreateUpload starts a multipart upload. The upload and its parts replicate like objects.
 func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum) (object.UploadID, error) {
 	write := g.newWrite(shard.OperationCreateUpload, bucket, name, Condition{})
 	record := metadata.makeRecord()
@@ -48,8 +48,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
 	}
-	// The blob is not restaged after a change of primary, which ends the upload.
-	_, err = g.commit(ctx, bucket, write, nil)
+	_, err = g.commit(ctx, bucket, write, &stored)
 	return convertPart(write.Part), err
 }
 

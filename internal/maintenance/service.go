@@ -9,12 +9,18 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // Options configures a Service.
 type Options struct {
 	Host             *multiraft.Host
 	GetConfiguration func() *control.Configuration
+	// GetStableVersion returns a version through which both clusters have shipped a shard.
+	GetStableVersion func(topology.ShardID) (object.Version, error)
+	Scheduler        *scheduler.Scheduler
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger
 }

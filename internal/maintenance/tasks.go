@@ -4,6 +4,10 @@ package maintenance
 func (w *worker) listTasks() []Task {
 	return []Task{
 		{"drop unreferenced blobs", blobInterval, (&blobCollector{worker: w}).dropIdleBlobs},
-		{"expire multipart uploads", uploadInterval, w.expireUploads},
+		{"collect tombstones", tombstoneInterval, w.collectTombstones},
+		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
+		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
+		{"convert local uploads", uploadInterval, w.convertLocalUploads},
+		{"remove the parts of ended uploads", uploadInterval, w.removeObsoleteParts},
 	}
 }

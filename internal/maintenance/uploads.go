@@ -5,36 +5,80 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
 const (
-	uploadInterval = time.Hour
-	// uploadTimeout is the age at which an incomplete multipart upload is discarded.
+	uploadInterval = 10 * time.Second
+	// uploadTimeout is the age at which an incomplete multipart upload is aborted.
 	uploadTimeout = 7 * 24 * time.Hour
 )
 
-// expireUploads aborts abandoned uploads, and converts those of the first storage format to records.
-func (w *worker) expireUploads(ctx context.Context) error {
-	local, err := w.Shard.ListLocalUploads(nil)
-	if err != nil {
-		return err
-	}
-	for _, upload := range local {
-		if err := w.Commit(ctx, &shard.ConvertUpload{Key: upload.Key, ID: upload.ID, Time: w.options.Now().UnixMilli()}); err != nil {
-			return err
-		}
-	}
-	for from := new(object.Key); from != nil; {
+// abortAbandonedUploads runs only on the primary. Its aborts replicate.
+func (w *worker) abortAbandonedUploads(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	for from := new(object.Key); from != nil && w.Shard.HoldsEpoch(); {
 		var uploads []shard.Upload
-		if uploads, from, err = w.Shard.ListUploads(*from); err != nil {
+		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
+			uploads, from, err = w.Shard.ListUploads(*from)
+			return err
+		})
+		for index := 0; index < len(uploads) && err == nil; index++ {
+			err = w.abortIfAbandoned(ctx, &uploads[index])
+		}
+		if err != nil {
 			return err
 		}
-		local = append(local, uploads...)
 	}
-	for _, upload := range local {
-		if now := w.options.Now(); err == nil && now.Sub(time.UnixMilli(upload.CreatedAt)) > uploadTimeout {
-			err = w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: now.UnixMilli()})
+	return nil
+}
+
+// abortIfAbandoned aborts upload if it is older than uploadTimeout, or its bucket has been deleted.
+func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) error {
+	now := w.options.Now()
+	if now.Sub(time.UnixMilli(upload.CreatedAt)) <= uploadTimeout && !w.isBucketDeleted(upload.Key.Bucket) {
+		return nil
+	}
+	return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: now.UnixMilli()})
+}
+
+// isBucketDeleted is false for a bucket that is newer than the node's catalog. An ID is the revision of the bucket's creation.
+func (w *worker) isBucketDeleted(id object.BucketID) bool {
+	configuration := w.options.GetConfiguration()
+	for _, bucket := range configuration.Buckets {
+		if bucket.ID == id {
+			return false
+		}
+	}
+	return uint64(id) <= configuration.CatalogRevision
+}
+
+// convertLocalUploads makes the uploads of the first storage format replicate.
+func (w *worker) convertLocalUploads(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	uploads, err := w.Shard.ListLocalUploads(nil)
+	for index := 0; index < len(uploads) && err == nil; index++ {
+		upload := &uploads[index]
+		if err = w.abortIfAbandoned(ctx, upload); err == nil && w.Shard.HoldsEpoch() {
+			err = w.Commit(ctx, &shard.ConvertUpload{Key: upload.Key, ID: upload.ID, Time: w.options.Now().UnixMilli()})
+		}
+	}
+	return err
+}
+
+// removeObsoleteParts removes the parts of completed and aborted uploads.
+func (w *worker) removeObsoleteParts(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	stable, err := w.options.GetStableVersion(w.ID)
+	for from := new(object.Key); from != nil && err == nil; {
+		command := shard.RemoveParts{Stable: stable}
+		err = w.options.Scheduler.RunSlice(ctx, func() (err error) {
+			command.Parts, from, err = w.Shard.ListObsoleteParts(*from, stable)
+			return err
+		})
+		if err == nil && len(command.Parts) > 0 {
+			err = w.Commit(ctx, &command)
 		}
 	}
 	return err

@@ -212,14 +212,6 @@ func (n *Node) startDataPath() error {
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, IsDiskFull: n.log.IsFull})
 	n.stopLater(server.Close)
 
-	n.maintenance.Store(maintenance.Start(maintenance.Options{
-		Host:             n.host,
-		GetConfiguration: n.control.GetConfiguration,
-		Now:              n.options.Now,
-		Logger:           n.options.Logger,
-	}))
-	n.stopLater(n.maintenance.Load().Close)
-
 	service := replication.Start(replication.Options{
 		Transport:        n.transport,
 		Router:           router,
@@ -231,6 +223,16 @@ func (n *Node) startDataPath() error {
 	})
 	n.replication.Store(service)
 	n.stopLater(service.Close)
+
+	n.maintenance.Store(maintenance.Start(maintenance.Options{
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		GetStableVersion: service.GetStableVersion,
+		Scheduler:        n.scheduler,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
+	}))
+	n.stopLater(n.maintenance.Load().Close)
 
 	n.gateway = gateway.New(gateway.Options{
 		Node:                n.options.ID,

@@ -57,7 +57,6 @@ func (w *worker) Run(ctx context.Context) {
 	for _, task := range []maintenance.Task{
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeats},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
-		{Description: "collect tombstones", Interval: tombstoneInterval, Run: w.collectTombstones},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

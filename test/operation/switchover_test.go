@@ -18,9 +18,8 @@ func TestSwitchoverFailsNoRequest(t *testing.T) {
 
 // testSwitchover switches to b and back under load on endpoint, which follows the primary.
 func testSwitchover(t *testing.T, cluster *testcluster.Cluster, endpoint string) {
-	// A multipart upload belongs to the cluster on which it began.
 	kinds := []history.Kind{
-		history.Put, history.PutWithMetadata, history.Copy, history.Delete, history.BatchDelete,
+		history.Put, history.PutWithMetadata, history.MultipartPut, history.Copy, history.Delete, history.BatchDelete,
 		history.PutTags, history.PutACL, history.ReplaceHeaders, history.Get, history.Head, history.GetTags,
 	}
 	driver := cluster.NewDriverFor(map[topology.Site][]string{a: {endpoint}, b: {endpoint}}, a)

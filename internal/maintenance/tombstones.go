@@ -1,0 +1,54 @@
+package maintenance
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	tombstoneInterval = time.Second
+	sweepInterval     = time.Second
+)
+
+// collectTombstones removes the tombstones that no offer can contradict any more.
+func (w *worker) collectTombstones(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	stable, err := w.options.GetStableVersion(w.ID)
+	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
+		return err
+	}
+	for {
+		if found, err := w.Shard.HasCollectableTombstones(stable); err != nil || !found {
+			return err
+		}
+		if err := w.Commit(ctx, &shard.CollectTombstones{Stable: stable}); err != nil {
+			return err
+		}
+	}
+}
+
+// sweepPrefixes merges the prefix tombstones into the records under them, in one pass in key order.
+func (w *worker) sweepPrefixes(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	for from := (object.Key{}); ; {
+		var command shard.SweepPrefixes
+		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
+			command.Steps, err = w.Shard.PlanSweep(from)
+			return err
+		})
+		if err != nil || len(command.Steps) == 0 {
+			return err
+		}
+		if command.Stable, err = w.options.GetStableVersion(w.ID); err != nil {
+			return err
+		}
+		if err := w.Commit(ctx, &command); err != nil {
+			return err
+		}
+		from = command.Steps[len(command.Steps)-1].Prefix
+	}
+}

@@ -117,3 +117,10 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on node {{ $labels.node }} still cannot vote."
           action: Check that epochstore_snapshot_imported_bytes_total rises on the node.
+
+      - alert: EpochstoreCertificateExpiring
+        expr: epochstore_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of node {{ $labels.node }} expires within 21 days."
+          action: Run epochstore certificates renew, or renew it with its own authority, and copy the files to the node.

@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/deploy"
 )
 
 func newInitCommand() *cobra.Command {
@@ -15,9 +17,11 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --hosts FILE --dir DIRECTORY",
 		Short: "Generate the configuration, credentials and certificates of a deployment",
-		Long: `Generate the configuration, credentials and certificates of a deployment.
+		Long: `Generate the configuration, credentials and certificates of a deployment,
+with its HAProxy configuration and systemd units.
 
-Each line of the host list is SITE HOST[:PORT] [FAILURE_DOMAIN], where SITE is a, b or witness.
+Each line of the host list is SITE HOST[:PORT] [FAILURE_DOMAIN] [listen=HOST[:PORT]], where SITE is
+a, b or witness, and listen is the local address if it differs from the one that others dial.
 A node serves S3 on PORT (default 9000), its peers on PORT+1 and the console on PORT+2.
 Each cluster needs three failure domains; by default each host is its own.`,
 		Args: cobra.NoArgs,
@@ -32,11 +36,14 @@ Each cluster needs three failure domains; by default each host is its own.`,
 			if err != nil {
 				return err
 			}
+			directory := filepath.Dir(file.Path)
+			if err := deploy.WriteFiles(file, directory); err != nil {
+				return fmt.Errorf("%w; correct %s and run epochstore generate", err, file.Path)
+			}
 			for _, node := range file.Nodes {
 				fmt.Fprintf(command.OutOrStdout(), "%-9s %s in %s\n", node.Name, node.PeerAddress, node.FailureDomain)
 			}
-			command.Printf("Wrote %s and %s.\nCopy the file, ca.crt, and NAME.crt and NAME.key to each node.\n",
-				file.Path, file.GetCertificateDirectory())
+			command.Printf("Wrote the deployment to %s.\ndocs/deployment.md lists the files that each host needs.\n", directory)
 			return nil
 		},
 	}
@@ -46,7 +53,9 @@ Each cluster needs three failure domains; by default each host is its own.`,
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default: twice the nodes of a cluster)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data `directory` on the nodes (default /var/lib/epochstore)")
 	flags.StringVar(&options.Region, "region", "", "S3 region (default us-east-1)")
-	flags.StringVar(&options.Domain, "domain", "", "DNS name of the S3 endpoint, for virtual-host addressing and HTTPS")
-	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over HTTPS, with a certificate from the deployment's authority")
+	flags.StringVar(&options.Domain, "domain", "", "DNS name of the load balancer, for virtual-host addressing and HTTPS")
+	flags.BoolVar(&options.HTTPS, "https", true, "serve S3 over HTTPS, with a certificate from the deployment's authority")
+	flags.StringVar(&options.LoadBalancerAddress, "load-balancer-address", "", "`address` on which HAProxy listens (default :443, or :80 with --https=false)")
+	flags.StringVar(&options.AccessLogDirectory, "access-log-dir", "", "`directory` on the nodes for a log of every S3 request (default none)")
 	return command
 }

@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newDevCommand())
 
 	// Deployment.
-	root.AddCommand(newInitCommand(), newServerCommand(), newWitnessCommand())
+	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand())
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand())

@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"slices"
-	"time"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,9 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-// shutdownTimeout bounds the wait for requests in progress after SIGTERM.
-const shutdownTimeout = 30 * time.Second
 
 func newServerCommand() *cobra.Command {
 	return newProcessCommand("server", "Run a node of cluster a or b", "", topology.Clusters[:]...)
@@ -52,6 +50,8 @@ func newProcessCommand(name, description, defaultNode string, sites ...topology.
 // runNode runs a node until ctx ends or it is removed, and then shuts it down gracefully.
 // A fatal error ends the process.
 func runNode(ctx context.Context, options node.Options) error {
+	// A closed terminal or log pipe must not stop a node, and nothing needs a signal to be reloaded.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
 	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
@@ -74,7 +74,7 @@ func runNode(ctx context.Context, options node.Options) error {
 		return err
 	}
 	<-ctx.Done()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), node.ShutdownTimeout)
 	defer cancel()
 	return running.Shutdown(ctx)
 }

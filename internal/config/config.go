@@ -50,6 +50,11 @@ type S3 struct {
 	Domain          string `toml:"domain" comment:"Enables virtual-host addressing: BUCKET.domain."`
 	CertificateFile string `toml:"certificate_file" comment:"With key_file, enables HTTPS."`
 	KeyFile         string `toml:"key_file"`
+	// LoadBalancerAddress is the [HOST]:PORT on which the generated HAProxy configuration listens.
+	LoadBalancerAddress string `toml:"load_balancer_address,omitempty"`
+	// AccessLogDirectory enables a record of who requested what. It is off by default, because it takes
+	// about 300 bytes of disk a request. Set it for audits, and rotate the files (journal/deployment-files.md).
+	AccessLogDirectory string `toml:"access_log_directory,omitempty"`
 }
 
 // Console configures the web console and the metrics on each admin_address.
@@ -64,6 +69,8 @@ type Node struct {
 	PeerAddress   string          `toml:"peer_address"`
 	S3Address     string          `toml:"s3_address,omitempty"`
 	AdminAddress  string          `toml:"admin_address"`
+	// Listen is the HOST[:PORT] to listen on, if it differs from the addresses that others dial.
+	Listen string `toml:"listen,omitempty"`
 	// Added marks a node that was not a member at the first start of the deployment.
 	Added bool `toml:"added,omitempty"`
 	// Predecessor names the node whose addresses this one takes over.
@@ -133,6 +140,14 @@ func (f *File) GetS3Scheme() string {
 // GetDataDirectory returns the absolute path of the data directory of node id.
 func (f *File) GetDataDirectory(id topology.NodeID) string {
 	return filepath.Join(f.resolvePath(f.DataDirectory), id.String())
+}
+
+// GetAccessLogDirectory returns the absolute path of the directory of the access log of node id, or "" if it has none.
+func (f *File) GetAccessLogDirectory(id topology.NodeID) string {
+	if f.S3.AccessLogDirectory == "" || id.GetSite() == topology.Witness {
+		return ""
+	}
+	return filepath.Join(f.resolvePath(f.S3.AccessLogDirectory), id.String())
 }
 
 // GetCertificateDirectory returns the absolute path of certificate_directory.

@@ -20,10 +20,7 @@ import (
 // FileName is the name of the file that Create writes.
 const FileName = "epochstore.toml"
 
-const (
-	shardsPerNode = 2
-	s3Identity    = "s3"
-)
+const shardsPerNode = 2
 
 // CreateOptions describes a new deployment. Directory and Nodes are required.
 type CreateOptions struct {
@@ -37,6 +34,9 @@ type CreateOptions struct {
 	HTTPS         bool // Serve S3 with a certificate from the deployment's authority.
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
+
+	LoadBalancerAddress string
+	AccessLogDirectory  string
 }
 
 // Create writes the configuration, credentials and certificates of a new deployment.
@@ -58,10 +58,12 @@ func Create(options CreateOptions) (*File, error) {
 	file.Console.Password = rand.Text()
 	file.S3.Region = cmp.Or(options.Region, file.S3.Region)
 	file.S3.Domain = options.Domain
+	file.S3.LoadBalancerAddress = options.LoadBalancerAddress
+	file.S3.AccessLogDirectory = options.AccessLogDirectory
 	file.Nodes = options.Nodes
 	file.AutomaticFailover = !options.ManualFailover
 	if options.HTTPS {
-		file.S3.CertificateFile, file.S3.KeyFile = pki.GetPaths(file.CertificateDirectory, s3Identity)
+		file.S3.CertificateFile, file.S3.KeyFile = pki.GetPaths(file.CertificateDirectory, S3Identity)
 	}
 	if err := file.Validate(); err != nil {
 		return nil, err
@@ -85,39 +87,6 @@ func chooseShardCount(nodes []Node) int {
 	return shardsPerNode * max(nodeCounts[topology.ClusterA], nodeCounts[topology.ClusterB], 1)
 }
 
-func (f *File) createCertificates() error {
-	directory := f.GetCertificateDirectory()
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	authority, err := pki.NewAuthority(f.DeploymentID)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(authority.Save(directory), authority.SaveIdentity(directory, pki.Operator))
-	for _, node := range f.Nodes {
-		err = errors.Join(err, authority.SaveIdentity(directory, node.Name.String(), node.getAdminHost()))
-	}
-	if f.S3.CertificateFile != "" {
-		err = errors.Join(err, authority.SaveServer(directory, s3Identity, f.listS3Hosts()))
-	}
-	return err
-}
-
-// listS3Hosts returns the names under which clients may reach an S3 endpoint.
-func (f *File) listS3Hosts() []string {
-	var hosts []string
-	if f.S3.Domain != "" {
-		hosts = append(hosts, f.S3.Domain, "*."+f.S3.Domain)
-	}
-	for _, node := range f.Nodes {
-		if host, _, err := net.SplitHostPort(node.S3Address); err == nil && !slices.Contains(hosts, host) {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
-}
-
 // AddNode issues a certificate for node, which joins a running deployment, and saves the file with
 // the node appended. The certificate directory must hold the key of the authority.
 func (f *File) AddNode(node Node) error {
@@ -127,12 +96,17 @@ func (f *File) AddNode(node Node) error {
 	if err := updated.Validate(); err != nil {
 		return err
 	}
-	authority, err := pki.LoadAuthority(f.GetCertificateDirectory())
+	authority, err := f.loadAuthority()
 	if err != nil {
-		return fmt.Errorf("certificate_directory: %w", err)
+		return err
 	}
 	if err := authority.SaveIdentity(f.GetCertificateDirectory(), node.Name.String(), node.getAdminHost()); err != nil {
 		return err
+	}
+	if !slices.Equal(updated.listS3Hosts(), f.listS3Hosts()) {
+		if err := updated.reissueS3Certificate(authority); err != nil {
+			return err
+		}
 	}
 	if err := updated.Save(); err != nil {
 		return err

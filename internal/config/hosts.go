@@ -40,8 +40,9 @@ func NewNode(id topology.NodeID, host string, port int, failureDomain string) No
 	return node
 }
 
-// LoadHosts reads a host list. Each line is "SITE HOST[:PORT] [FAILURE_DOMAIN]", separated by white
-// space, commas or semicolons, and "#" starts a comment. Nodes are numbered in the order of their lines.
+// LoadHosts reads a host list. Each line is "SITE HOST[:PORT] [FAILURE_DOMAIN] [listen=HOST[:PORT]]",
+// separated by white space, commas or semicolons, and "#" starts a comment.
+// Nodes are numbered in the order of their lines.
 func LoadHosts(path string) ([]Node, error) {
 	text, err := readText(path)
 	if err != nil {
@@ -69,23 +70,41 @@ func LoadHosts(path string) ([]Node, error) {
 }
 
 func parseHost(fields []string, nodeCounts map[topology.Site]int) (Node, error) {
+	listen, hasListen := strings.CutPrefix(fields[len(fields)-1], "listen=")
+	if hasListen {
+		fields = fields[:len(fields)-1]
+	}
 	if len(fields) < 2 || len(fields) > 3 {
-		return Node{}, fmt.Errorf("found %d fields, expected SITE HOST[:PORT] [FAILURE_DOMAIN]", len(fields))
+		return Node{}, fmt.Errorf("found %d fields, expected SITE HOST[:PORT] [FAILURE_DOMAIN] [listen=HOST[:PORT]]", len(fields))
 	}
 	site, err := topology.ParseSite(strings.ToLower(fields[0]))
 	if err != nil {
 		return Node{}, err
 	}
-	host, port := strings.ToLower(fields[1]), DefaultPort
-	if !isHost(host) {
-		if !isHostPort(host) {
-			return Node{}, fmt.Errorf("%q is not HOST or HOST:PORT", fields[1])
-		}
-		var portText string
-		host, portText, _ = net.SplitHostPort(host)
-		port, _ = strconv.Atoi(portText)
+	host, port, err := parseHostPort(fields[1])
+	if err != nil {
+		return Node{}, err
 	}
 	// Case is ignored, so that "Rack1" and "rack1" cannot pass for two failure domains.
 	failureDomain := strings.ToLower(strings.Join(fields[2:], ""))
-	return NewNode(topology.NewNodeID(site, nodeCounts[site]), host, port, cmp.Or(failureDomain, host)), nil
+	node := NewNode(topology.NewNodeID(site, nodeCounts[site]), host, cmp.Or(port, DefaultPort), cmp.Or(failureDomain, host))
+	if hasListen {
+		node.Listen = listen
+		_, _, err = parseHostPort(listen)
+	}
+	return node, err
+}
+
+// parseHostPort parses HOST[:PORT]. It returns the host in lower case, and zero for a missing port.
+func parseHostPort(text string) (host string, port int, err error) {
+	host = strings.ToLower(text)
+	if isHost(host) {
+		return host, 0, nil
+	}
+	if !isHostPort(host) {
+		return "", 0, fmt.Errorf("%q is not HOST or HOST:PORT", text)
+	}
+	host, portText, _ := net.SplitHostPort(host)
+	port, err = strconv.Atoi(portText)
+	return host, port, err
 }

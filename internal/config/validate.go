@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -48,6 +49,8 @@ func (f *File) Validate() error {
 		return errors.New("s3.region is empty")
 	case (f.S3.CertificateFile == "") != (f.S3.KeyFile == ""):
 		return errors.New("s3.certificate_file and s3.key_file must be set together")
+	case f.S3.LoadBalancerAddress != "" && !isListenAddress(f.S3.LoadBalancerAddress):
+		return fmt.Errorf("s3.load_balancer_address is %q, expected host:port or :port", f.S3.LoadBalancerAddress)
 	}
 	if err := f.validateNodes(); err != nil {
 		return err
@@ -66,6 +69,8 @@ func (f *File) validateNodes() error {
 			return fmt.Errorf("node.name %s occurs twice", node.Name)
 		case node.FailureDomain == "":
 			return fmt.Errorf("failure_domain of node %s is missing", node.Name)
+		case node.Listen != "" && !isHost(node.Listen) && !isHostPort(node.Listen):
+			return fmt.Errorf("listen of node %s is %q, expected host or host:port", node.Name, node.Listen)
 		}
 		names[node.Name] = true
 		if f.HasSuccessor(node.Name) {
@@ -99,6 +104,10 @@ func isHostPort(address string) bool {
 	}
 	port, err := strconv.ParseUint(portText, 10, 16)
 	return err == nil && port != 0
+}
+
+func isListenAddress(address string) bool {
+	return isHostPort(address) || strings.HasPrefix(address, ":") && isHostPort("0.0.0.0"+address)
 }
 
 func validateSites(initialNodes []topology.Node) error {

@@ -16,15 +16,15 @@ func (n *Node) serveAdmin() error {
 	}
 	server := admin.NewServer(options)
 
-	listener, err := n.options.ListenClient(n.self.AdminAddress)
+	listener, err := n.options.ListenClient(n.self.GetListenAddresses().Admin)
 	if err != nil {
 		return fmt.Errorf("admin_address of node %s: %w", n.options.ID, err)
 	}
 	n.closeLater(console.Start(listener, console.Options{
-		Password:    n.options.Config.Console.Password,
-		GetStatus:   admin.NewClient(n.transport, n.control.GetConfiguration().Nodes).GetStatus,
-		Certificate: n.options.TLS.Certificates[0],
-		Logger:      n.options.Logger,
+		Password:  n.options.Config.Console.Password,
+		GetStatus: admin.NewClient(n.transport, n.control.GetConfiguration().Nodes).GetStatus,
+		TLS:       n.peerTLS.NewHTTPSConfig(),
+		Logger:    n.options.Logger,
 		Metrics: metrics.NewHandler(metrics.Sources{
 			Admin:       server,
 			Control:     n.control,
@@ -35,6 +35,8 @@ func (n *Node) serveAdmin() error {
 			Gateway:     n.gateway,
 			Replication: n.replication.Load(),
 			S3:          n.s3,
+
+			GetCertificateExpiries: n.getCertificateExpiries,
 		}),
 	}).Close)
 	return nil

@@ -2,7 +2,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
@@ -32,6 +32,8 @@ type Node struct {
 	options   Options
 	self      config.Node
 	directory string
+	peerTLS   *pki.Reloader
+	s3TLS     *pki.Reloader // Nil without HTTPS.
 
 	corruption *corruptionMonitor
 	scheduler  *scheduler.Scheduler
@@ -60,9 +62,7 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := options.applyDefaults(); err != nil {
-		return nil, err
-	}
+	options.applyDefaults()
 	n, err := startComponents(options, self)
 	if !needsQuarantine(err) {
 		return n, err
@@ -79,9 +79,9 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
+	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
+		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range append(steps, n.corruption.finishStart) {
 		if err := step(); err != nil {
@@ -138,11 +138,12 @@ func (n *Node) openRaftHost() error {
 		return fmt.Errorf("%s: %w", options.Config.Path, err)
 	}
 	n.transport, err = transport.New(transport.Options{
-		Self:   options.ID,
-		TLS:    options.TLS,
-		Listen: options.ListenPeer,
-		Dial:   options.DialPeer,
-		Logger: options.Logger,
+		Self:          options.ID,
+		TLS:           n.peerTLS.GetConfig(),
+		GetRenewedTLS: n.peerTLS.GetConfig,
+		Listen:        options.ListenPeer,
+		Dial:          options.DialPeer,
+		Logger:        options.Logger,
 	})
 	if err != nil {
 		return err
@@ -255,7 +256,7 @@ func (n *Node) joinPeers() error {
 		Now:          n.options.Now,
 		Logger:       n.options.Logger,
 	}).Close)
-	return n.transport.Listen(n.self.PeerAddress)
+	return n.transport.Listen(n.self.GetListenAddresses().Peer)
 }
 
 func (n *Node) getDiskUsage() control.DiskUsage {
@@ -264,42 +265,4 @@ func (n *Node) getDiskUsage() control.DiskUsage {
 		ReplicaBytes: log.SizeBytes + n.store.GetStatistics().IndexSizeBytes,
 		FreeBytes:    log.FreeBytes,
 	}
-}
-
-func (n *Node) serveS3() error {
-	file := n.options.Config
-	serverTLS, err := file.LoadS3TLS()
-	if err != nil {
-		return err
-	}
-	listener, err := n.options.ListenClient(n.self.S3Address)
-	if err != nil {
-		return fmt.Errorf("s3_address of node %s: %w", n.options.ID, err)
-	}
-	options := s3.Options{
-		Gateway:   n.gateway,
-		Control:   n.control,
-		Node:      n.options.ID,
-		Region:    file.S3.Region,
-		TLSConfig: serverTLS,
-		Now:       n.options.Now,
-		Logger:    n.options.Logger,
-	}
-	if file.S3.Domain != "" {
-		options.Domains = []string{file.S3.Domain}
-	}
-	n.s3 = s3.NewServer(options)
-	var serving sync.WaitGroup
-	serving.Go(func() {
-		if err := n.s3.Serve(listener); err != nil {
-			n.options.OnFatal(fmt.Errorf("serve S3 on %s: %w", n.self.S3Address, err))
-		}
-	})
-	n.stopLater(func() {
-		expired, cancel := context.WithCancel(context.Background())
-		cancel()
-		_ = n.s3.Shutdown(expired) // Reports only that it aborted requests.
-		serving.Wait()
-	})
-	return nil
 }

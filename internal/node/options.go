@@ -42,7 +42,7 @@ func (o *Options) getIdentity() identity {
 	return identity{diskFormatVersion, o.Config.DeploymentID, o.ID, o.Config.ShardCount}
 }
 
-func (o *Options) applyDefaults() (err error) {
+func (o *Options) applyDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
@@ -53,8 +53,4 @@ func (o *Options) applyDefaults() (err error) {
 	if o.Now == nil {
 		o.Now = time.Now
 	}
-	if o.TLS == nil {
-		o.TLS, err = o.Config.LoadTLS(o.ID.String())
-	}
-	return err
 }

@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// ShutdownTimeout is how long a process lets requests in progress finish after SIGTERM. It admits
+	// the largest upload, 5 GiB, at 6 MB/s. A stalled client times out much earlier.
+	ShutdownTimeout = 15 * time.Minute
 	// loadBalancerDelay is the time between failing the health check and closing idle connections. It
 	// lets a load balancer stop sending requests, which closing would cut off with an unknown outcome.
 	loadBalancerDelay = time.Second
@@ -24,7 +27,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	if n.s3 != nil {
 		n.finishRequests(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoffTimeout)
 	defer cancel()
 	if err := n.host.HandOffLeadership(ctx); err != nil {
 		n.options.Logger.Warn("no peer took over a leadership", "error", err)

@@ -155,8 +155,13 @@ func (r *request) finishResponse(err error) {
 	}
 	r.addCORSHeaders()
 	r.addCommonHeaders()
-	if !strings.HasPrefix(r.Path, healthPathPrefix) {
-		r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), time.Since(r.startedAt), r.body.size, r.getResponseSize())
+	if strings.HasPrefix(r.Path, healthPathPrefix) && r.HostBucket == "" {
+		return
+	}
+	latency := time.Since(r.startedAt)
+	r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), latency, r.body.size, r.getResponseSize())
+	if r.server.accessLog != nil {
+		r.logAccess(latency)
 	}
 }
 

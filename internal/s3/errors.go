@@ -85,6 +85,7 @@ func (r *request) describeError(err error) string {
 
 func (r *request) sendError(err error) {
 	protocolError := r.convertError(err)
+	r.errorCode = protocolError.Code
 	status := protocolError.Code.GetStatus()
 	r.http.SetStatusCode(status)
 	if status == fasthttp.StatusServiceUnavailable {

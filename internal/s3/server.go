@@ -21,6 +21,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/s3/accesslog"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/scheduler/congestion"
@@ -50,6 +51,8 @@ type Options struct {
 	Domains []string
 	// TLSConfig enables HTTPS.
 	TLSConfig *tls.Config
+	// AccessLog, if set, receives one line of JSON for each request.
+	AccessLog *accesslog.Writer
 	// ClientTimeout bounds the time that a client may take to send its headers,
 	// and to send or receive each 64 KiB of a body. The default is 30 s.
 	ClientTimeout time.Duration
@@ -59,11 +62,12 @@ type Options struct {
 
 // Server is the S3 front end of one node.
 type Server struct {
-	options  Options
-	gateway  *gateway.Gateway
-	control  *control.Client
-	verifier *auth.Verifier
-	http     *fasthttp.Server
+	options   Options
+	gateway   *gateway.Gateway
+	control   *control.Client
+	verifier  *auth.Verifier
+	http      *fasthttp.Server
+	accessLog slog.Handler // Nil without Options.AccessLog.
 
 	// ctx ends when Shutdown stops waiting. Requests share it, because fasthttp
 	// cannot tell that a client has gone while its handler runs.
@@ -90,6 +94,9 @@ func NewServer(options Options) *Server {
 	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: congestion.NewThrottle(bulkTurnsPerThread)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
+	if options.AccessLog != nil {
+		s.accessLog = slog.NewJSONHandler(options.AccessLog, nil)
+	}
 	s.requests.New = func() any { return &request{server: s} }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = &fasthttp.Server{

@@ -20,6 +20,8 @@ var LatencyBounds = [...]time.Duration{
 type Statistics struct {
 	OpenConnections int
 	Operations      []OperationStatistics // Those that have been requested.
+
+	DroppedAccessLogLines uint64
 }
 
 // OperationStatistics counts the requests of one S3 operation.
@@ -76,6 +78,9 @@ func (c *operationCounters) recordRequest(status int, latency time.Duration, rec
 // GetStatistics returns the current counters.
 func (s *Server) GetStatistics() Statistics {
 	statistics := Statistics{OpenConnections: s.connections.countConnections()}
+	if s.options.AccessLog != nil {
+		statistics.DroppedAccessLogLines = s.options.AccessLog.CountDroppedLines()
+	}
 	for operation, counters := range s.counters {
 		entry := OperationStatistics{
 			Name:          operation.name,

@@ -1,8 +1,8 @@
 //go:build interop
 
 // Package interop runs S3 clients with their default settings through a
-// failover and a drain. aws, python3 with boto3, rclone, s3cmd, mc and restic
-// must be on PATH.
+// failover and a drain. aws, python3 with boto3, rclone, s3cmd, mc, restic, node
+// and haproxy must be on PATH, and the AWS SDK for JavaScript on NODE_PATH.
 package interop
 
 import (
@@ -26,6 +26,7 @@ type client struct {
 
 var clients = map[string]client{
 	"aws-cli": awsCLI, "boto3": boto3, "rclone": rclone, "s3cmd": s3cmd, "mc": mc, "restic": restic, "minio-go": minioGo,
+	"javascript": javaScriptSDK,
 }
 
 // Each tree is named after the state of the deployment when it is uploaded.
@@ -35,11 +36,17 @@ const (
 	promotedPrefix   = "promoted"
 )
 
-func TestClientsOverHTTP(t *testing.T)  { runClients(t, false) }
-func TestClientsOverHTTPS(t *testing.T) { runClients(t, true) }
+func TestClientsOverHTTP(t *testing.T)  { runClients(t, false, (*testcluster.Cluster).GetEndpoint) }
+func TestClientsOverHTTPS(t *testing.T) { runClients(t, true, (*testcluster.Cluster).GetEndpoint) }
+func TestClientsThroughHAProxy(t *testing.T) {
+	runClients(t, true, (*testcluster.Cluster).StartHAProxy)
+}
 
-func runClients(t *testing.T, usesHTTPS bool) {
+func runClients(t *testing.T, usesHTTPS bool, getEndpoint func(*testcluster.Cluster) string) {
+	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{HTTPS: usesHTTPS, ManualFailover: true})
+	endpoint := getEndpoint(cluster)
+	cluster.WaitUntilRoutedTo(endpoint, topology.ClusterA)
 	directory := t.TempDir()
 	prefixes := []string{replicatedPrefix, unshippedPrefix, promotedPrefix}
 	for _, prefix := range prefixes {
@@ -50,7 +57,7 @@ func runClients(t *testing.T, usesHTTPS bool) {
 			for name, client := range clients {
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()
-					work(newSession(t, cluster, directory, name), client)
+					work(newSession(t, cluster, endpoint, directory, name), client)
 				})
 			}
 		})

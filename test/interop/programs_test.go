@@ -75,6 +75,7 @@ var rclone = client{
 	deleteBucket: func(s *session) { s.runRclone("purge", s.getURL()) },
 	useFeatures: func(s *session) {
 		s.runRclone("copyto", s.getURL(promotedPrefix, smallFile), s.getURL("copy"))
+		s.runRclone("copyto", "--header-upload", "X-Amz-Meta-Title: a  b\u00a0c\td", s.getTreePath(promotedPrefix, smallFile), s.getURL("spaces"))
 		s.runRclone("touch", "--timestamp", "2020-02-03T04:05:06", s.getURL("copy"))
 		s.expectSubstring(s.runRclone("lsjson", s.getURL("copy")), "2020-02-0")
 		s.expectDownload(s.runRclone("link", "--expire", "1h", s.getURL("copy")))

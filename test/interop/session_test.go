@@ -42,8 +42,8 @@ type session struct {
 	endpoint      string
 }
 
-func newSession(t *testing.T, cluster *testcluster.Cluster, directory, name string) *session {
-	s := &session{t: t, cluster: cluster, treeDirectory: directory, home: filepath.Join(directory, name), bucket: "interop-" + name, endpoint: cluster.GetEndpoint()}
+func newSession(t *testing.T, cluster *testcluster.Cluster, endpoint, directory, name string) *session {
+	s := &session{t: t, cluster: cluster, treeDirectory: directory, home: filepath.Join(directory, name), bucket: "interop-" + name, endpoint: endpoint}
 	s.requireNoError(os.MkdirAll(s.home, 0o700))
 	return s
 }

@@ -35,9 +35,9 @@ type Options struct {
 	Password  string // If empty, every request is refused.
 	GetStatus func(context.Context) (*admin.Status, error)
 	Metrics   http.Handler
-	// Certificate serves HTTPS on every listener that is not bound to a loopback address.
-	Certificate tls.Certificate
-	Logger      *slog.Logger
+	// TLS serves HTTPS on every listener that is not bound to a loopback address.
+	TLS    *tls.Config
+	Logger *slog.Logger
 }
 
 // Server is the HTTP server of one node's admin_address.
@@ -49,7 +49,7 @@ type Server struct {
 // Start serves listener until Close.
 func Start(listener net.Listener, options Options) *Server {
 	if address, isTCP := listener.Addr().(*net.TCPAddr); !isTCP || !address.IP.IsLoopback() {
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{options.Certificate}, MinVersion: tls.VersionTLS12})
+		listener = tls.NewListener(listener, options.TLS)
 	}
 	s := &Server{done: make(chan struct{}), server: &http.Server{
 		Handler:           newHandler(options),

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,7 +23,7 @@ func TestAddressOffLoopbackServesOnlyHTTPS(t *testing.T) {
 	}
 	tlsConfig := network.NewOptions(a0).TLS
 	server := console.Start(listener, console.Options{
-		Password: password, Metrics: http.NotFoundHandler(), Certificate: tlsConfig.Certificates[0], Logger: slog.New(slog.DiscardHandler),
+		Password: password, Metrics: http.NotFoundHandler(), TLS: &tls.Config{Certificates: tlsConfig.Certificates}, Logger: slog.New(slog.DiscardHandler),
 	})
 	defer server.Close()
 

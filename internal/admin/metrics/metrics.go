@@ -5,6 +5,7 @@ package metrics
 import (
 	"maps"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -29,6 +30,8 @@ type Sources struct {
 	Log       *segmentlog.Log
 	Store     *rowstore.Store
 	Transport *transport.Transport
+
+	GetCertificateExpiries func() map[string]time.Time
 
 	// The remaining components are nil on a witness.
 	Gateway     *gateway.Gateway
@@ -61,6 +64,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	collectLog(out, c.sources.Log.GetStatistics())
 	collectStore(out, c.sources.Store.GetStatistics())
 	collectTransport(out, c.sources.Transport.GetStatistics())
+	for name, expiry := range c.sources.GetCertificateExpiries() {
+		out.withLabel("certificate", name).addGauge("certificate_expiry_timestamp_seconds", "When a certificate in use expires.", float64(expiry.Unix()))
+	}
 	if c.sources.S3 != nil {
 		collectS3(out, c.sources.S3.GetStatistics())
 		collectGateway(out, c.sources.Gateway.GetStatistics())

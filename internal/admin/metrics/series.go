@@ -91,6 +91,7 @@ func collectTransport(out output, statistics transport.Statistics) {
 
 func collectS3(out output, statistics s3.Statistics) {
 	out.addGauge("s3_connections", "Open client connections.", float64(statistics.OpenConnections))
+	out.addCounter("access_log_dropped_lines_total", "Access log lines lost to a slow or failing disk.", statistics.DroppedAccessLogLines)
 	for _, operation := range statistics.Operations {
 		out := out.withLabel("operation", operation.Name)
 		for result, count := range map[string]uint64{

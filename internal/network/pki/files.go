@@ -93,8 +93,9 @@ func savePair(directory, name string, certificate tls.Certificate) error {
 		return err
 	}
 	certificatePath, keyPath := GetPaths(directory, name)
-	return errors.Join(
-		os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Leaf.Raw}), 0o600),
-		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600),
-	)
+	return errors.Join(writePEM(certificatePath, "CERTIFICATE", certificate.Leaf.Raw), writePEM(keyPath, "PRIVATE KEY", key))
+}
+
+func writePEM(path, blockType string, content []byte) error {
+	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
 }

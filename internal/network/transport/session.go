@@ -30,7 +30,11 @@ type session struct {
 	peer   topology.NodeID
 }
 
-func newTLSConfig(base *tls.Config) *tls.Config {
+func (t *Transport) newTLSConfig() *tls.Config {
+	base := t.options.TLS
+	if t.options.GetRenewedTLS != nil {
+		base = t.options.GetRenewedTLS()
+	}
 	config := base.Clone()
 	config.MinVersion = tls.VersionTLS13
 	config.NextProtos = []string{protocolName}
@@ -83,7 +87,7 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 	if err != nil {
 		return nil, err
 	}
-	config := t.tlsConfig.Clone()
+	config := t.newTLSConfig()
 	config.ServerName = node.ID.String()
 	s := &session{socket: newSocket(c, raw)}
 	s.tls = tls.Client(s.socket, config)
@@ -125,7 +129,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 
 func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 	s := &session{socket: newSocket(c, raw)}
-	s.tls = tls.Server(s.socket, t.tlsConfig)
+	s.tls = tls.Server(s.socket, t.newTLSConfig())
 	timeout := time.AfterFunc(acceptHandshakeTimeout, c.cancel)
 	defer timeout.Stop()
 	if err := s.handshake(c.context); err != nil {

@@ -73,7 +73,10 @@ type Options struct {
 	Nodes []topology.Node
 	// TLS needs Certificates and RootCAs. The transport clones it and sets the
 	// protocol version, client authentication and server names.
-	TLS    *tls.Config
+	TLS *tls.Config
+	// GetRenewedTLS, if set, returns the configuration that replaces TLS in each handshake.
+	GetRenewedTLS func() *tls.Config
+
 	Listen ListenFunc   // Defaults to ListenTCP.
 	Dial   DialFunc     // Defaults to DialTCP.
 	Logger *slog.Logger // Defaults to discarding.
@@ -84,13 +87,12 @@ type Options struct {
 // Every method that takes parts sends their concatenation and copies them
 // before it returns, so the caller may reuse the buffers.
 type Transport struct {
-	options   Options
-	tlsConfig *tls.Config
-	context   context.Context // Canceled by Close.
-	cancel    context.CancelFunc
-	counters  counters
-	buffers   bufferPool
-	local     callTable // Calls to Options.Self.
+	options  Options
+	context  context.Context // Canceled by Close.
+	cancel   context.CancelFunc
+	counters counters
+	buffers  bufferPool
+	local    callTable // Calls to Options.Self.
 
 	unsentReplyBytes atomic.Int64 // The sum over all connections.
 
@@ -119,7 +121,7 @@ func New(options Options) (*Transport, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{options: options, tlsConfig: newTLSConfig(options.TLS), connections: map[*connection]struct{}{}}
+	t := &Transport{options: options, connections: map[*connection]struct{}{}}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[topology.NodeID]*peer{})
 	t.handlers.Store(&map[Method]registration{})

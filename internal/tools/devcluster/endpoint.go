@@ -67,6 +67,10 @@ func (e *endpoint) close() error {
 }
 
 func (e *endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Header.Get("Content-Length") == "0" && request.Header.Get("Expect") != "" {
+		// net/http omits this for an empty body, after which botocore can misread its next response.
+		writer.WriteHeader(http.StatusContinue)
+	}
 	body, err := newRetryableBody(request)
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "IncompleteBody", "The request body ended early.")
@@ -116,6 +120,10 @@ func (e *endpoint) rewriteRequest(request *http.Request, target *backend, body *
 	outbound.Body = body.open()
 	if _, found := outbound.Header["User-Agent"]; !found {
 		outbound.Header.Set("User-Agent", "")
+	}
+	if request.ContentLength == 0 && request.Header.Get("Content-Length") == "" && request.Method == http.MethodPut {
+		// net/http would declare an empty body, which replaces the object. The node must see that there is no length.
+		outbound.Body, outbound.ContentLength, outbound.TransferEncoding = io.NopCloser(http.NoBody), -1, []string{"identity"}
 	}
 	if body.stream != nil {
 		// A refusal then arrives before any of the body is consumed.

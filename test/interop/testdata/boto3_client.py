@@ -34,8 +34,9 @@ def list_keys(prefix=""):
     return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
 
 
-def create_bucket():
-    client.create_bucket(Bucket=bucket)
+def create_bucket(acl=None):
+    for _ in range(2):
+        client.create_bucket(Bucket=bucket, **({"ACL": acl} if acl else {}))
 
 
 def delete_bucket():
@@ -74,6 +75,33 @@ def use_objects():
     expect_error("NoSuchKey", client.get_object, Key=key)
 
 
+def use_unusual_headers():
+    disposition = "inline; filename=9.41\u202fAM.png"
+    client.put_object(Bucket=bucket, Key="headers", Body=b"content", ContentDisposition=disposition)
+    head = client.head_object(Bucket=bucket, Key="headers")
+    expect_equal(head["ContentDisposition"].encode("latin-1").decode(), disposition)
+    client.put_object(Bucket=bucket, Key="headers", Body=b"content", Metadata={f"m{index}": "v" for index in range(300)})
+
+    def add_headers(request, **_):
+        request.headers["Cookie"] = "a=b;c=d"
+        request.headers["Date"] = ""  # botocore then signs a Date that ends in -0000, and no x-amz-date.
+
+    client.meta.events.register("before-sign.s3", add_headers)
+    client.delete_object(Bucket=bucket, Key="headers")
+    client.meta.events.unregister("before-sign.s3", add_headers)
+
+
+def reuse_connection():
+    def put_without_retry(body):
+        response = client.put_object(Bucket=bucket, Key="reused", Body=body)
+        expect_equal((response["ResponseMetadata"]["RetryAttempts"], read_object("reused")), (0, body))
+
+    put_without_retry(b"")
+    for size in (0, 10, 200_000, 2_000_000):
+        expect_error("InvalidTag", client.put_object, Key="refused", Body=bytes(size), Tagging="=1")
+        put_without_retry(b"content")
+
+
 def use_multipart_upload():
     upload = {"Bucket": bucket, "Key": "parts"}
     upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
@@ -106,6 +134,8 @@ def use_presigned_requests():
 
 def use_features():
     use_objects()
+    use_unusual_headers()
+    reuse_connection()
     use_multipart_upload()
     use_presigned_requests()
     rules = [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]

@@ -16,7 +16,23 @@ func (i *injection) forceFailover() {
 	if i.recordError(i.waitUntilReplicated(i.ctx)); i.err != nil {
 		return
 	}
-	primary := i.buildBacklog()
+	i.forceFailoverFrom(i.buildBacklog())
+}
+
+// forceFailoverPastUnknownEpochs returns the role to an isolated cluster that never learned of its loss.
+func (i *injection) forceFailoverPastUnknownEpochs() {
+	if i.recordError(i.waitUntilReplicated(i.ctx)); i.err != nil {
+		return
+	}
+	isolated := i.findPrimary()
+	i.logEvent("isolate %s", isolated)
+	i.cluster.IsolateCluster(isolated)
+	i.runUntilSuccess("failover", "--to", isolated.GetPeer().String())
+	i.sleepBetween(time.Second, 2*time.Second)
+	i.forceFailoverFrom(isolated.GetPeer())
+}
+
+func (i *injection) forceFailoverFrom(primary topology.Site) {
 	i.killSite(primary)
 	i.kill(i.listMembers(topology.Witness)...)
 	i.runUntilSuccess("failover", "--to", primary.GetPeer().String(), "--force", "--confirm-stopped", primary.String())

@@ -60,6 +60,7 @@ func ListFaults() []Fault {
 		{"rebuild", "destroy the drained standby and rebuild it from the primary", allButClocks, (*injection).rebuildStandby},
 		{"pause-primary", "SIGSTOP the primary, fail over and resume it", nodeProcesses | epochCommands, (*injection).pausePrimary},
 		{"late-commit", "let the old primary commit writes after a failover", nodeProcesses | network | epochCommands, (*injection).commitLate},
+		{"skipped-epochs", "force a failover to a cluster that missed the latest epoch", allButClocks, (*injection).forceFailoverPastUnknownEpochs},
 	}
 }
 

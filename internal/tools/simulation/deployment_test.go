@@ -63,6 +63,7 @@ type layout struct {
 	hasAutomaticFailover               bool
 	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
+	diskSeed                           uint64        // Fixes the disks' latencies, and what they keep in a crash.
 }
 
 func drawLayout(random *rand.Rand) layout {
@@ -116,6 +117,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	}
 	for _, member := range d.config.Nodes {
 		m := &machine{deployment: d, id: member.Name, tls: issueCertificate(member.Name.String()), disk: vfs.NewCrashableMem()}
+		m.crashRandom, m.latencyRandom = rand.New(rand.NewPCG(shape.diskSeed, uint64(m.id))), rand.New(rand.NewPCG(^shape.diskSeed, uint64(m.id)))
 		m.diskLatency.Store(int64(defaultDiskLatency))
 		d.machines = append(d.machines, m)
 	}

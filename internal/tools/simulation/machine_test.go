@@ -35,6 +35,17 @@ type machine struct {
 
 	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
 	clockOffset atomic.Int64
+
+	// Each has its own stream, so that the number of file operations does not change what a crash keeps.
+	crashRandom   *rand.Rand
+	latencyRandom *rand.Rand
+	latencyMutex  sync.Mutex // Guards latencyRandom.
+}
+
+func (m *machine) drawDiskLatency() time.Duration {
+	m.latencyMutex.Lock()
+	defer m.latencyMutex.Unlock()
+	return drawDuration(m.latencyRandom, 0, time.Duration(m.diskLatency.Load()))
 }
 
 // process is one run of a node. From the instant at which it crashes, nothing
@@ -98,7 +109,7 @@ func (p *process) crash(keptPercent int) {
 	p.crashOnce.Do(func() {
 		close(p.crashed)
 		p.machine.deployment.logEvent("crash %s, keeping %d%% of unsynced writes", p.machine.id, keptPercent)
-		p.survivedDisk = p.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+		p.survivedDisk = p.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: p.machine.crashRandom})
 	})
 }
 
@@ -138,7 +149,7 @@ func isDelayed(operation errorfs.Op) bool {
 func (p *process) interceptFileOperation(operation errorfs.Op) error {
 	if isDelayed(operation) {
 		select {
-		case <-time.After(rand.N(1 + time.Duration(p.machine.diskLatency.Load()))):
+		case <-time.After(p.machine.drawDiskLatency()):
 		case <-p.crashed:
 		}
 	}

@@ -16,8 +16,8 @@ import (
 const faultDuration = 20 * time.Second
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeededFaults")
-	seedCount = flag.Uint64("seed-count", 6, "the number of seeds of TestSeededFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the seeded tests")
+	seedCount = flag.Uint64("seed-count", 6, "the number of seeds of TestSeededFaults; the other seeded tests run a third as many")
 )
 
 func TestMain(m *testing.M) {
@@ -35,11 +35,11 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// TestSeededFaults runs clients through overlapping faults and checks their
-// history. A seed fixes the layout and each track's draws, but not the order in
-// which goroutines run at one instant.
-func TestSeededFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+// runSeeds runs scenario for count seeds. A seed fixes the layout, the faults, the requests and the
+// disks' behavior, but not the nodes' own random numbers, nor the order in which goroutines run at one instant.
+func runSeeds(t *testing.T, count uint64, scenario func(t *testing.T, shape layout, random *rand.Rand)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			// A sync.Pool keeps its node reachable for two collections. At their usual pace, the heap would grow with every seed.
@@ -47,16 +47,31 @@ func TestSeededFaults(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				shape := drawLayout(random)
-				d := startDeployment(t, shape)
-				driver := d.newDriver(drawBodySize)
-				stopClients := startClients(driver, random)
-				injectFaults(d, shape, random, faultDuration)
-				time.Sleep(2 * time.Second)
-				stopClients()
-				report := d.checkHistory(driver)
-				t.Logf("%d operations, %d acknowledged writes, %d of unknown outcome, in %v",
-					report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, driver.GetHistory().GetTime().Round(time.Second))
+				shape.diskSeed = seed
+				scenario(t, shape, random)
 			})
 		})
 	}
+}
+
+// runFaults runs clients through overlapping faults and checks their history.
+func runFaults(t *testing.T, shape layout, random *rand.Rand) {
+	d := startDeployment(t, shape)
+	driver := d.newDriver(drawBodySize)
+	stopClients := startClients(driver, random)
+	injectFaults(d, shape, random, faultDuration)
+	time.Sleep(2 * time.Second)
+	stopClients()
+	report := d.checkHistory(driver)
+	t.Logf("%d operations, %d acknowledged writes, %d of unknown outcome, in %v",
+		report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, driver.GetHistory().GetTime().Round(time.Second))
+}
+
+func TestSeededFaults(t *testing.T) { runSeeds(t, *seedCount, runFaults) }
+
+func TestSeededFaultsOnALongLink(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/3), func(t *testing.T, shape layout, random *rand.Rand) {
+		shape.linkDelay = drawDuration(random, 50*time.Millisecond, 150*time.Millisecond)
+		runFaults(t, shape, random)
+	})
 }

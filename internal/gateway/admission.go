@@ -27,8 +27,10 @@ const (
 	// cannot starve those of another.
 	smallUploadBudget = 32 << 20
 	largeUploadBudget = 128 << 20 // One buffer for each upload.
-	downloadBudget    = 128 << 20 // One chunk or inline body for each download.
-	pipelineBudget    = 64 << 20  // Further chunks, which only make a transfer faster.
+	downloadBudget    = 128 << 20 // Inline bodies.
+	streamBudget      = 128 << 20 // One buffer for each download of a larger body.
+	readAheadBudget   = 128 << 20 // Chunks that only make such a download faster.
+	pipelineBudget    = 64 << 20  // Further chunks, which only make an upload faster.
 	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
 
 	// memoryTimeout is how long a request waits for its first buffer.
@@ -58,6 +60,7 @@ type admission struct {
 	uploadTimedOutAt atomic.Pointer[time.Time]
 
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
+	streams, readAhead                               *semaphore.Weighted
 	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
 	sends                                            *sendQueue
 
@@ -70,6 +73,8 @@ func newAdmission() *admission {
 		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
 		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
 		downloads:     semaphore.NewWeighted(downloadBudget),
+		streams:       semaphore.NewWeighted(streamBudget),
+		readAhead:     semaphore.NewWeighted(readAheadBudget),
 		pipelines:     semaphore.NewWeighted(pipelineBudget),
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
@@ -160,12 +165,13 @@ func (a *admission) waitForLargeBuffer(ctx context.Context, size int64) error {
 	return err
 }
 
-// tryAllocateChunk returns a further buffer of object.ChunkSize bytes, or nil if the budget is spent.
-func (a *admission) tryAllocateChunk() *buffer {
-	if !a.pipelines.TryAcquire(object.ChunkSize) {
+// tryAllocateBuffer returns a buffer for size bytes, or nil if budget is spent.
+func (a *admission) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buffer {
+	class := findSizeClass(size)
+	if !budget.TryAcquire(minBufferSize << class) {
 		return nil
 	}
-	return a.getPooledBuffer(findSizeClass(object.ChunkSize), a.pipelines)
+	return a.getPooledBuffer(class, budget)
 }
 
 func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
@@ -178,7 +184,9 @@ func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buff
 }
 
 func (a *admission) freeBuffer(freed *buffer) {
-	freed.budget.Release(int64(len(freed.data)))
+	if freed.budget != nil {
+		freed.budget.Release(int64(len(freed.data)))
+	}
 	a.recycleBuffer(freed)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -38,6 +39,7 @@ type Options struct {
 	Node    topology.NodeID
 	Control Control
 	Router  *shardrpc.Router
+	Packs   *packstore.Store
 	Server  *shardrpc.Server // Supplies bodies from this node's replicas; nil if it has none.
 	Now     func() time.Time // The wall clock, for Last-Modified.
 	// ObserveWriteLatency, if not nil, receives the shard round trip of each small write.
@@ -57,6 +59,7 @@ type Gateway struct {
 	site       topology.Site
 	control    Control
 	router     *shardrpc.Router
+	packs      *packstore.Store
 	server     *shardrpc.Server
 	now        func() time.Time
 	shardCount int
@@ -76,6 +79,7 @@ func New(options Options) *Gateway {
 		site:       options.Node.GetSite(),
 		control:    options.Control,
 		router:     options.Router,
+		packs:      options.Packs,
 		server:     options.Server,
 		now:        options.Now,
 		shardCount: options.Control.GetConfiguration().ShardCount,

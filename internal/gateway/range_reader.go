@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"time"
 
@@ -10,12 +9,18 @@ import (
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
-// leaderReadInterval is how often a reader takes a chunk from the leader although
-// a local replica has it. The leader keeps a replaced blob only while it sees reads.
-const leaderReadInterval = time.Second
+const (
+	// leaderReadInterval is how often a reader asks the leader for a chunk although a local
+	// replica knows it. The leader keeps a replaced blob only while it sees reads.
+	leaderReadInterval = time.Second
+	// streamBufferSize is the memory that a stream owns. It is small, so that many slow clients fit.
+	streamBufferSize = 64 << 10
+	// maxReadAheadChunks is the number of chunks that one stream overlaps.
+	maxReadAheadChunks = 6
+)
 
-// rangeReader reads a range of a body that is stored as blobs. It owns memory
-// for one chunk, and reads further ahead only while the budget has room.
+// rangeReader reads a range of a body that is stored as blobs. It fetches whole chunks ahead while
+// its client keeps up and the read-ahead budget has room, and otherwise pieces of streamBufferSize.
 type rangeReader struct {
 	gateway *Gateway
 	ctx     context.Context //nolint:containedctx // io.Reader has no parameter for it.
@@ -29,26 +34,27 @@ type rangeReader struct {
 	offset    int64         // Of that byte in parts[0].
 	remaining int64         // Bytes not yet requested.
 
-	fetches    []chan fetchedChunk // In flight, in order.
-	extraCount int                 // Chunks reserved in the pipeline budget.
-	unread     []byte
-	buffer     *buffer // Holds unread if it came from a local replica.
-	err        error
+	window  int      // The number of fetches to overlap.
+	fetches []*fetch // In order. The first is being consumed if unread is not nil.
+	unread  []byte
+	err     error
 }
 
-type fetchedChunk struct {
-	data   []byte
+// fetch is the read of a range of one chunk.
+type fetch struct {
 	buffer *buffer
+	done   chan struct{} // Closed once data or err is set.
+	data   []byte
 	err    error
 }
 
-// openRangeReader waits for the first chunk, so that the likeliest failures are
+// openRangeReader waits for the first bytes, so that the likeliest failures are
 // known before the caller commits to a response.
 func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
-	if err := g.admission.reserveMemory(ctx, g.admission.downloads, object.ChunkSize, memoryTimeout); err != nil {
+	if err := g.admission.reserveMemory(ctx, g.admission.streams, streamBufferSize, memoryTimeout); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, lastLeaderRead: time.Now()}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2, lastLeaderRead: time.Now()}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fill(); err != nil {
 		_ = r.Close()
@@ -83,13 +89,19 @@ func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
 
 // Close implements io.Closer.
 func (r *rangeReader) Close() error {
-	if r.cancel != nil {
-		r.cancel()
-		r.gateway.admission.recycleBuffer(r.buffer)
-		r.gateway.admission.downloads.Release(object.ChunkSize)
-		r.gateway.admission.pipelines.Release(int64(r.extraCount) * object.ChunkSize)
-		*r = rangeReader{err: io.ErrClosedPipe}
+	if r.cancel == nil {
+		return nil
 	}
+	r.cancel()
+	admission := r.gateway.admission
+	for _, abandoned := range r.fetches {
+		go func() {
+			<-abandoned.done
+			admission.freeBuffer(abandoned.buffer)
+		}()
+	}
+	admission.streams.Release(streamBufferSize)
+	*r = rangeReader{err: io.ErrClosedPipe}
 	return nil
 }
 
@@ -98,62 +110,60 @@ func (r *rangeReader) fill() error {
 	if len(r.unread) > 0 || r.err != nil {
 		return r.err
 	}
-	r.gateway.admission.recycleBuffer(r.buffer)
-	r.buffer = nil
-	for r.remaining > 0 && len(r.fetches) < maxChunksInFlight {
-		if len(r.fetches) > r.extraCount {
-			if !r.gateway.admission.pipelines.TryAcquire(object.ChunkSize) {
-				break
-			}
-			r.extraCount++
-		}
-		r.startFetch()
+	if r.unread != nil {
+		r.gateway.admission.freeBuffer(r.fetches[0].buffer)
+		r.fetches, r.unread = r.fetches[1:], nil
 	}
+	r.startFetches()
 	if len(r.fetches) == 0 {
 		r.err = io.EOF
 		return r.err
 	}
-	fetched := <-r.fetches[0]
-	r.fetches, r.unread, r.buffer, r.err = r.fetches[1:], fetched.data, fetched.buffer, fetched.err
+	next := r.fetches[0]
+	select {
+	case <-r.fetches[len(r.fetches)-1].done: // The client is the slower side.
+		r.window = max(r.window-1, 2)
+	default:
+		r.window = min(r.window+1, maxReadAheadChunks)
+	}
+	<-next.done
+	r.unread, r.err = next.data, next.err
 	return r.err
 }
 
-func (r *rangeReader) startFetch() {
-	for r.offset >= r.parts[0].Size {
-		r.offset, r.parts = r.offset-r.parts[0].Size, r.parts[1:]
+func (r *rangeReader) startFetches() {
+	admission := r.gateway.admission
+	for r.remaining > 0 && len(r.fetches) < r.window {
+		for r.offset >= r.parts[0].Size {
+			r.offset, r.parts = r.offset-r.parts[0].Size, r.parts[1:]
+		}
+		length := min(object.ChunkSize-r.offset%object.ChunkSize, r.parts[0].Size-r.offset, r.remaining)
+		target := admission.tryAllocateBuffer(admission.readAhead, int(length))
+		if target == nil && len(r.fetches) > 0 {
+			return
+		}
+		if target == nil {
+			length = min(length, streamBufferSize)
+			target = admission.borrowBuffer(length)
+		}
+		r.startFetch(target, length)
 	}
-	request := shardrpc.ChunkRequest{Anchor: r.anchor, Blob: r.parts[0].Blob, Index: uint32(r.offset / object.ChunkSize)}
-	start := r.offset % object.ChunkSize
-	size := min(object.ChunkSize, r.parts[0].Size-(r.offset-start))
-	length := min(size-start, r.remaining)
-	r.offset, r.remaining = r.offset+length, r.remaining-length
+}
 
+func (r *rangeReader) startFetch(target *buffer, length int64) {
+	request := shardrpc.ChunkRequest{
+		Anchor: r.anchor, Blob: r.parts[0].Blob, Index: uint32(r.offset / object.ChunkSize),
+		Offset: uint32(r.offset % object.ChunkSize), Length: uint32(length),
+	}
+	r.offset, r.remaining = r.offset+length, r.remaining-length
 	triesLocalReplica := time.Since(r.lastLeaderRead) < leaderReadInterval
 	if !triesLocalReplica {
 		r.lastLeaderRead = time.Now()
 	}
-	result := make(chan fetchedChunk, 1)
-	r.fetches = append(r.fetches, result)
+	started := &fetch{buffer: target, done: make(chan struct{})}
+	r.fetches = append(r.fetches, started)
 	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
-		switch chunk := g.fetchChunk(ctx, address, request, triesLocalReplica); {
-		case chunk.err != nil:
-			result <- fetchedChunk{err: chunk.err}
-		case int64(len(chunk.data)) != size:
-			result <- fetchedChunk{err: fmt.Errorf("chunk %d of blob %x has %d bytes, expected %d", request.Index, request.Blob, len(chunk.data), size)}
-		default:
-			result <- fetchedChunk{data: chunk.data[start : start+length], buffer: chunk.buffer}
-		}
+		defer close(started.done)
+		started.data, started.err = g.readChunk(ctx, address, request, target.data, triesLocalReplica)
 	}(r.ctx, r.gateway, r.address)
-}
-
-func (g *Gateway) fetchChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest, triesLocalReplica bool) fetchedChunk {
-	if triesLocalReplica && g.server.HasLocalReplica(address.Shard) {
-		borrowed := g.admission.borrowBuffer(object.ChunkSize)
-		if data, found := g.server.ReadLocalChunk(address, request, borrowed.data); found {
-			return fetchedChunk{data: data, buffer: borrowed}
-		}
-		g.admission.recycleBuffer(borrowed)
-	}
-	data, err := g.readChunk(ctx, address, request)
-	return fetchedChunk{data: data, err: err}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,7 +19,7 @@ type Object struct {
 	gateway *Gateway
 	address shardrpc.Address
 	inline  []byte
-	buffer  *buffer // Holds inline if it came from a local replica.
+	buffer  *buffer // Holds inline unless it came with the leader's reply.
 }
 
 // GetSmallBody returns the whole body if it is small enough to be held outside
@@ -120,8 +121,41 @@ func (o *Object) readLocalBody(key object.Key) (found bool) {
 	return found
 }
 
-// readObject returns the record, with its inline body if that has at most maxBodySize bytes.
-func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (Object, error) {
+// readObject returns the record, with its inline body if that has at most maxBodySize bytes. Unless
+// maxBodySize is zero, it reads a packed body of any size, straight from the nodes of its fragments.
+func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (found Object, err error) {
+	var packed *pack.Address
+	for {
+		failed, readError := packed, err
+		if found, packed, err = g.locateObject(ctx, bucket, name, maxBodySize); packed == nil {
+			return found, err
+		}
+		if packed.IsSameAs(failed) {
+			return Object{}, readError
+		}
+		if err = found.readPackedBody(ctx, packed); err == nil {
+			return found, nil
+		}
+	}
+}
+
+func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err error) {
+	admission, size := o.gateway.admission, int64(packed.Length)
+	var target []byte
+	if size > maxSmallBody {
+		if err := admission.reserveMemory(ctx, admission.downloads, size, memoryTimeout); err != nil {
+			return err
+		}
+		defer admission.downloads.Release(size)
+		o.buffer = admission.borrowBuffer(size)
+		target = o.buffer.data
+	}
+	o.inline, err = packed.Read(ctx, o.gateway.packs, target)
+	return convertError(err)
+}
+
+// locateObject is readObject that returns the address of a packed body in place of its bytes.
+func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (Object, *pack.Address, error) {
 	var address shardrpc.Address
 	var reply shardrpc.ObjectReply
 	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
@@ -131,16 +165,16 @@ func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, ma
 		return reply.Revision, err
 	})
 	if err != nil {
-		return Object{}, err
+		return Object{}, nil, err
 	}
 	if reply.Record == nil || !reply.Record.IsVisible() {
-		return Object{}, ErrNoSuchKey
+		return Object{}, nil, ErrNoSuchKey
 	}
 	content := &reply.Record.Content
-	if content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
-		return Object{}, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
+	if reply.Packed == nil && content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
+		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
 	}
-	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body}, nil
+	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body}, reply.Packed, nil
 }
 
 // runRead admits one read of bucket and validates its result. read returns the

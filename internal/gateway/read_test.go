@@ -17,10 +17,13 @@ func TestStalledDownloadsAreBoundedAndStarveNoUpload(t *testing.T) {
 			return stored.OpenRange(h.ctx, 0, stored.Record.Content.Size)
 		}
 		var readers []io.ReadCloser
-		for range downloadBudget / object.ChunkSize / 2 {
-			readers = append(readers, requireValue(open("chunked")), requireValue(open("inline")))
+		for range streamBudget / streamBufferSize {
+			readers = append(readers, requireValue(open("chunked")))
 		}
 		h.requireError(getError(open("chunked")), ErrOverloaded)
+		for range downloadBudget / object.ChunkSize { // No number of streams takes the memory of photos.
+			readers = append(readers, requireValue(open("inline")))
+		}
 		h.requireError(getError(open("inline")), ErrOverloaded)
 
 		requireValue(h.putData("new", data, Condition{}))

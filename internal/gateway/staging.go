@@ -54,7 +54,7 @@ func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.Blo
 			break
 		}
 		if len(idle) == 0 && bufferCount < maxChunksInFlight {
-			current = g.admission.tryAllocateChunk()
+			current = g.admission.tryAllocateBuffer(g.admission.pipelines, object.ChunkSize)
 		}
 		if current != nil {
 			bufferCount++
@@ -89,18 +89,6 @@ func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob
 	return convertError(err)
 }
 
-func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest) (chunk []byte, err error) {
-	if err := g.admission.chunkFetches.Acquire(ctx, object.ChunkSize); err != nil {
-		return nil, newUnavailableError(err)
-	}
-	defer g.admission.chunkFetches.Release(object.ChunkSize)
-	err = retryWhileOverloaded(ctx, func() error {
-		chunk, _, err = g.router.ReadChunk(ctx, address, request)
-		return err
-	})
-	return chunk, convertError(err)
-}
-
 func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
 	start := time.Now()
 	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
@@ -126,7 +114,8 @@ func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedB
 			if err := ctx.Err(); err != nil {
 				return newUnavailableError(err)
 			}
-			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index})
+			length := uint32(min(body.size-int64(index)*object.ChunkSize, object.ChunkSize))
+			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index, Length: length}, nil, false)
 			if err != nil {
 				return err
 			}

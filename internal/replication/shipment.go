@@ -67,7 +67,7 @@ func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*o
 		return nil, 0, err
 	}
 	defer w.linkWindow.Release(size)
-	record, body, err := w.Shard.ReadObject(s.key, func(*object.Record) bool { return true })
+	record, body, err := w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
@@ -145,7 +145,7 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 }
 
 func (w *worker) shipChunk(ctx context.Context, chunk shard.StageChunk) error {
-	data, crc, err := w.Shard.ReadChunk(chunk.Anchor, chunk.Blob, chunk.Index, nil)
+	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, nil)
 	if err != nil {
 		return err
 	}

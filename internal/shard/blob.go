@@ -1,11 +1,7 @@
 package shard
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:tuple DropBlobs
@@ -17,9 +13,6 @@ import (
 // unreferenced blobs that have been idle for a while, which lets a read of
 // replaced content finish.
 
-// ErrChunkDropped reports that a chunk's content was replaced and then dropped.
-var ErrChunkDropped = errors.New("chunk has been dropped")
-
 type blobState struct {
 	Anchor     object.BlobID
 	ChunkCount uint32
@@ -28,25 +21,6 @@ type blobState struct {
 	IsReleased bool // It has been referenced before.
 	// ExtraReferenceCount is the number of references to a referenced blob beyond the first.
 	ExtraReferenceCount uint32
-}
-
-func (c *StageChunk) apply(tx *transaction) (any, error) {
-	chunkKey, blobKey := makeChunkKey(c.Blob, c.Index), makeBlobKey(prefixUnreferencedBlob, c.Blob)
-	for _, rowKey := range [][]byte{chunkKey, makeBlobKey(prefixReferencedBlob, c.Blob)} {
-		if _, found, err := tx.batch.Get(rowKey); err != nil || found {
-			return nil, err
-		}
-	}
-	blob := blobState{Anchor: c.Anchor}
-	if _, err := getValue(tx.batch, blobKey, &blob); err != nil {
-		return nil, err
-	}
-	blob.ChunkCount++
-	blob.IndexLimit = max(blob.IndexLimit, c.Index+1)
-	blob.Size += int64(tx.bodies.Length)
-	tx.setValue(blobKey, &blob)
-	tx.batch.Set(chunkKey, nil, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
-	return nil, nil
 }
 
 // loadBlob returns the state of a blob, which is zero if it has no chunk.
@@ -142,37 +116,6 @@ func (d *DropBlobs) apply(tx *transaction) (any, error) {
 		tx.batch.Delete(blobKey)
 	}
 	return nil, nil
-}
-
-// ReadChunk returns a verified chunk, in buffer if it fits. anchor is the first
-// blob of the content being read; the read postpones the dropping of all its blobs.
-func (s *Shard) ReadChunk(anchor, blob object.BlobID, index uint32, buffer []byte) (chunk []byte, crc uint32, err error) {
-	s.readMutex.Lock()
-	if s.readAnchors == nil {
-		s.readAnchors = map[object.BlobID]struct{}{}
-	}
-	s.readAnchors[anchor] = struct{}{}
-	s.readMutex.Unlock()
-	return s.ReadStoredChunk(blob, index, buffer)
-}
-
-// ReadStoredChunk is ReadChunk without recording the read for ListUnreferencedBlobs.
-func (s *Shard) ReadStoredChunk(blob object.BlobID, index uint32, buffer []byte) (chunk []byte, crc uint32, err error) {
-	table, chunkKey := s.table.Load(), makeChunkKey(blob, index)
-	row, found, err := table.Get(chunkKey)
-	if found {
-		chunk, err = table.ReadBody(chunkKey, row.Body, buffer)
-	}
-	if errors.Is(err, rowstore.ErrBodyReplaced) || err == nil && !found {
-		err = fmt.Errorf("blob %x, index %d: %w", blob, index, ErrChunkDropped)
-	}
-	return chunk, row.Body.CRC, err
-}
-
-// HasChunk reports whether the shard stores a chunk.
-func (s *Shard) HasChunk(blob object.BlobID, index uint32) (bool, error) {
-	_, found, err := s.table.Load().Get(makeChunkKey(blob, index))
-	return found, err
 }
 
 // UnreferencedBlob describes a blob that DropBlobs would delete.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"runtime"
 
@@ -59,6 +60,7 @@ func (s *Shard) NewDirtyReader(from, to uint64) *DirtyReader {
 // Read returns up to maxCount further objects, and stops once their bodies reach
 // maxBodyBytes. It returns at least one, unless the range has ended.
 func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
+	ctx := context.TODO()
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
 			return nil, err
@@ -84,13 +86,13 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntr
 		dirty.Record = &records[count].Record
 		applyCoveringVersion(dirty.Record, row.covering)
 		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && needsBody(dirty.Entry, dirty.Record) {
-			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.Location.Length)
+			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
 		}
 	}
-	for index, body := range table.ReadBodies(bodies[:count]) {
+	for index, body := range r.shard.readBodies(ctx, bodies[:count]) {
 		dirty := &objects[index]
 		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
-			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(dirty.Entry.Key, func(record *object.Record) bool { return needsBody(dirty.Entry, record) })
+			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(ctx, dirty.Entry.Key, func(record *object.Record) bool { return needsBody(dirty.Entry, record) })
 		}
 	}
 	r.entries, r.rowKeys, r.rows = r.entries[count:], r.rowKeys[count:], r.rows[count:]

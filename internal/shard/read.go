@@ -1,39 +1,46 @@
 package shard
 
 import (
+	"context"
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 // GetRecord returns the record of key, which may be a tombstone, or nil if
 // there is none. A key under a prefix tombstone always has one.
 func (s *Shard) GetRecord(key object.Key) (*object.Record, error) {
-	record, _, err := s.ReadObject(key, func(*object.Record) bool { return false })
+	record, _, _, err := s.LocateObject(key, nil, func(*object.Record, bool) bool { return false })
 	return record, err
 }
 
 // ReadObject is GetRecord that also returns the verified inline body of a
 // visible record for which needsBody returns true. Record and body belong to
 // the same write.
-func (s *Shard) ReadObject(key object.Key, needsBody func(*object.Record) bool) (*object.Record, []byte, error) {
-	return s.ReadObjectInto(key, nil, needsBody)
+func (s *Shard) ReadObject(ctx context.Context, key object.Key, needsBody func(*object.Record) bool) (record *object.Record, body []byte, err error) {
+	body, err = pack.FetchBody(ctx, s.packReader, nil, func() (body []byte, address *pack.Address, err error) {
+		record, body, address, err = s.LocateObject(key, nil, func(record *object.Record, _ bool) bool { return needsBody(record) })
+		return body, address, err
+	})
+	return record, body, err
 }
 
-// ReadObjectInto is ReadObject that returns the body in buffer if its capacity suffices.
-func (s *Shard) ReadObjectInto(key object.Key, buffer []byte, needsBody func(*object.Record) bool) (*object.Record, []byte, error) {
-	table, row := s.table.Load(), new(recordRow)
+// LocateObject is ReadObject that returns the address of a packed body in place
+// of its bytes, and any other body in buffer if its capacity suffices.
+func (s *Shard) LocateObject(key object.Key, buffer []byte, needsBody func(record *object.Record, isPacked bool) bool) (*object.Record, []byte, *pack.Address, error) {
+	row := new(recordRow)
 	for {
 		if err := row.load(s.getView(), key); err != nil || row.Record.Content.Version == (object.Version{}) {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
-		if row.body == (rowstore.Body{}) || row.Record.Content.Deleted || !needsBody(&row.Record) {
-			return &row.Record, nil, nil
+		if row.body == (rowstore.Body{}) || row.Record.Content.Deleted || !needsBody(&row.Record, row.body.IsPacked()) {
+			return &row.Record, nil, nil, nil
 		}
-		body, err := table.ReadBody(row.rowKey, row.body, buffer)
+		body, address, err := s.locateBody(row.rowKey, row.body, buffer)
 		if !errors.Is(err, rowstore.ErrBodyReplaced) {
-			return &row.Record, body, err
+			return &row.Record, body, address, err
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -103,7 +104,7 @@ func makeInlineRecord(body string) *object.Record {
 
 func (r *testReplica) read(key object.Key) (*object.Record, []byte) {
 	r.t.Helper()
-	record, body, err := r.ReadObject(key, func(*object.Record) bool { return true })
+	record, body, err := r.ReadObject(context.Background(), key, func(*object.Record) bool { return true })
 	requireNoError(r.t, err)
 	return record, body
 }

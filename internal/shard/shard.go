@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -22,8 +23,9 @@ import (
 
 // Shard is one replica of a shard. It implements multiraft.StateMachine.
 type Shard struct {
-	cluster topology.Site
-	table   atomic.Pointer[rowstore.Table]
+	cluster    topology.Site
+	packReader pack.Reader
+	table      atomic.Pointer[rowstore.Table]
 
 	// Only Load, Apply and Publish, which never run concurrently, use these.
 	state    state
@@ -47,6 +49,12 @@ func New(cluster topology.Site) *Shard {
 	shard.buffers.dirtyPage.prefix, shard.buffers.tombstonePage.prefix = prefixDirty, prefixTombstone
 	shard.published.Store(new(newState()))
 	return shard
+}
+
+// WithPackReader lets a new replica read packed bodies, and returns it.
+func (s *Shard) WithPackReader(reader pack.Reader) *Shard {
+	s.packReader = reader
+	return s
 }
 
 // Load reads the state that the replica caches in memory from table.
@@ -83,6 +91,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		}
 	}
 	tx.saveSessions()
+	tx.savePackCounters()
 	tx.savePage(&s.buffers.dirtyPage)
 	tx.savePage(&s.buffers.tombstonePage)
 	tx.setValue(stateKey, &s.state)

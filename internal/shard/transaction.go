@@ -19,6 +19,7 @@ type transaction struct {
 	batch           *rowstore.Batch
 	bodies          segmentlog.Location // The current command's bodies.
 	changedSessions []topology.NodeID
+	packs           packCounters
 }
 
 // buffers are reused from one command to the next, because a batch copies what it is given.

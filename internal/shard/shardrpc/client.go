@@ -2,10 +2,8 @@ package shardrpc
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -13,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 // maxRequestLaneBody is the largest body that travels on transport.LaneRequest.
@@ -45,6 +44,15 @@ func (r *Router) StageChunk(ctx context.Context, address Address, command *shard
 	return err
 }
 
+// ProposePackCommand commits a command whose result is a PackResult. A full disk refuses it.
+func (r *Router) ProposePackCommand(ctx context.Context, address Address, command shard.Command) (result shard.PackResult, err error) {
+	reply, err := r.Call(ctx, address, transport.LaneRequest, methodProposeUpload, shard.EncodeCommand(command))
+	if len(reply) > 0 {
+		_, err = result.UnmarshalMsg(reply)
+	}
+	return result, err
+}
+
 // Propose commits an idempotent command that has no body and no result.
 func (r *Router) Propose(ctx context.Context, address Address, command shard.Command) error {
 	_, err := r.Call(ctx, address, transport.LaneRequest, methodPropose, shard.EncodeCommand(command))
@@ -64,16 +72,18 @@ func (r *Router) ReadUpload(ctx context.Context, address Address, request Upload
 	return reply, err
 }
 
-// ReadChunk returns a chunk and its CRC, which it has verified.
-func (r *Router) ReadChunk(ctx context.Context, address Address, request ChunkRequest) (chunk []byte, crc uint32, err error) {
-	reply, err := r.Call(ctx, address, transport.LaneBulk, methodReadChunk, EncodeMessage(&request))
+// LocateChunk returns a verified range of a chunk, or its address if it is packed.
+func (r *Router) LocateChunk(ctx context.Context, address Address, request ChunkRequest) ([]byte, *pack.Address, error) {
+	encoded, err := r.Call(ctx, address, transport.LaneBulk, methodReadChunk, EncodeMessage(&request))
 	if err != nil {
-		return nil, 0, convertReadError(err)
+		return nil, nil, convertReadError(err)
 	}
-	if len(reply) < crc32.Size || binary.BigEndian.Uint32(reply) != object.ComputeCRC(reply[crc32.Size:]) {
-		return nil, 0, fmt.Errorf("chunk %d of blob %x from %s does not match its CRC", request.Index, request.Blob, address)
+	var reply chunkReply
+	data, err := reply.UnmarshalMsg(encoded)
+	if err == nil && reply.CRC != object.ComputeCRC(data) {
+		err = fmt.Errorf("chunk %d of blob %x from %s does not match its CRC", request.Index, request.Blob, address)
 	}
-	return reply[crc32.Size:], binary.BigEndian.Uint32(reply), nil
+	return data, reply.Packed, err
 }
 
 // callRead decodes the reply into reply and returns the bytes that follow it.

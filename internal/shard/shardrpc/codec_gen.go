@@ -5,6 +5,7 @@ package shardrpc
 import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -12,8 +13,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Anchor")
@@ -25,6 +26,8 @@ func (z *ChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Index)
+	o = msgp.AppendUint32(o, z.Offset)
+	o = msgp.AppendUint32(o, z.Length)
 	return
 }
 
@@ -36,8 +39,8 @@ func (z *ChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Anchor.UnmarshalMsg(bts)
@@ -55,13 +58,23 @@ func (z *ChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
+	z.Offset, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offset")
+		return
+	}
+	z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Length")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChunkRequest) Msgsize() (s int) {
-	s = 1 + z.Anchor.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size
+	s = 1 + z.Anchor.Msgsize() + z.Blob.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -372,8 +385,8 @@ func (z *ListQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -381,6 +394,15 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Record.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
 			return
 		}
 	}
@@ -395,8 +417,8 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
@@ -420,6 +442,22 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Packed = nil
+	} else {
+		if z.Packed == nil {
+			z.Packed = new(pack.Address)
+		}
+		bts, err = z.Packed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -431,6 +469,11 @@ func (z *ObjectReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Record.Msgsize()
+	}
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
 	}
 	return
 }
@@ -590,6 +633,73 @@ func (z *UploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UploadRequest) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.ID.Msgsize() + msgp.Uint16Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *chunkReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.CRC)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *chunkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Packed = nil
+	} else {
+		if z.Packed == nil {
+			z.Packed = new(pack.Address)
+		}
+		bts, err = z.Packed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
+	z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CRC")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *chunkReply) Msgsize() (s int) {
+	s = 1
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 

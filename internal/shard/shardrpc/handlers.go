@@ -2,7 +2,6 @@ package shardrpc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -21,6 +20,8 @@ func (r Request) replyToProposal(result any, err error) {
 		r.ReplyError(err)
 	} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
 		r.replyToWrite(&writeResult)
+	} else if packResult, isPack := result.(shard.PackResult); isPack {
+		r.Reply(EncodeMessage(&packResult))
 	} else {
 		r.Reply()
 	}
@@ -45,11 +46,13 @@ func (s *Server) handleReadObject(request Request) error {
 	}
 	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
-	record, body, err := request.Shard.ReadObjectInto(input.Key, buffer[:], func(record *object.Record) bool { return record.Content.Size <= input.MaxBodySize })
+	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
+		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
+	})
 	if err != nil {
 		return err
 	}
-	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record})
+	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed})
 	if record == nil || !s.isForwarded(request.From) {
 		return request.replyWithBody(header, body)
 	}
@@ -66,11 +69,12 @@ func handleReadChunk(request Request) error {
 	}
 	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
-	chunk, crc, err := request.Shard.ReadChunk(input.Anchor, input.Blob, input.Index, buffer[:])
+	request.Shard.RecordBlobRead(input.Anchor)
+	data, packed, err := input.selectRange(request.Shard.LocateChunk(input.Blob, input.Index, buffer[:]))
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(binary.BigEndian.AppendUint32(nil, crc), chunk)
+	return request.replyWithBody(EncodeMessage(&chunkReply{Packed: packed, CRC: object.ComputeCRC(data)}), data)
 }
 
 func handleReadUpload(request Request) (err error) {

@@ -4,6 +4,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -17,10 +18,10 @@ func (s *Server) HasLocalReplica(id topology.ShardID) bool {
 }
 
 // ReadLocalBody reads the inline body of content into buffer. It reports false
-// if this node has no readable copy of that version.
+// if this node has no readable copy of that version in its log.
 func (s *Server) ReadLocalBody(address Address, key object.Key, content *object.Content, buffer []byte) (body []byte, found bool) {
 	found = s.readLocalShard(address, func(replica *shard.Shard) (err error) {
-		_, body, err = replica.ReadObjectInto(key, buffer, func(local *object.Record) bool {
+		_, body, _, err = replica.LocateObject(key, buffer, func(local *object.Record, _ bool) bool {
 			return local.Content.Version == content.Version && local.Content.InlineCRC == content.InlineCRC
 		})
 		return err
@@ -28,14 +29,21 @@ func (s *Server) ReadLocalBody(address Address, key object.Key, content *object.
 	return body, found && int64(len(body)) == content.Size
 }
 
-// ReadLocalChunk reads a chunk into buffer. It reports false if this node has no
-// readable copy. Unlike Router.ReadChunk, it does not delay the blob's collection.
-func (s *Server) ReadLocalChunk(address Address, request ChunkRequest, buffer []byte) (chunk []byte, found bool) {
-	found = s.readLocalShard(address, func(replica *shard.Shard) (err error) {
-		chunk, _, err = replica.ReadStoredChunk(request.Blob, request.Index, buffer)
+// LocateLocalChunk is Router.LocateChunk on this node's replica, except that it does not
+// delay the blob's collection. It reports false if this node does not know the chunk. s may be nil.
+func (s *Server) LocateLocalChunk(address Address, request ChunkRequest, buffer []byte) (data []byte, packed *pack.Address, found bool) {
+	found = s.HasLocalReplica(address.Shard) && s.readLocalShard(address, func(replica *shard.Shard) (err error) {
+		whole := buffer
+		if cap(buffer) < object.ChunkSize { // A chunk in the log is verified as a whole.
+			borrowed := chunkBuffers.Get().(*[object.ChunkSize]byte)
+			defer chunkBuffers.Put(borrowed)
+			defer func() { data = append(buffer[:0], data...) }()
+			whole = borrowed[:]
+		}
+		data, packed, err = request.selectRange(replica.LocateChunk(request.Blob, request.Index, whole))
 		return err
 	})
-	return chunk, found
+	return data, packed, found
 }
 
 // readLocalShard reports whether there is a local replica on which read succeeded.

@@ -3,10 +3,12 @@ package shardrpc
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -15,26 +17,52 @@ import (
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.UserID with:string
-//msgp:tuple objectRequest ObjectReply ChunkRequest UploadRequest UploadReply
+//msgp:tuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
 //msgp:tuple ListQuery ListPosition ListEntry listRequest listReply redirect
 
 type objectRequest struct {
 	Key         object.Key
-	MaxBodySize int64 // A larger inline body is left out of the reply.
+	MaxBodySize int64 // A larger inline body is left out of the reply. Zero also leaves out the address of a packed one.
 }
 
 // ObjectReply is the result of Router.ReadObject.
 type ObjectReply struct {
 	Revision uint64         // The highest catalog revision that the shard has seen.
 	Record   *object.Record // May be a tombstone; nil if the key has no record.
+	Packed   *pack.Address  // Replaces Body if that is packed.
 	Body     []byte         `msg:"-"` // The inline body, which follows the message.
 }
 
-// ChunkRequest names a chunk for Router.ReadChunk.
+// ChunkRequest names a range of a chunk for Router.LocateChunk.
 type ChunkRequest struct {
-	Anchor object.BlobID // The first blob of the content being read.
-	Blob   object.BlobID
-	Index  uint32
+	Anchor         object.BlobID // The first blob of the content being read.
+	Blob           object.BlobID
+	Index          uint32
+	Offset, Length uint32
+}
+
+// selectRange narrows the bytes or the address of a whole chunk to the requested range.
+func (r *ChunkRequest) selectRange(chunk []byte, packed *pack.Address, err error) ([]byte, *pack.Address, error) {
+	size, end := uint64(len(chunk)), uint64(r.Offset)+uint64(r.Length)
+	if packed != nil {
+		size = uint64(packed.Length)
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case end > size:
+		return nil, nil, fmt.Errorf("chunk %d of blob %x has %d bytes, expected at least %d", r.Index, r.Blob, size, end)
+	case packed != nil:
+		packed.Offset, packed.Length = r.Offset, r.Length
+		return nil, packed, nil
+	}
+	return chunk[r.Offset:end], nil, nil
+}
+
+// chunkReply is followed by the requested bytes, unless Packed is set.
+type chunkReply struct {
+	Packed *pack.Address
+	CRC    uint32 // Of those bytes.
 }
 
 // UploadRequest selects a multipart upload and a range of its parts.

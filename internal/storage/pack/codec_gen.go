@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Address) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Layout.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Layout")
@@ -27,6 +27,8 @@ func (z *Address) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Extent")
 		return
 	}
+	o = msgp.AppendUint32(o, z.Offset)
+	o = msgp.AppendUint32(o, z.Length)
 	return
 }
 
@@ -38,8 +40,8 @@ func (z *Address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Layout.UnmarshalMsg(bts)
@@ -52,13 +54,23 @@ func (z *Address) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Extent")
 		return
 	}
+	z.Offset, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Offset")
+		return
+	}
+	z.Length, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Length")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Address) Msgsize() (s int) {
-	s = 1 + z.Layout.Msgsize() + z.Extent.Msgsize()
+	s = 1 + z.Layout.Msgsize() + z.Extent.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

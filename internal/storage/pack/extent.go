@@ -40,17 +40,28 @@ type Reader interface {
 	Read(ctx context.Context, layout *Layout, offset int64, target []byte) error
 }
 
-// Address is all that any node needs to read one packed body.
+// Address is all that any node needs to read one packed body, or a range of it.
 type Address struct {
-	Layout Layout
-	Extent Extent
+	Layout         Layout
+	Extent         Extent
+	Offset, Length uint32 // Of the range within the body.
 }
 
-// Read returns the verified body, in buffer if its capacity suffices.
+// IsSameAs reports whether other, which may be nil, names the same bytes on the same fragments.
+func (a *Address) IsSameAs(other *Address) bool {
+	return other != nil && a.Extent == other.Extent && a.Layout.Revision == other.Layout.Revision
+}
+
+// Read returns the range, in buffer if its capacity suffices. The fragments' checksums
+// cover any range, and a whole body is also verified against its CRC.
 func (a *Address) Read(ctx context.Context, reader Reader, buffer []byte) ([]byte, error) {
-	data := slices.Grow(buffer[:0], int(a.Extent.Length))[:a.Extent.Length]
-	if err := reader.Read(ctx, &a.Layout, int64(a.Extent.Offset), data); err != nil {
+	data := slices.Grow(buffer[:0], int(a.Length))[:a.Length]
+	if err := reader.Read(ctx, &a.Layout, int64(a.Extent.Offset+a.Offset), data); err != nil {
 		return nil, err
+	}
+	if a.Length < a.Extent.Length {
+		a.Extent.Key.Decrypt(data, int64(a.Offset))
+		return data, nil
 	}
 	if err := a.Extent.decrypt(data); err != nil {
 		return nil, err
@@ -69,7 +80,7 @@ func FetchBody(ctx context.Context, reader Reader, buffer []byte, locate func() 
 		if err != nil || address == nil {
 			return body, err
 		}
-		if failed != nil && failed.Extent == address.Extent && failed.Layout.Revision == address.Layout.Revision {
+		if address.IsSameAs(failed) {
 			return nil, readError
 		}
 		if body, readError = address.Read(ctx, reader, buffer); readError == nil {

@@ -11,32 +11,32 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// accounts holds the sums of a cluster's shard accounts, by epoch.
-type accounts map[object.Epoch]shard.Account
+// countersByEpoch holds the sums of a cluster's shard countersByEpoch, by epoch.
+type countersByEpoch map[object.Epoch]shard.EpochCounters
 
-func sumAccounts(shards map[topology.ShardID]shardState) accounts {
-	sums := accounts{}
+func sumCounters(shards map[topology.ShardID]shardState) countersByEpoch {
+	sums := countersByEpoch{}
 	for _, state := range shards {
-		for _, account := range state.Status.Accounts {
-			sum := sums[account.Epoch]
-			sum.BacklogObjects += account.BacklogObjects
-			sum.BacklogBytes += account.BacklogBytes
-			sum.SettledObjects += account.SettledObjects
-			sum.SettledBytes += account.SettledBytes
-			sum.SupersededObjects += account.SupersededObjects
+		for _, counters := range state.Status.Counters {
+			sum := sums[counters.Epoch]
+			sum.BacklogObjects += counters.BacklogObjects
+			sum.BacklogBytes += counters.BacklogBytes
+			sum.SettledObjects += counters.SettledObjects
+			sum.SettledBytes += counters.SettledBytes
+			sum.SupersededObjects += counters.SupersededObjects
 			for index := range object.RegisterCount {
-				sum.Applied[index] += account.Applied[index]
-				sum.Superseded[index] += account.Superseded[index]
+				sum.Applied[index] += counters.Applied[index]
+				sum.Superseded[index] += counters.Superseded[index]
 			}
-			sums[account.Epoch] = sum
+			sums[counters.Epoch] = sum
 		}
 	}
 	return sums
 }
 
 type rateSample struct {
-	takenAt  time.Time
-	accounts accounts
+	takenAt         time.Time
+	countersByEpoch countersByEpoch
 }
 
 // fillBacklog sets the backlog fields of status, which stay unknown unless every shard has reported.
@@ -48,8 +48,8 @@ func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Sit
 	taken := recent[len(recent)-1]
 	shards := taken.shards[cluster]
 	oldestComplete := recent[slices.IndexFunc(recent, func(s *snapshot) bool { return len(s.shards[cluster]) == len(shards) })]
-	earlier := rateSample{takenAt: oldestComplete.takenAt, accounts: sumAccounts(oldestComplete.shards[cluster])}
-	current := rateSample{takenAt: taken.takenAt, accounts: sumAccounts(shards)}
+	earlier := rateSample{takenAt: oldestComplete.takenAt, countersByEpoch: sumCounters(oldestComplete.shards[cluster])}
+	current := rateSample{takenAt: taken.takenAt, countersByEpoch: sumCounters(shards)}
 
 	shipped := object.Epoch(math.MaxUint32).GetEndVersion()
 	age, ageByEpoch := 0.0, map[object.Epoch]float64{}
@@ -62,12 +62,12 @@ func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Sit
 	}
 	status.ShippedThroughEpoch = new(shipped.GetLastEndedEpoch())
 
-	epochs := slices.Sorted(maps.Keys(current.accounts))
+	epochs := slices.Sorted(maps.Keys(current.countersByEpoch))
 	status.Backlog = measureBacklog(earlier, current, epochs...)
 	status.BacklogAgeSeconds = &age
 	for _, epoch := range epochs {
-		if account := current.accounts[epoch]; account.BacklogObjects > 0 {
-			entry := EpochBacklog{Epoch: epoch, Backlog: measureBacklog(earlier, current, epoch), SettledObjects: account.SettledObjects}
+		if counters := current.countersByEpoch[epoch]; counters.BacklogObjects > 0 {
+			entry := EpochBacklog{Epoch: epoch, Backlog: measureBacklog(earlier, current, epoch), SettledObjects: counters.SettledObjects}
 			if age, found := ageByEpoch[epoch]; found {
 				entry.BacklogAgeSeconds = &age
 			}
@@ -80,7 +80,7 @@ func fillBacklog(status *ClusterStatus, recent []*snapshot, cluster topology.Sit
 func measureBacklog(earlier, current rateSample, epochs ...object.Epoch) Backlog {
 	var objects, bytes, settledObjects, settledBytes, shrunkObjects, shrunkBytes int64
 	for _, epoch := range epochs {
-		before, after := earlier.accounts[epoch], current.accounts[epoch]
+		before, after := earlier.countersByEpoch[epoch], current.countersByEpoch[epoch]
 		objects += after.BacklogObjects
 		bytes += after.BacklogBytes
 		settledObjects += max(0, after.SettledObjects-before.SettledObjects)

@@ -57,25 +57,25 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*Drain
 		return nil, err
 	}
 	for id, state := range taken.shards[owner] {
-		if kept := state.Status.Accounts; len(kept) >= shard.MaxAccounts && kept[0].Epoch > epoch {
+		if kept := state.Status.Counters; len(kept) >= shard.MaxCountedEpochs && kept[0].Epoch > epoch {
 			return nil, fmt.Errorf("shard %d no longer keeps the counts of epoch %d", id, epoch)
 		}
 	}
 
-	account := sumAccounts(taken.shards[owner])[epoch]
+	counters := sumCounters(taken.shards[owner])[epoch]
 	report := &DrainReport{
 		EpochRecord:       records[index],
 		Owner:             owner,
-		BacklogObjects:    account.BacklogObjects,
-		SettledObjects:    account.SettledObjects,
-		SettledBytes:      account.SettledBytes,
-		SupersededObjects: account.SupersededObjects,
+		BacklogObjects:    counters.BacklogObjects,
+		SettledObjects:    counters.SettledObjects,
+		SettledBytes:      counters.SettledBytes,
+		SupersededObjects: counters.SupersededObjects,
 		Applied:           map[string]int64{},
 		Superseded:        map[string]int64{},
 		SupersededKeys:    []SupersededKey{},
 	}
 	for index, name := range object.RegisterNames {
-		report.Applied[name], report.Superseded[name] = account.Applied[index], account.Superseded[index]
+		report.Applied[name], report.Superseded[name] = counters.Applied[index], counters.Superseded[index]
 	}
 	registersByKey, entryCount := map[object.Key]object.Registers{}, int64(0)
 	for id := range taken.shards[owner] {

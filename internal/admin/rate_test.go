@@ -11,23 +11,23 @@ import (
 
 func TestTimeLeftFollowsTheNetShrinkage(t *testing.T) {
 	start := time.Unix(0, 0)
-	earlier := rateSample{start, accounts{1: {BacklogObjects: 1000, BacklogBytes: 1000}}}
+	earlier := rateSample{start, countersByEpoch{1: {BacklogObjects: 1000, BacklogBytes: 1000}}}
 	for name, test := range map[string]struct {
-		account  shard.Account
+		counters shard.EpochCounters
 		expected float64 // Negative if unknown.
 	}{
-		"draining":         {shard.Account{BacklogObjects: 800, BacklogBytes: 800, SettledObjects: 200}, 8},
-		"bytes are slower": {shard.Account{BacklogObjects: 500, BacklogBytes: 900, SettledObjects: 500}, 18},
-		"new changes":      {shard.Account{BacklogObjects: 900, BacklogBytes: 900, SettledObjects: 600}, 18},
-		"growing":          {shard.Account{BacklogObjects: 1100, BacklogBytes: 1100, SettledObjects: 600}, -1},
-		"empty":            {shard.Account{SettledObjects: 1000}, 0},
+		"draining":         {shard.EpochCounters{BacklogObjects: 800, BacklogBytes: 800, SettledObjects: 200}, 8},
+		"bytes are slower": {shard.EpochCounters{BacklogObjects: 500, BacklogBytes: 900, SettledObjects: 500}, 18},
+		"new changes":      {shard.EpochCounters{BacklogObjects: 900, BacklogBytes: 900, SettledObjects: 600}, 18},
+		"growing":          {shard.EpochCounters{BacklogObjects: 1100, BacklogBytes: 1100, SettledObjects: 600}, -1},
+		"empty":            {shard.EpochCounters{SettledObjects: 1000}, 0},
 	} {
-		backlog := measureBacklog(earlier, rateSample{start.Add(2 * time.Second), accounts{1: test.account}}, 1)
+		backlog := measureBacklog(earlier, rateSample{start.Add(2 * time.Second), countersByEpoch{1: test.counters}}, 1)
 		secondsLeft := -1.0
 		if backlog.SecondsLeft != nil {
 			secondsLeft = *backlog.SecondsLeft
 		}
-		if expectedRate := float64(test.account.SettledObjects) / 2; secondsLeft != test.expected || *backlog.ObjectsPerSecond != expectedRate {
+		if expectedRate := float64(test.counters.SettledObjects) / 2; secondsLeft != test.expected || *backlog.ObjectsPerSecond != expectedRate {
 			t.Errorf("%s: %v s left at %v objects/s, expected %v s at %v", name, secondsLeft, *backlog.ObjectsPerSecond, test.expected, expectedRate)
 		}
 	}

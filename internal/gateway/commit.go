@@ -129,6 +129,8 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 		inline = body.inline
 	}
 
+	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
+	setAbsentKeyRule(write, lease)
 	sequencer := &g.sequencers[address.Shard]
 	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
 	sentAt := time.Now()
@@ -151,6 +153,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 		}
 		return WriteResult{}, ErrNotPrimary
 	}
-	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
-	return WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag}, convertStatus(reply.Status)
+	result := WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag, ModifiedAt: write.Time + reply.DateOffset}
+	if reply.Versions != nil {
+		result.Versions = *reply.Versions
+	}
+	return result, convertStatus(reply.Status)
 }

@@ -64,6 +64,9 @@ type Edit struct {
 	Headers   []object.Pair
 	Tags      []object.Pair
 	Grants    []object.Grant
+	// IsBound makes the edit apply only to the content that the object has when it
+	// commits, and not to newer content that drains in.
+	IsBound bool
 }
 
 // Lease describes the lease under which a write was decided.
@@ -78,9 +81,10 @@ type WriteResult struct {
 	// ErrNoSuchKey or ErrPreconditionFailed.
 	Lease      Lease
 	Version    object.Version
-	ETag       string          // Without quotation marks; set if the write replaced the headers.
-	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
-	ModifiedAt int64           // Unix milliseconds; set if the write replaced the headers.
+	ETag       string                               // Without quotation marks; set if the write replaced the headers.
+	Checksum   object.Checksum                      // Set by PutObject and CompleteUpload.
+	ModifiedAt int64                                // Unix milliseconds; set if the write replaced the headers.
+	Versions   object.Versions // Of the record after an edit.
 }
 
 // Deletion names one object of DeleteObjects.

@@ -30,7 +30,7 @@ func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, bod
 
 func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, record *object.Record, condition Condition, body *storedBody) (WriteResult, error) {
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
-	write.Record, record.Headers.ModifiedAt = record, write.Time
+	write.Record = record
 	result, err := g.commit(ctx, bucket, write, body)
 	if err == nil {
 		result.describeRecord(record)
@@ -38,17 +38,29 @@ func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, rec
 	return result, err
 }
 
-// EditObject replaces metadata of a visible object, or returns ErrNoSuchKey.
+// EditObject replaces metadata of a visible object, or returns ErrNoSuchKey. While an older epoch
+// is undrained, an unconditional edit of the tags or the ACL also succeeds on a key whose upload
+// could still arrive. An edit of the headers does not write an ACL whose grants it only restates.
 func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
 	write := g.newWrite(shard.OperationEdit, bucket, name, condition)
 	record := Metadata{Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
-	if edit.Registers.Has(object.HeadersRegister) {
-		record.Headers.ModifiedAt = write.Time
-	}
 	write.Record, write.Registers = &record, edit.Registers
-	result, err := g.commit(ctx, bucket, write, nil)
-	result.ModifiedAt = record.Headers.ModifiedAt
-	return result, err
+	if edit.Registers.Has(object.HeadersRegister) {
+		write.EditFlags |= shard.EditKeepsRestatedGrants
+	}
+	if edit.IsBound {
+		write.EditFlags |= shard.EditBound
+	}
+	return g.commit(ctx, bucket, write, nil)
+}
+
+// setAbsentKeyRule decides whether write may edit an absent key, under the lease with which it is sent.
+func setAbsentKeyRule(write *shard.Write, lease Lease) {
+	write.EditFlags &^= shard.EditAllowsAbsentKey
+	if lease.Undrained && write.Operation == shard.OperationEdit && write.EditFlags&shard.EditBound == 0 &&
+		write.Condition == nil && !write.Registers.Has(object.HeadersRegister) {
+		write.EditFlags |= shard.EditAllowsAbsentKey
+	}
 }
 
 // DeleteObject writes a tombstone, whether or not the object exists.
@@ -83,7 +95,7 @@ func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string
 		write.Condition.IfETag = condition.IfMatch
 	}
 	if condition.Observed != nil {
-		write.Condition.IfLatestVersion = condition.Observed.GetLatestVersion()
+		write.Condition.IfVersions = new(condition.Observed.GetVersions())
 	}
 	return write
 }
@@ -98,5 +110,5 @@ func (m Metadata) makeRecord() object.Record {
 }
 
 func (r *WriteResult) describeRecord(record *object.Record) {
-	r.ETag, r.Checksum, r.ModifiedAt = record.Content.GetETag(), record.Content.Checksum, record.Headers.ModifiedAt
+	r.ETag, r.Checksum = record.Content.GetETag(), record.Content.Checksum
 }

@@ -1159,3 +1159,64 @@ func (z Version) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(RegisterCount))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z[za0001].Epoch))
+		o = msgp.AppendUint64(o, z[za0001].Sequence)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Versions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != uint32(RegisterCount) {
+		err = msgp.ArrayError{Wanted: uint32(RegisterCount), Got: zb0001}
+		return
+	}
+	for za0001 := range z {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, za0001, "Epoch")
+				return
+			}
+			z[za0001].Epoch = Epoch(zb0003)
+		}
+		z[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, za0001, "Sequence")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Versions) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (RegisterCount * (16 + msgp.Uint32Size + msgp.Uint64Size))
+	return
+}

@@ -25,7 +25,7 @@ func (r *Record) AdvanceLastModified(previous *Record) {
 	case date != 0:
 		date = getNextSecond(date)
 	}
-	r.setMinModifiedAt(date)
+	r.setMinModifiedAt(min(date, now+MaxDateLead))
 }
 
 // MergeLastModified sets the date of r, which is Merge(local, remote). It is in a
@@ -40,13 +40,28 @@ func (r *Record) MergeLastModified(local, remote *Record) {
 		}
 		latest = max(latest, date)
 	}
+	if clock := max(local.Headers.ModifiedAt, remote.Headers.ModifiedAt); clock != 0 {
+		latest = min(latest, clock+MaxDateLead)
+	}
+	if r.Headers.Version == local.Headers.Version { // Only a new write can lower the date.
+		latest = max(latest, local.MinModifiedAt)
+	}
+	if r.Headers.Version == remote.Headers.Version {
+		latest = max(latest, remote.MinModifiedAt)
+	}
 	r.setMinModifiedAt(latest)
 }
 
 func (r *Record) setMinModifiedAt(date int64) {
 	if r.MinModifiedAt = 0; date > r.Headers.ModifiedAt {
-		r.MinModifiedAt = min(date, r.Headers.ModifiedAt+MaxDateLead)
+		r.MinModifiedAt = date
 	}
+}
+
+// IsDateAhead reports whether a write at now, in Unix milliseconds, needs r to get a later date than r has.
+func (r *Record) IsDateAhead(now int64) bool {
+	date := r.GetLastModified()
+	return date != 0 && now < getNextSecond(date) && date <= now+MaxDateLead
 }
 
 // getNextSecond returns the start of the second after date.

@@ -21,9 +21,12 @@ var RegisterNames = [RegisterCount]string{"content", "headers", "tags", "acl"}
 // Has reports whether the set contains any register of other.
 func (s Registers) Has(other Registers) bool { return s&other != 0 }
 
-// GetVersions returns the versions of content, headers, tags and ACL.
-func (r *Record) GetVersions() [RegisterCount]Version {
-	return [RegisterCount]Version{r.Content.Version, r.Headers.Version, r.Tags.Version, r.ACL.Version}
+// Versions holds the versions of content, headers, tags and ACL.
+type Versions [RegisterCount]Version
+
+// GetVersions returns the version of each register.
+func (r *Record) GetVersions() Versions {
+	return Versions{r.Content.Version, r.Headers.Version, r.Tags.Version, r.ACL.Version}
 }
 
 // GetLatestVersion returns the highest version of any register.

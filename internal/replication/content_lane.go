@@ -84,11 +84,7 @@ func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots c
 			return
 		}
 		for _, deferred := range entries {
-			settled := shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position}
-			if record != nil {
-				settled.Settlement = w.describeSettlement(&deferred.Entry, record, outcome)
-			}
-			w.settleDeferred(ctx, settled)
+			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: deferred.Entry.ComputeResult(record, outcome)})
 		}
 		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || acquire(ctx, slots) != nil {
 			return

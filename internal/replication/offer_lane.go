@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -142,7 +141,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 	epoch := w.Shard.GetEpoch()
 	objects, err := reader.Read(batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
-		return record.Content.Size <= maxAttachedBodySize && w.findChanges(entry, record).Has(object.ContentRegister)
+		return record.Content.Size <= maxAttachedBodySize && entry.FindChanges(record).Has(object.ContentRegister)
 	})
 	if err != nil {
 		return nil, err
@@ -156,7 +155,7 @@ func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		case record == nil:
 			batch.missing = append(batch.missing, entry)
-		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && w.findChanges(entry, record).Has(object.ContentRegister):
+		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && entry.FindChanges(record).Has(object.ContentRegister):
 			// Nothing supersedes content of the current epoch, so the answer is known.
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		default:
@@ -211,22 +210,22 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 		w.addDeferred(command, deferred)
 	}
 	for _, entry := range batch.missing {
-		command.Tally.Add(entry, shard.Settlement{})
+		command.AddResult(entry, nil, 0)
 	}
 	for index, entry := range batch.entries {
 		record := &batch.merge.Offers[index].Record
 		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
 			w.addDeferred(command, deferEntry(entry, record))
 		} else {
-			command.Tally.Add(entry, w.describeSettlement(entry, record, outcome))
+			command.AddResult(entry, record, outcome)
 		}
 	}
 }
 
 // addDeferred makes command defer an entry, or clear it if an earlier one stands for its changes.
 func (w *worker) addDeferred(command *shard.Acknowledge, deferred shard.DeferredEntry) {
-	if w.shipments.coalesceEntry(w.Shard, &deferred) {
-		command.Tally.Add(&deferred.Entry, shard.Settlement{})
+	if into := w.shipments.coalesceEntry(w.Shard, &deferred); into != 0 {
+		command.AddCoalesced(&deferred.Entry, into)
 	} else {
 		command.Deferred = append(command.Deferred, deferred)
 	}
@@ -238,32 +237,4 @@ func deferEntry(entry *shard.DirtyEntry, record *object.Record) shard.DeferredEn
 		return shard.DeferredEntry{Priority: shard.PriorityUrgent, Entry: *entry}
 	}
 	return shard.DeferredEntry{Priority: shard.PriorityNormal, Entry: *entry}
-}
-
-// findChanges returns the registers of record that entry stands for. The answer
-// selects bodies to attach and feeds the drain report; convergence never depends on it.
-func (w *worker) findChanges(entry *shard.DirtyEntry, record *object.Record) object.Registers {
-	if entry.Mark.Version == (object.Version{}) {
-		return object.AllRegisters
-	}
-	var changed object.Registers
-	for index, version := range record.GetVersions() {
-		if topology.GetOwner(version.Epoch) == w.cluster && !entry.Mark.Version.After(version) {
-			changed |= 1 << index
-		}
-	}
-	return changed
-}
-
-// describeSettlement says what became of the changes of entry, given the
-// peer's answer to the offer of record.
-func (w *worker) describeSettlement(entry *shard.DirtyEntry, record *object.Record, outcome shard.Outcome) shard.Settlement {
-	changed := w.findChanges(entry, record)
-	settlement := shard.Settlement{Applied: changed &^ outcome.GetSuperseded(), Superseded: changed & outcome.GetSuperseded()}
-	if changed == 0 {
-		// The peer's later writes arrived here first and replaced every change.
-		// Which registers had changed is no longer known.
-		settlement.Superseded = object.ContentRegister
-	}
-	return settlement
 }

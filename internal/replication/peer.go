@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -33,7 +34,25 @@ func (w *worker) callPeer(ctx context.Context, lane transport.Lane, method trans
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
-	return w.options.Router.Call(ctx, address, lane, method, append([][]byte{encoded}, payload...)...)
+	reply, err := w.options.Router.Call(ctx, address, lane, method, append([][]byte{encoded}, payload...)...)
+	if err != nil {
+		return nil, err
+	}
+	return w.logPeerEpoch(ctx, reply)
+}
+
+// logPeerEpoch logs the epoch that ends reply, and returns the rest. A shard that has not logged
+// the end of its own epoch would take a drain for steady replication, and keep no drain log.
+func (w *worker) logPeerEpoch(ctx context.Context, reply []byte) ([]byte, error) {
+	const epochSize = 4
+	length := len(reply) - epochSize
+	if length < 0 {
+		return nil, fmt.Errorf("the peer's reply of %d bytes has no epoch", len(reply))
+	}
+	if epoch := object.Epoch(binary.BigEndian.Uint32(reply[length:])); epoch > w.Shard.GetEpoch() {
+		return reply[:length], w.Commit(ctx, &shard.AdvanceEpoch{Epoch: epoch})
+	}
+	return reply[:length], nil
 }
 
 // sendOffers offers records to the peer and returns the outcome of each.

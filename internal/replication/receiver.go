@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -40,6 +41,7 @@ func (s *Service) handle(method transport.Method, handler requestHandler) {
 }
 
 // serveRequest checks the header of a request and passes its payload to handler.
+// It appends the receiver's epoch to the reply.
 func (w *worker) serveRequest(ctx context.Context, request []byte, handler requestHandler) ([]byte, error) {
 	var received header
 	payload, err := received.UnmarshalMsg(request)
@@ -58,7 +60,7 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 		// The reply may rest on entries that the next leader has not applied yet.
 		return nil, multiraft.ErrNotLeader
 	}
-	return reply, err
+	return binary.BigEndian.AppendUint32(reply, uint32(max(w.Shard.GetEpoch(), w.options.GetConfiguration().Epoch))), err
 }
 
 // isDiskFull reports whether the disk of this node, or of another live voter of the shard, is full.
@@ -90,17 +92,17 @@ func (w *worker) receiveOffers(ctx context.Context, payload []byte) ([]byte, err
 		offer.HasBody = offer.HasBody && !isDiskFull // Deletes and edits still merge.
 		// A complete offer from the current epoch almost always wins.
 		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
-			verdict, err := w.Shard.JudgeOffer(merge, offer)
+			effect, err := w.Shard.EvaluateOffer(merge, offer)
 			if err != nil {
 				return nil, err
 			}
-			if reply[index] = byte(verdict.Outcome); verdict.Changed == 0 {
-				if verdict.Outcome != shard.OutcomeNeedContent {
+			if reply[index] = byte(effect.Outcome); effect.Changed == 0 {
+				if effect.Outcome != shard.OutcomeNeedContent {
 					w.counters.offersSuperseded.Add(1)
 				}
 				continue
 			}
-			offer.HasBody = offer.HasBody && verdict.Changed.Has(object.ContentRegister)
+			offer.HasBody = offer.HasBody && effect.Changed.Has(object.ContentRegister)
 		}
 		if !offer.HasBody && len(bodies[index]) > 0 {
 			bodies[index], payload = nil, nil

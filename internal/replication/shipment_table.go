@@ -33,20 +33,20 @@ func newShipmentTable() *shipmentTable {
 	return &shipmentTable{seed: maphash.MakeSeed(), successors: map[object.Key][]shard.DeferredEntry{}}
 }
 
-// coalesceEntry reports whether an earlier deferred entry of replica will ship the changes of
-// deferred, because its shipment has yet to read the record. Otherwise the caller defers it.
-func (t *shipmentTable) coalesceEntry(replica *shard.Shard, deferred *shard.DeferredEntry) bool {
+// coalesceEntry returns the position of an earlier deferred entry of the same epoch that will ship the changes
+// of deferred, because its shipment has yet to read the record. If it returns zero, the caller defers it.
+func (t *shipmentTable) coalesceEntry(replica *shard.Shard, deferred *shard.DeferredEntry) uint64 {
 	key, priority := deferred.Entry.Key, deferred.Priority
-	hash := maphash.Comparable(t.seed, key) + uint64(priority)
+	hash := maphash.Comparable(t.seed, key) + uint64(deferred.Entry.GetEpoch())*shard.PriorityCount + uint64(priority)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	latest := &t.deferrals[hash%deferralCacheSize]
 	if latest.hash == hash && latest.position < deferred.Entry.Position && t.isWaitingLocked(key, priority, latest.position) &&
 		replica.HasDeferred(priority, latest.position, key) {
-		return true
+		return latest.position
 	}
 	*latest = deferral{hash: hash, position: deferred.Entry.Position}
-	return false
+	return 0
 }
 
 func (t *shipmentTable) isWaitingLocked(key object.Key, priority shard.Priority, position uint64) bool {

@@ -19,17 +19,19 @@ func getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
+	configuration := r.server.control.GetConfiguration()
 	record, err := r.readRecord(object.PermissionRead)
 	if err != nil {
 		return err
 	}
 	content, conditions := &record.Content, parseReadConditions(r.Headers, "if-")
+	r.discardAmbiguousDates(&conditions, record, content.GetETag(), configuration)
 	isModified, err := conditions.evaluateRecord(record, content.GetETag())
 	if err != nil {
 		return err
 	}
 	r.addLastModifiedHeader(record)
-	r.addVersionsHeader(record)
+	r.addVersionsHeader(record.GetVersions())
 	if !isModified {
 		r.http.SetStatusCode(fasthttp.StatusNotModified)
 		return nil

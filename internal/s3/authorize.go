@@ -77,23 +77,3 @@ func (r *request) readObject(bucket gateway.Bucket, key string) (*gateway.Object
 	}
 	return stored, nil
 }
-
-// authorizeEdit returns the condition under which the user may edit the
-// request's object. The bucket's owner needs none, which saves a read. Anyone
-// else edits only the record that permitted it.
-func (r *request) authorizeEdit(permission object.Permission) (gateway.Condition, error) {
-	if r.isBucketOwner() {
-		return gateway.Condition{}, nil
-	}
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
-		return gateway.Condition{}, err
-	}
-	record, err := r.readRecord(permission)
-	return gateway.Condition{Observed: record}, err
-}
-
-// editObject applies a metadata edit to the request's object.
-func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
-	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
-	return result, r.hideMissingKey(r.bucket, err)
-}

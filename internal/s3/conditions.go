@@ -11,6 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
+var errEmptyIfMatch = s3error.New(s3error.InvalidArgument, "If-Match is empty.")
+
 // readConditions holds the values of the four conditional headers of a read.
 type readConditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
@@ -40,7 +42,7 @@ func parseReadConditions(headers auth.Fields, prefix string) readConditions {
 // 13.2.2: a condition on the ETag overrides the one on the time, and a
 // malformed time is ignored.
 func (c *readConditions) evaluateRecord(record *object.Record, etag string) (isModified bool, err error) {
-	modifiedAt := record.Headers.ModifiedAt / 1000
+	modifiedAt := record.GetLastModified() / 1000
 	if c.ifMatch != "" {
 		if !containsETag(c.ifMatch, etag) {
 			return false, gateway.ErrPreconditionFailed
@@ -53,6 +55,19 @@ func (c *readConditions) evaluateRecord(record *object.Record, etag string) (isM
 	}
 	since, ok := parseSeconds(c.ifModifiedSince)
 	return !ok || modifiedAt > since, nil
+}
+
+// checkRecord is evaluateRecord for a write, which fails where a read would get 304.
+func (c *readConditions) checkRecord(record *object.Record) error {
+	if isModified, err := c.evaluateRecord(record, record.Content.GetETag()); err != nil || !isModified {
+		return gateway.ErrPreconditionFailed
+	}
+	return nil
+}
+
+// namesContent reports whether the conditions require more than that an object exists.
+func (c *readConditions) namesContent() bool {
+	return *c != readConditions{ifMatch: c.ifMatch} || c.ifMatch != "" && unquoteETag(c.ifMatch) != "*"
 }
 
 // parseSeconds converts an HTTP date to Unix seconds.
@@ -88,7 +103,7 @@ func parseWriteCondition(headers auth.Fields) (gateway.Condition, error) {
 	case conditions.ifModifiedSince != "" || conditions.ifUnmodifiedSince != "":
 		return condition, newNotImplementedError("A write with a condition on the modification time")
 	case condition.IfMatch == "" && headers.Has("if-match"):
-		return condition, s3error.New(s3error.InvalidArgument, "If-Match is empty.")
+		return condition, errEmptyIfMatch
 	}
 	return condition, nil
 }

@@ -18,6 +18,7 @@ var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of
 type copySource struct {
 	bucketName, key string
 	conditions      readConditions
+	hasVersionID    bool
 }
 
 // copyOptions holds the headers of CopyObject that describe the destination.
@@ -65,17 +66,15 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
+	edit.IsBound = source.hasVersionID || source.conditions.namesContent()
 	if options.replacesTags {
 		edit.Registers |= object.TagsRegister
 		edit.Tags = options.metadata.Tags
 	}
 	if !r.isBucketOwner() || source.conditions != (readConditions{}) || options.algorithm != nil {
-		if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
-			return gateway.WriteResult{}, err
-		}
-		record, err := r.readRecord(object.PermissionRead)
+		record, err := r.readForEdit(object.PermissionRead)
 		if err == nil {
-			err = source.checkConditions(record)
+			err = source.conditions.checkRecord(record)
 		}
 		if err != nil {
 			return gateway.WriteResult{}, err
@@ -192,14 +191,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if stored, err = r.readObject(bucket, source.key); err != nil {
 		return nil, false, err
 	}
-	return stored, r.hasObjectPermission(bucket, &stored.Record, tagPermission), source.checkConditions(&stored.Record)
-}
-
-func (s *copySource) checkConditions(record *object.Record) error {
-	if isModified, err := s.conditions.evaluateRecord(record, record.Content.GetETag()); err != nil || !isModified {
-		return gateway.ErrPreconditionFailed
-	}
-	return nil
+	return stored, r.hasObjectPermission(bucket, &stored.Record, tagPermission), source.conditions.checkRecord(&stored.Record)
 }
 
 func parseCopySource(headers auth.Fields) (copySource, error) {
@@ -209,7 +201,7 @@ func parseCopySource(headers auth.Fields) (copySource, error) {
 		versionID = nullVersionID
 	}
 	path, err := url.PathUnescape(rawPath)
-	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-")}
+	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-"), hasVersionID: hasVersionID}
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)

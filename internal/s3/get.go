@@ -8,6 +8,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
@@ -22,11 +23,12 @@ type selection struct {
 }
 
 func getObject(r *request) error {
+	configuration := r.server.control.GetConfiguration()
 	stored, err := r.readObject(r.bucket, r.key)
 	if err != nil {
 		return err
 	}
-	selected, err := r.selectContent(&stored.Record)
+	selected, err := r.selectContent(&stored.Record, configuration)
 	switch body, isSmall := stored.GetSmallBody(); {
 	case err != nil:
 		return err
@@ -45,11 +47,12 @@ func getObject(r *request) error {
 }
 
 func headObject(r *request) error {
+	configuration := r.server.control.GetConfiguration()
 	record, err := r.readRecord(object.PermissionRead)
 	if err != nil {
 		return err
 	}
-	selected, err := r.selectContent(record)
+	selected, err := r.selectContent(record, configuration)
 	if err != nil {
 		return err
 	}
@@ -59,13 +62,15 @@ func headObject(r *request) error {
 }
 
 // selectContent evaluates the conditions, the range and the part number of a read.
-func (r *request) selectContent(record *object.Record) (selected selection, err error) {
+// configuration is from before record was read.
+func (r *request) selectContent(record *object.Record, configuration *control.Configuration) (selected selection, err error) {
 	if err := r.validateOverrides(); err != nil {
 		return selected, err
 	}
 	content := &record.Content
 	selected.etag = content.GetETag()
 	conditions := parseReadConditions(r.Headers, "if-")
+	allowsRange := r.discardAmbiguousDates(&conditions, record, selected.etag, configuration)
 	if selected.isModified, err = conditions.evaluateRecord(record, selected.etag); !selected.isModified {
 		return selected, err
 	}
@@ -76,10 +81,8 @@ func (r *request) selectContent(record *object.Record) (selected selection, err 
 		}
 		return selected, r.selectPart(content, &selected)
 	}
-	if validator, found := r.Headers.Lookup("if-range"); found && unquoteETag(validator) != selected.etag {
-		if seconds, isTime := parseSeconds(validator); !isTime || seconds != record.Headers.ModifiedAt/1000 {
-			rangeHeader = ""
-		}
+	if !allowsRange {
+		rangeHeader = ""
 	}
 	if selected.byteRange, selected.isPartial, err = parseRange(rangeHeader, content.Size); err != nil {
 		r.addHeader("Content-Range", "bytes */"+strconv.FormatInt(content.Size, 10))
@@ -135,7 +138,7 @@ func (r *request) validateOverrides() error {
 func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 	r.addETagHeader(selected.etag)
 	r.addLastModifiedHeader(record)
-	r.addVersionsHeader(record)
+	r.addVersionsHeader(record.GetVersions())
 	r.addStoredHeaders(record.Headers.Values)
 	if !selected.isModified {
 		r.http.SetStatusCode(fasthttp.StatusNotModified)
@@ -165,7 +168,7 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 }
 
 func (r *request) addLastModifiedHeader(record *object.Record) {
-	r.addHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.UnixMilli(record.Headers.ModifiedAt)))
+	r.addHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.UnixMilli(record.GetLastModified())))
 }
 
 func (r *request) addStoredHeaders(stored []object.Pair) {

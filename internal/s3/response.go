@@ -51,10 +51,10 @@ func (r *request) reportLease(lease gateway.Lease) {
 	}
 }
 
-// addVersionsHeader reports the versions of the registers that a read saw.
-func (r *request) addVersionsHeader(record *object.Record) {
+// addVersionsHeader reports the versions of the registers that a read saw or an edit left.
+func (r *request) addVersionsHeader(versions object.Versions) {
 	value := r.scratch[:0]
-	for _, version := range record.GetVersions() {
+	for _, version := range versions {
 		value = append(version.Append(value), ',')
 	}
 	r.addHeaderBytes("x-epochstore-versions", value[:len(value)-1])

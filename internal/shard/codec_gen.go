@@ -14,122 +14,10 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendUint32(o, uint32(z.Epoch))
-	o = msgp.AppendInt64(o, z.BacklogObjects)
-	o = msgp.AppendInt64(o, z.BacklogBytes)
-	o = msgp.AppendInt64(o, z.SettledObjects)
-	o = msgp.AppendInt64(o, z.SettledBytes)
-	o = msgp.AppendInt64(o, z.SupersededObjects)
-	o = msgp.AppendArrayHeader(o, uint32(4))
-	for za0001 := range z.Applied {
-		o = msgp.AppendInt64(o, z.Applied[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(4))
-	for za0002 := range z.Superseded {
-		o = msgp.AppendInt64(o, z.Superseded[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogObjects")
-		return
-	}
-	z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogBytes")
-		return
-	}
-	z.SettledObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SettledObjects")
-		return
-	}
-	z.SettledBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SettledBytes")
-		return
-	}
-	z.SupersededObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SupersededObjects")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	if zb0003 != uint32(4) {
-		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0003}
-		return
-	}
-	for za0001 := range z.Applied {
-		z.Applied[za0001], bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied", za0001)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Superseded")
-		return
-	}
-	if zb0004 != uint32(4) {
-		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0004}
-		return
-	}
-	for za0002 := range z.Superseded {
-		z.Superseded[za0002], bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Superseded", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Account) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
@@ -143,10 +31,23 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Tally.MarshalMsg(o)
+	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Tally")
+		err = msgp.WrapError(err, "Counters")
 		return
+	}
+	o = msgp.AppendBytes(o, z.Results)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Coalesced)))
+	for za0002 := range z.Coalesced {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Coalesced[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Coalesced", za0002, "Key")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Coalesced[za0002].Position)
+		o = msgp.AppendUint64(o, z.Coalesced[za0002].Into)
 	}
 	return
 }
@@ -159,65 +60,151 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.To, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deferred")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Deferred) >= int(zb0002) {
-		z.Deferred = (z.Deferred)[:zb0002]
-	} else {
-		z.Deferred = make([]DeferredEntry, zb0002)
-	}
-	for za0001 := range z.Deferred {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deferred", za0001)
+			err = msgp.WrapError(err, "From")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.To, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
 			return
 		}
-		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deferred")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Deferred) >= int(zb0002) {
+			z.Deferred = (z.Deferred)[:zb0002]
+		} else {
+			z.Deferred = make([]DeferredEntry, zb0002)
+		}
+		for za0001 := range z.Deferred {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Deferred", za0001, "Priority")
+				err = msgp.WrapError(err, "Deferred", za0001)
 				return
 			}
-			z.Deferred[za0001].Priority = Priority(zb0004)
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deferred", za0001, "Priority")
+					return
+				}
+				z.Deferred[za0001].Priority = Priority(zb0004)
+			}
+			bts, err = z.Deferred[za0001].Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deferred", za0001, "Entry")
+				return
+			}
 		}
-		bts, err = z.Deferred[za0001].Entry.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Counters.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deferred", za0001, "Entry")
+			err = msgp.WrapError(err, "Counters")
 			return
 		}
-	}
-	bts, err = z.Tally.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tally")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Results == nil || uint32(cap(z.Results)) < zb0005 {
+			z.Results = make([]byte, zb0005)
+		} else {
+			z.Results = z.Results[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Results, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Coalesced")
+			return
+		}
+		if zb0006 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Coalesced) >= int(zb0006) {
+			z.Coalesced = (z.Coalesced)[:zb0006]
+		} else {
+			z.Coalesced = make([]CoalescedEntry, zb0006)
+		}
+		for za0002 := range z.Coalesced {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coalesced", za0002)
+				return
+			}
+			if zb0007 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+				return
+			}
+			bts, err = z.Coalesced[za0002].Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coalesced", za0002, "Key")
+				return
+			}
+			z.Coalesced[za0002].Position, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coalesced", za0002, "Position")
+				return
+			}
+			z.Coalesced[za0002].Into, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coalesced", za0002, "Into")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -229,7 +216,10 @@ func (z *Acknowledge) Msgsize() (s int) {
 	for za0001 := range z.Deferred {
 		s += 1 + msgp.Uint8Size + z.Deferred[za0001].Entry.Msgsize()
 	}
-	s += z.Tally.Msgsize()
+	s += z.Counters.Msgsize() + msgp.BytesPrefixSize + len(z.Results) + msgp.ArrayHeaderSize
+	for za0002 := range z.Coalesced {
+		s += 1 + z.Coalesced[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	}
 	return
 }
 
@@ -270,6 +260,104 @@ func (z *AdvanceEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z AdvanceEpoch) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ChangeStamp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChangeStamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChangeStamp) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CoalescedEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Position)
+	o = msgp.AppendUint64(o, z.Into)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CoalescedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	z.Into, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Into")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CoalescedEntry) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -377,8 +465,8 @@ func (z *CommitPack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.IfAbsent)
 	o = msgp.AppendBool(o, z.IfPresent)
 	o = msgp.AppendString(o, z.IfETag)
@@ -386,6 +474,15 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "IfLatestVersion")
 		return
+	}
+	if z.IfVersions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.IfVersions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IfVersions")
+			return
+		}
 	}
 	return
 }
@@ -398,29 +495,65 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfAbsent")
-		return
-	}
-	z.IfPresent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfPresent")
-		return
-	}
-	z.IfETag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfETag")
-		return
-	}
-	bts, err = z.IfLatestVersion.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfLatestVersion")
-		return
+	for zb0001 > 0 {
+		z.IfAbsent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfAbsent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfPresent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfPresent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.IfLatestVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfLatestVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IfVersions = nil
+		} else {
+			if z.IfVersions == nil {
+				z.IfVersions = new(object.Versions)
+			}
+			bts, err = z.IfVersions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfVersions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -429,6 +562,11 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.IfETag) + z.IfLatestVersion.Msgsize()
+	if z.IfVersions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.IfVersions.Msgsize()
+	}
 	return
 }
 
@@ -561,6 +699,135 @@ func (z *CopyProgress) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CounterUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Increments)))
+	for za0001 := range z.Increments {
+		o, err = z.Increments[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Increments", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LegacyKeys)))
+	for za0002 := range z.LegacyKeys {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.LegacyKeys[za0002].Epoch))
+		o, err = z.LegacyKeys[za0002].Key.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.LegacyKeys[za0002].Registers))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CounterUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Increments")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Increments) >= int(zb0002) {
+		z.Increments = (z.Increments)[:zb0002]
+	} else {
+		z.Increments = make([]EpochCounters, zb0002)
+	}
+	for za0001 := range z.Increments {
+		bts, err = z.Increments[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Increments", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LegacyKeys")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.LegacyKeys) >= int(zb0003) {
+		z.LegacyKeys = (z.LegacyKeys)[:zb0003]
+	} else {
+		z.LegacyKeys = make([]legacySupersededKey, zb0003)
+	}
+	for za0002 := range z.LegacyKeys {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyKeys", za0002)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LegacyKeys", za0002, "Epoch")
+				return
+			}
+			z.LegacyKeys[za0002].Epoch = object.Epoch(zb0005)
+		}
+		bts, err = z.LegacyKeys[za0002].Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
+			return
+		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LegacyKeys", za0002, "Registers")
+				return
+			}
+			z.LegacyKeys[za0002].Registers = object.Registers(zb0006)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CounterUpdate) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Increments {
+		s += z.Increments[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.LegacyKeys {
+		s += 1 + msgp.Uint32Size + z.LegacyKeys[za0002].Key.Msgsize() + msgp.Uint8Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeferredEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -623,12 +890,12 @@ func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Mark.Version.MarshalMsg(o)
+	o, err = z.OldestChange.Version.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Mark", "Version")
+		err = msgp.WrapError(err, "OldestChange", "Version")
 		return
 	}
-	o = msgp.AppendInt64(o, z.Mark.Time)
+	o = msgp.AppendInt64(o, z.OldestChange.Time)
 	o = msgp.AppendInt64(o, z.Size)
 	return
 }
@@ -658,21 +925,21 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Mark")
+		err = msgp.WrapError(err, "OldestChange")
 		return
 	}
 	if zb0002 != 2 {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
-	bts, err = z.Mark.Version.UnmarshalMsg(bts)
+	bts, err = z.OldestChange.Version.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Mark", "Version")
+		err = msgp.WrapError(err, "OldestChange", "Version")
 		return
 	}
-	z.Mark.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	z.OldestChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Mark", "Time")
+		err = msgp.WrapError(err, "OldestChange", "Time")
 		return
 	}
 	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
@@ -686,7 +953,103 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DirtyEntry) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.Mark.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + z.Key.Msgsize() + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DrainedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Result")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Result", "Applied")
+				return
+			}
+			z.Result.Applied = object.Registers(zb0003)
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Result", "Superseded")
+				return
+			}
+			z.Result.Superseded = object.Registers(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DrainedKey) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.Since.Msgsize() + 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -749,6 +1112,301 @@ func (z *DropBlobs) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z EditFlags) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EditFlags) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = EditFlags(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EditFlags) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z EntryResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Superseded))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EntryResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		z.Applied = object.Registers(zb0002)
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Superseded")
+			return
+		}
+		z.Superseded = object.Registers(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EntryResult) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EpochCounters) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendInt64(o, z.BacklogObjects)
+	o = msgp.AppendInt64(o, z.BacklogBytes)
+	o = msgp.AppendInt64(o, z.SettledObjects)
+	o = msgp.AppendInt64(o, z.SettledBytes)
+	o = msgp.AppendInt64(o, z.SupersededObjects)
+	o = msgp.AppendArrayHeader(o, uint32(4))
+	for za0001 := range z.Applied {
+		o = msgp.AppendInt64(o, z.Applied[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(4))
+	for za0002 := range z.Superseded {
+		o = msgp.AppendInt64(o, z.Superseded[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EpochCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = object.Epoch(zb0002)
+	}
+	z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BacklogObjects")
+		return
+	}
+	z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BacklogBytes")
+		return
+	}
+	z.SettledObjects, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SettledObjects")
+		return
+	}
+	z.SettledBytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SettledBytes")
+		return
+	}
+	z.SupersededObjects, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SupersededObjects")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	if zb0003 != uint32(4) {
+		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0003}
+		return
+	}
+	for za0001 := range z.Applied {
+		z.Applied[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", za0001)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Superseded")
+		return
+	}
+	if zb0004 != uint32(4) {
+		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0004}
+		return
+	}
+	for za0002 := range z.Superseded {
+		z.Superseded[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Superseded", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EpochCounters) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExpireRetention) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendInt64(o, z.StartedAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
+	for za0001 := range z.RowKeys {
+		o = msgp.AppendBytes(o, z.RowKeys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExpireRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKeys")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RowKeys) >= int(zb0003) {
+			z.RowKeys = (z.RowKeys)[:zb0003]
+		} else {
+			z.RowKeys = make([][]byte, zb0003)
+		}
+		for za0001 := range z.RowKeys {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowKeys", za0001)
+				return
+			}
+			if zb0004 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.RowKeys[za0001] == nil || uint32(cap(z.RowKeys[za0001])) < zb0004 {
+				z.RowKeys[za0001] = make([]byte, zb0004)
+			} else {
+				z.RowKeys[za0001] = z.RowKeys[za0001][:zb0004]
+			}
+			if uint32(len(bts)) < zb0004 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.RowKeys[za0001], bts[:zb0004])
+			bts = bts[zb0004:]
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExpireRetention) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.RowKeys {
+		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
 	}
 	return
 }
@@ -934,52 +1592,6 @@ func (z *ForgetPacks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Time)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Mark) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *MarkForCopy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1068,8 +1680,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -1090,6 +1702,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Offers[za0001].HasBody)
 	}
+	o = msgp.AppendBool(o, z.IsLegacy)
 	return
 }
 
@@ -1101,74 +1714,102 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SenderIncarnation")
-		return
-	}
-	z.RestoreMissing, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RestoreMissing")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Offers")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Offers) >= int(zb0003) {
-		z.Offers = (z.Offers)[:zb0003]
-	} else {
-		z.Offers = make([]Offer, zb0003)
-	}
-	for za0001 := range z.Offers {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001)
+			err = msgp.WrapError(err, "SenderIncarnation")
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RestoreMissing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoreMissing")
 			return
 		}
-		bts, err = z.Offers[za0001].Key.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001, "Key")
+			err = msgp.WrapError(err, "Offers")
 			return
 		}
-		bts, err = z.Offers[za0001].Record.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001, "Record")
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.Offers[za0001].HasBody, bts, err = msgp.ReadBoolBytes(bts)
+		if cap(z.Offers) >= int(zb0003) {
+			z.Offers = (z.Offers)[:zb0003]
+		} else {
+			z.Offers = make([]Offer, zb0003)
+		}
+		for za0001 := range z.Offers {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0001)
+				return
+			}
+			if zb0004 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+				return
+			}
+			bts, err = z.Offers[za0001].Key.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0001, "Key")
+				return
+			}
+			bts, err = z.Offers[za0001].Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0001, "Record")
+				return
+			}
+			z.Offers[za0001].HasBody, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0001, "HasBody")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLegacy, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001, "HasBody")
+			err = msgp.WrapError(err, "IsLegacy")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1181,6 +1822,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += 1 + z.Offers[za0001].Key.Msgsize() + z.Offers[za0001].Record.Msgsize() + msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1934,8 +2576,8 @@ func (z ReservePacks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		// array header, size 3
@@ -1944,9 +2586,10 @@ func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Entries[za0001].Position)
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Settlement.Applied))
-		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Settlement.Superseded))
+		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Applied))
+		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Superseded))
 	}
+	o = msgp.AppendBool(o, z.IsLegacy)
 	return
 }
 
@@ -1958,77 +2601,93 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Entries) >= int(zb0002) {
-		z.Entries = (z.Entries)[:zb0002]
-	} else {
-		z.Entries = make([]SettledEntry, zb0002)
-	}
-	for za0001 := range z.Entries {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]SettledEntry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Priority")
+				err = msgp.WrapError(err, "Entries", za0001)
 				return
 			}
-			z.Entries[za0001].Priority = Priority(zb0004)
-		}
-		z.Entries[za0001].Position, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Position")
-			return
-		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Settlement")
-			return
-		}
-		if zb0005 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-			return
-		}
-		{
-			var zb0006 uint8
-			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Settlement", "Applied")
+			if zb0003 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 				return
 			}
-			z.Entries[za0001].Settlement.Applied = object.Registers(zb0006)
-		}
-		{
-			var zb0007 uint8
-			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Priority")
+					return
+				}
+				z.Entries[za0001].Priority = Priority(zb0004)
+			}
+			z.Entries[za0001].Position, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Settlement", "Superseded")
+				err = msgp.WrapError(err, "Entries", za0001, "Position")
 				return
 			}
-			z.Entries[za0001].Settlement.Superseded = object.Registers(zb0007)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001, "Result")
+				return
+			}
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				return
+			}
+			{
+				var zb0006 uint8
+				zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Result", "Applied")
+					return
+				}
+				z.Entries[za0001].Result.Applied = object.Registers(zb0006)
+			}
+			{
+				var zb0007 uint8
+				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Result", "Superseded")
+					return
+				}
+				z.Entries[za0001].Result.Superseded = object.Registers(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLegacy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLegacy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -2037,7 +2696,7 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettleDeferred) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Entries) * (30 + msgp.Uint8Size + msgp.Uint64Size + 20 + msgp.Uint8Size + msgp.Uint8Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Entries) * (26 + msgp.Uint8Size + msgp.Uint64Size + 20 + msgp.Uint8Size + msgp.Uint8Size)) + msgp.BoolSize
 	return
 }
 
@@ -2050,8 +2709,8 @@ func (z *SettledEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Position)
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint8(o, uint8(z.Settlement.Applied))
-	o = msgp.AppendUint8(o, uint8(z.Settlement.Superseded))
+	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
 	return
 }
 
@@ -2084,7 +2743,7 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Settlement")
+		err = msgp.WrapError(err, "Result")
 		return
 	}
 	if zb0003 != 2 {
@@ -2095,19 +2754,19 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0004 uint8
 		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Settlement", "Applied")
+			err = msgp.WrapError(err, "Result", "Applied")
 			return
 		}
-		z.Settlement.Applied = object.Registers(zb0004)
+		z.Result.Applied = object.Registers(zb0004)
 	}
 	{
 		var zb0005 uint8
 		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Settlement", "Superseded")
+			err = msgp.WrapError(err, "Result", "Superseded")
 			return
 		}
-		z.Settlement.Superseded = object.Registers(zb0005)
+		z.Result.Superseded = object.Registers(zb0005)
 	}
 	o = bts
 	return
@@ -2116,56 +2775,6 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettledEntry) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Uint64Size + 1 + msgp.Uint8Size + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Settlement) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint8(o, uint8(z.Applied))
-	o = msgp.AppendUint8(o, uint8(z.Superseded))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
-		}
-		z.Applied = object.Registers(zb0002)
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Superseded")
-			return
-		}
-		z.Superseded = object.Registers(zb0003)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Settlement) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -2370,6 +2979,63 @@ func (z *StagePackedChunks) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z StartRetention) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StartRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StartRetention) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
@@ -2400,11 +3066,11 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.OldestChange.Time)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
-	for za0001 := range z.Accounts {
-		o, err = z.Accounts[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Counters)))
+	for za0001 := range z.Counters {
+		o, err = z.Counters[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Counters", za0001)
 			return
 		}
 	}
@@ -2479,22 +3145,22 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Accounts")
+		err = msgp.WrapError(err, "Counters")
 		return
 	}
 	if zb0003 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Accounts) >= int(zb0003) {
-		z.Accounts = (z.Accounts)[:zb0003]
+	if cap(z.Counters) >= int(zb0003) {
+		z.Counters = (z.Counters)[:zb0003]
 	} else {
-		z.Accounts = make([]Account, zb0003)
+		z.Counters = make([]EpochCounters, zb0003)
 	}
-	for za0001 := range z.Accounts {
-		bts, err = z.Accounts[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Counters {
+		bts, err = z.Counters[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Counters", za0001)
 			return
 		}
 	}
@@ -2520,70 +3186,10 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Status) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + z.Shipped.Msgsize() + z.Stable.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + z.OldestChange.Version.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Accounts {
-		s += z.Accounts[za0001].Msgsize()
+	for za0001 := range z.Counters {
+		s += z.Counters[za0001].Msgsize()
 	}
 	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *SupersededKey) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Epoch))
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Registers))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registers")
-			return
-		}
-		z.Registers = object.Registers(zb0003)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *SupersededKey) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -2791,135 +3397,6 @@ func (z *SweepStep) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
-	for za0001 := range z.Accounts {
-		o, err = z.Accounts[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.SupersededKeys)))
-	for za0002 := range z.SupersededKeys {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, uint32(z.SupersededKeys[za0002].Epoch))
-		o, err = z.SupersededKeys[za0002].Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "SupersededKeys", za0002, "Key")
-			return
-		}
-		o = msgp.AppendUint8(o, uint8(z.SupersededKeys[za0002].Registers))
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Accounts")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Accounts) >= int(zb0002) {
-		z.Accounts = (z.Accounts)[:zb0002]
-	} else {
-		z.Accounts = make([]Account, zb0002)
-	}
-	for za0001 := range z.Accounts {
-		bts, err = z.Accounts[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SupersededKeys")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.SupersededKeys) >= int(zb0003) {
-		z.SupersededKeys = (z.SupersededKeys)[:zb0003]
-	} else {
-		z.SupersededKeys = make([]SupersededKey, zb0003)
-	}
-	for za0002 := range z.SupersededKeys {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SupersededKeys", za0002)
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SupersededKeys", za0002, "Epoch")
-				return
-			}
-			z.SupersededKeys[za0002].Epoch = object.Epoch(zb0005)
-		}
-		bts, err = z.SupersededKeys[za0002].Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SupersededKeys", za0002, "Key")
-			return
-		}
-		{
-			var zb0006 uint8
-			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SupersededKeys", za0002, "Registers")
-				return
-			}
-			z.SupersededKeys[za0002].Registers = object.Registers(zb0006)
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Tally) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Accounts {
-		s += z.Accounts[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.SupersededKeys {
-		s += 1 + msgp.Uint32Size + z.SupersededKeys[za0002].Key.Msgsize() + msgp.Uint8Size
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Upload) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -3046,8 +3523,8 @@ func (z *UploadedPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -3099,6 +3576,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.EditFlags))
+	o = msgp.AppendBool(o, z.IsLegacy)
 	return
 }
 
@@ -3110,119 +3589,177 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = z.Request.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Request")
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Request.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Request")
 			return
 		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Operation")
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
-		z.Operation = Operation(zb0003)
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Time")
 			return
 		}
-		z.Condition = nil
-	} else {
-		if z.Condition == nil {
-			z.Condition = new(Condition)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Condition.UnmarshalMsg(bts)
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Operation")
+				return
+			}
+			z.Operation = Operation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Condition")
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Condition = nil
+		} else {
+			if z.Condition == nil {
+				z.Condition = new(Condition)
+			}
+			bts, err = z.Condition.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Record = nil
+		} else {
+			if z.Record == nil {
+				z.Record = new(object.Record)
+			}
+			bts, err = z.Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registers")
+				return
+			}
+			z.Registers = object.Registers(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UploadID = nil
+		} else {
+			if z.UploadID == nil {
+				z.UploadID = new(object.UploadID)
+			}
+			bts, err = z.UploadID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadID")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Part = nil
+		} else {
+			if z.Part == nil {
+				z.Part = new(UploadedPart)
+			}
+			bts, err = z.Part.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Part")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EditFlags")
+				return
+			}
+			z.EditFlags = EditFlags(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLegacy, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "IsLegacy")
 			return
 		}
-		z.Record = nil
-	} else {
-		if z.Record == nil {
-			z.Record = new(object.Record)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Record.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Record")
-			return
-		}
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registers")
-			return
-		}
-		z.Registers = object.Registers(zb0004)
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.UploadID = nil
-	} else {
-		if z.UploadID == nil {
-			z.UploadID = new(object.UploadID)
-		}
-		bts, err = z.UploadID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "UploadID")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Part = nil
-	} else {
-		if z.Part == nil {
-			z.Part = new(UploadedPart)
-		}
-		bts, err = z.Part.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Part")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -3253,14 +3790,15 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Part.Msgsize()
 	}
+	s += msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -3268,6 +3806,16 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendInt64(o, z.DateOffset)
+	if z.Versions == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Versions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+	}
 	return
 }
 
@@ -3279,28 +3827,69 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = WriteStatus(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Status")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-		z.Status = WriteStatus(zb0002)
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.ETag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ETag")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DateOffset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DateOffset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Versions = nil
+		} else {
+			if z.Versions == nil {
+				z.Versions = new(object.Versions)
+			}
+			bts, err = z.Versions.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3308,7 +3897,12 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.ETag)
+	s = 1 + msgp.Uint8Size + z.Version.Msgsize() + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size
+	if z.Versions == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Versions.Msgsize()
+	}
 	return
 }
 
@@ -3430,6 +4024,300 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blobState) Msgsize() (s int) {
 	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *drainLogRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendBytes(o, z.Results)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o, err = z.Keys[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *drainLogRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Results == nil || uint32(cap(z.Results)) < zb0002 {
+			z.Results = make([]byte, zb0002)
+		} else {
+			z.Results = z.Results[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Results, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0003) {
+			z.Keys = (z.Keys)[:zb0003]
+		} else {
+			z.Keys = make([]DrainedKey, zb0003)
+		}
+		for za0001 := range z.Keys {
+			bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *drainLogRow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Results) + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += z.Keys[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *epochRetention) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Log.Head)
+	o = msgp.AppendUint64(o, z.Log.Tail)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Entries.Head)
+	o = msgp.AppendUint64(o, z.Entries.Tail)
+	o = msgp.AppendInt64(o, z.CopyCount)
+	o = msgp.AppendInt64(o, z.StartedAt)
+	o = msgp.AppendBool(o, z.IsExpiring)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *epochRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Log.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log", "Head")
+			return
+		}
+		z.Log.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log", "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		z.Entries.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", "Head")
+			return
+		}
+		z.Entries.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CopyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsExpiring, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExpiring")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *epochRetention) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *legacySupersededKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Registers))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *legacySupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = object.Epoch(zb0002)
+	}
+	bts, err = z.Key.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Registers")
+			return
+		}
+		z.Registers = object.Registers(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *legacySupersededKey) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -3620,6 +4508,206 @@ func (z queue) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *retainedContent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.OwnsBody)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.Copies[za0001].Epoch))
+		o = msgp.AppendUint8(o, uint8(z.Copies[za0001].Superseded))
+		o, err = z.Copies[za0001].Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001, "Record")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *retainedContent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.OwnsBody, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnsBody")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]retainedCopy, zb0002)
+		}
+		for za0001 := range z.Copies {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Copies", za0001, "Epoch")
+						return
+					}
+					z.Copies[za0001].Epoch = object.Epoch(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0005 uint8
+					zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Copies", za0001, "Superseded")
+						return
+					}
+					z.Copies[za0001].Superseded = object.Registers(zb0005)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Copies[za0001].Record.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Copies", za0001, "Record")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *retainedContent) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += 1 + msgp.Uint32Size + msgp.Uint8Size + z.Copies[za0001].Record.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *retainedCopy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendUint8(o, uint8(z.Superseded))
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *retainedCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Superseded")
+				return
+			}
+			z.Superseded = object.Registers(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *retainedCopy) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + z.Record.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *session) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3628,9 +4716,12 @@ func (z *session) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.OldestPending)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		o, err = z.Results[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Results[za0001].Sequence)
+		o, err = z.Results[za0001].Result.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Results", za0001, "Result")
 			return
 		}
 	}
@@ -3675,9 +4766,24 @@ func (z *session) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Results = make([]sessionResult, zb0002)
 	}
 	for za0001 := range z.Results {
-		bts, err = z.Results[za0001].UnmarshalMsg(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Results", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Results[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0001, "Sequence")
+			return
+		}
+		bts, err = z.Results[za0001].Result.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Results", za0001, "Result")
 			return
 		}
 	}
@@ -3689,7 +4795,7 @@ func (z *session) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *session) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += z.Results[za0001].Msgsize()
+		s += 1 + msgp.Uint64Size + z.Results[za0001].Result.Msgsize()
 	}
 	return
 }
@@ -3763,15 +4869,11 @@ func (z *sessionResult) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Sequence)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, uint8(z.Result.Status))
-	o, err = z.Result.Version.MarshalMsg(o)
+	o, err = z.Result.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Result", "Version")
+		err = msgp.WrapError(err, "Result")
 		return
 	}
-	o = msgp.AppendString(o, z.Result.ETag)
 	return
 }
 
@@ -3792,33 +4894,9 @@ func (z *sessionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Sequence")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Result.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Result")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Result", "Status")
-			return
-		}
-		z.Result.Status = WriteStatus(zb0003)
-	}
-	bts, err = z.Result.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Result", "Version")
-		return
-	}
-	z.Result.ETag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Result", "ETag")
 		return
 	}
 	o = bts
@@ -3827,15 +4905,15 @@ func (z *sessionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *sessionResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint8Size + z.Result.Version.Msgsize() + msgp.StringPrefixSize + len(z.Result.ETag)
+	s = 1 + msgp.Uint64Size + z.Result.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -3856,11 +4934,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.OldestDirty.Time)
 	o = msgp.AppendUint64(o, z.DeferredCount)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
-	for za0001 := range z.Accounts {
-		o, err = z.Accounts[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Counters)))
+	for za0001 := range z.Counters {
+		o, err = z.Counters[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Counters", za0001)
 			return
 		}
 	}
@@ -3878,6 +4956,15 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Copy")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Retention)))
+	for za0002 := range z.Retention {
+		o, err = z.Retention[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, uint32(z.ExpiredThrough))
 	return
 }
 
@@ -3889,121 +4976,193 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dirty")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dirty", "Head")
-		return
-	}
-	z.Dirty.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dirty", "Tail")
-		return
-	}
-	z.Claimed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Claimed")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestDirty")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestDirty", "Version")
-		return
-	}
-	z.OldestDirty.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestDirty", "Time")
-		return
-	}
-	z.DeferredCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DeferredCount")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Accounts")
-		return
-	}
-	if zb0004 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Accounts) >= int(zb0004) {
-		z.Accounts = (z.Accounts)[:zb0004]
-	} else {
-		z.Accounts = make([]Account, zb0004)
-	}
-	for za0001 := range z.Accounts {
-		bts, err = z.Accounts[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Accounts", za0001)
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones")
-		return
-	}
-	if zb0005 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-		return
-	}
-	z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones", "Head")
-		return
-	}
-	z.Tombstones.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones", "Tail")
-		return
-	}
-	bts, err = z.Stable.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stable")
-		return
-	}
-	bts, err = z.Copy.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copy")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dirty")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dirty", "Head")
+			return
+		}
+		z.Dirty.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dirty", "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Claimed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestDirty")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestDirty", "Version")
+			return
+		}
+		z.OldestDirty.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestDirty", "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeferredCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeferredCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counters")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Counters) >= int(zb0004) {
+			z.Counters = (z.Counters)[:zb0004]
+		} else {
+			z.Counters = make([]EpochCounters, zb0004)
+		}
+		for za0001 := range z.Counters {
+			bts, err = z.Counters[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counters", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones")
+			return
+		}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			return
+		}
+		z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", "Head")
+			return
+		}
+		z.Tombstones.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stable.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Copy.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+		if zb0006 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Retention) >= int(zb0006) {
+			z.Retention = (z.Retention)[:zb0006]
+		} else {
+			z.Retention = make([]epochRetention, zb0006)
+		}
+		for za0002 := range z.Retention {
+			bts, err = z.Retention[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retention", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiredThrough")
+				return
+			}
+			z.ExpiredThrough = object.Epoch(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4012,24 +5171,29 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
 	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Accounts {
-		s += z.Accounts[za0001].Msgsize()
+	for za0001 := range z.Counters {
+		s += z.Counters[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize()
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Retention {
+		s += z.Retention[za0002].Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
 		return
 	}
 	o = msgp.AppendUint64(o, z.DirtyPosition)
+	o = msgp.AppendBool(o, z.IsRetained)
 	return
 }
 
@@ -4041,19 +5205,38 @@ func (z *storedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	z.DirtyPosition, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DirtyPosition")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DirtyPosition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DirtyPosition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRetained, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRetained")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4061,7 +5244,7 @@ func (z *storedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedRecord) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Record.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -17,7 +17,8 @@ import (
 //msgp:replace object.UserID with:string
 //msgp:limit arrays:1048576
 //msgp:ignore commandKind commandDecoder regex:^test
-//msgp:tuple Write RequestID Condition WriteResult StageChunk FenceBucket AdvanceEpoch
+//msgp:vartuple Write Condition WriteResult
+//msgp:tuple RequestID StageChunk FenceBucket AdvanceEpoch
 
 // Command is one entry of a shard's log. Its encoding is a kind byte, the
 // fields in MessagePack, then any bodies as raw bytes.
@@ -47,6 +48,8 @@ const (
 	kindSweepPrefixes
 	kindRemoveParts
 	kindConvertUpload
+	kindStartRetention
+	kindExpireRetention
 )
 
 func (*Write) getKind() commandKind             { return kindWrite }
@@ -63,6 +66,8 @@ func (*MarkForCopy) getKind() commandKind       { return kindMarkForCopy }
 func (*SweepPrefixes) getKind() commandKind     { return kindSweepPrefixes }
 func (*RemoveParts) getKind() commandKind       { return kindRemoveParts }
 func (*ConvertUpload) getKind() commandKind     { return kindConvertUpload }
+func (*StartRetention) getKind() commandKind    { return kindStartRetention }
+func (*ExpireRetention) getKind() commandKind   { return kindExpireRetention }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:             func() Command { return new(Write) },
@@ -79,6 +84,8 @@ var commandConstructors = [...]func() Command{
 	kindSweepPrefixes:     func() Command { return new(SweepPrefixes) },
 	kindRemoveParts:       func() Command { return new(RemoveParts) },
 	kindConvertUpload:     func() Command { return new(ConvertUpload) },
+	kindStartRetention:    func() Command { return new(StartRetention) },
+	kindExpireRetention:   func() Command { return new(ExpireRetention) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller
@@ -104,6 +111,9 @@ func DecodeCommand(data []byte) (command Command, bodies []byte, err error) {
 // commandDecoder reuses the memory of the previous Write or Merge, which is then no longer valid.
 type commandDecoder struct{ write, merge Command }
 
+// getTarget returns the command to decode into. Decoding leaves the fields that the first storage
+// format lacks as they are set here. IsLegacy thus marks a command of that format, which must have
+// the effect that it had on the replicas that applied it before the upgrade.
 func (d *commandDecoder) getTarget(kind commandKind) Command {
 	target := new(Command)
 	switch kind { //nolint:exhaustive // The other kinds are rare.
@@ -114,6 +124,14 @@ func (d *commandDecoder) getTarget(kind commandKind) Command {
 	}
 	if *target == nil {
 		*target = commandConstructors[kind]()
+	}
+	switch command := (*target).(type) {
+	case *Write:
+		command.Condition, command.EditFlags, command.IsLegacy = nil, 0, true
+	case *Merge:
+		command.IsLegacy = true
+	case *SettleDeferred:
+		command.IsLegacy = true
 	}
 	return *target
 }
@@ -178,6 +196,8 @@ type Write struct {
 	Registers object.Registers
 	UploadID  *object.UploadID
 	Part      *UploadedPart
+	EditFlags EditFlags
+	IsLegacy  bool // See commandDecoder.getTarget.
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns
@@ -196,9 +216,12 @@ type Condition struct {
 	IfAbsent  bool   // If-None-Match: *
 	IfPresent bool   // If-Match: *
 	IfETag    string // If-Match, without quotation marks.
-	// IfLatestVersion, unless zero, must equal Record.GetLatestVersion. It ties
-	// a write to the record that the gateway read to authorize it.
+	// IfLatestVersion, unless zero, must equal Record.GetLatestVersion. Only the first
+	// storage format uses it, because it misses a change that drains in.
 	IfLatestVersion object.Version
+	// IfVersions, unless nil, must equal Record.GetVersions. It ties a write to the
+	// record that the gateway read to authorize it.
+	IfVersions *object.Versions
 }
 
 // WriteStatus says whether a Write took effect, and if not, why.
@@ -211,7 +234,7 @@ const (
 	StatusBucketFenced                   // Refresh the configuration; retry as a new request.
 	StatusNoSuchKey                      // An edit, IfPresent or IfETag found no object.
 	StatusPreconditionFailed             // IfAbsent or IfETag does not hold.
-	StatusRecordChanged                  // IfLatestVersion does not hold.
+	StatusRecordChanged                  // IfVersions does not hold.
 	StatusNoSuchUpload
 	StatusInvalidPart   // A part of the completion has been replaced or is absent.
 	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
@@ -223,6 +246,9 @@ type WriteResult struct {
 	Status  WriteStatus
 	Version object.Version // Of an applied put, delete or edit.
 	ETag    string         // Of the object whose headers an edit replaced.
+	// DateOffset is Last-Modified minus Write.Time, if the write replaced the headers.
+	DateOffset int64
+	Versions   *object.Versions // Of the record after an edit.
 }
 
 // StageChunk stores the bytes that follow the command as one chunk of a blob.

@@ -2,7 +2,8 @@ package shard
 
 import "github.com/epochstore/epochstore/internal/object"
 
-//msgp:tuple DeferredEntry SettleDeferred SettledEntry
+//msgp:tuple DeferredEntry SettledEntry
+//msgp:vartuple SettleDeferred
 
 // A dirty entry is deferred when its object cannot be settled by an offer
 // alone. It keeps its position, holds back the shipped version, and is cleared
@@ -39,18 +40,20 @@ func (tx *transaction) addDeferred(deferred *DeferredEntry) {
 // SettleDeferred clears deferred entries whose records the peer has durably
 // merged. It ignores those that are already cleared, and has no result.
 type SettleDeferred struct {
-	Entries []SettledEntry
+	Entries  []SettledEntry
+	IsLegacy bool // See commandDecoder.getTarget.
 }
 
 // SettledEntry identifies a deferred entry and says how it was settled.
 type SettledEntry struct {
-	Priority   Priority
-	Position   uint64
-	Settlement Settlement
+	Priority Priority
+	Position uint64
+	Result   EntryResult
 }
 
 func (s *SettleDeferred) apply(tx *transaction) (any, error) {
-	var tally Tally
+	var update CounterUpdate
+	var drained []DrainedKey
 	for _, settled := range s.Entries {
 		var entry DirtyEntry
 		rowKey := tx.makePositionKey(settled.Priority.getPrefix(), settled.Position)
@@ -58,13 +61,27 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if found {
-			tx.batch.Delete(rowKey)
-			tx.state.DeferredCount--
-			tally.Add(&entry, settled.Settlement)
+		if !found {
+			continue
+		}
+		tx.batch.Delete(rowKey)
+		tx.state.DeferredCount--
+		update.addResult(&entry, settled.Result)
+		if s.IsLegacy {
+			if settled.Result.Superseded != 0 {
+				update.LegacyKeys = append(update.LegacyKeys, legacySupersededKey{entry.GetEpoch(), entry.Key, settled.Result.Superseded})
+			}
+			continue
+		}
+		if tx.state.hasEnded(entry.GetEpoch()) && settled.Result != (EntryResult{}) {
+			drained = append(drained, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: settled.Result})
+		}
+		if err := tx.retainSuperseded(&entry, settled.Result.Superseded); err != nil {
+			return nil, err
 		}
 	}
-	tx.addTally(&tally)
+	tx.updateCounters(&update)
+	tx.logSettled(&update, drained)
 	return nil, nil
 }
 

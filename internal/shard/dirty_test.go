@@ -31,22 +31,23 @@ func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	entries, err := replica.ListDirty(1, 3)
 	requireNoError(t, err)
 	acknowledge := &Acknowledge{From: 1, To: 3, Deferred: []DeferredEntry{{Priority: PriorityNormal, Entry: entries[0]}}}
-	acknowledge.Tally.Add(&entries[1], Settlement{Superseded: object.AllRegisters})
+	record, _ := replica.read(testKey)
+	acknowledge.AddResult(&entries[1], record, Outcome(object.AllRegisters))
 	replica.run(acknowledge)
 	replica.run(&AdvanceEpoch{Epoch: 2})
 	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != video.Version.GetPrevious() {
 		t.Fatalf("status = %+v, expected 1 entry and shipped version %v", status, video.Version.GetPrevious())
 	}
 
-	settle := &SettleDeferred{Entries: []SettledEntry{{Priority: PriorityNormal, Position: 1, Settlement: Settlement{Applied: object.AllRegisters}}}}
+	settle := &SettleDeferred{Entries: []SettledEntry{{Priority: PriorityNormal, Position: 1, Result: EntryResult{Applied: object.AllRegisters}}}}
 	replica.run(settle)
 	replica.run(settle)
-	expected := Account{Epoch: 1, SettledObjects: 2, SettledBytes: 10, SupersededObjects: 1, Applied: [4]int64{1, 1, 1, 1}, Superseded: [4]int64{1, 1, 1, 1}}
-	if status := replica.getStatus(); status.Shipped != object.Epoch(2).GetEndVersion() || status.Accounts[0] != expected {
-		t.Errorf("status = %+v, expected the end of epoch 2 and account %+v", status, expected)
+	expected := EpochCounters{Epoch: 1, SettledObjects: 2, SettledBytes: 10, SupersededObjects: 1, Applied: [4]int64{1, 1, 1, 1}, Superseded: [4]int64{1, 1, 1, 1}}
+	if status := replica.getStatus(); status.Shipped != object.Epoch(2).GetEndVersion() || status.Counters[0] != expected {
+		t.Errorf("status = %+v, expected the end of epoch 2 and counters %+v", status, expected)
 	}
-	if keys, err := replica.ListSupersededKeys(1); err != nil || len(keys) != 1 || keys[0].Key != testKey {
-		t.Errorf("superseded keys = %v, %v, expected %v", keys, err, testKey)
+	if page, err := replica.ListRetained(1, KeyFilter{}, nil); err != nil || len(page.Keys) != 1 || page.Keys[0].Key != testKey {
+		t.Errorf("superseded keys = %v, %v, expected %v", page.Keys, err, testKey)
 	}
 }
 

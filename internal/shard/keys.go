@@ -16,11 +16,13 @@ const (
 	prefixDeferredUrgent   = 'e' // position -> DirtyEntry
 	prefixDeferredNormal   = 'f' // position -> DirtyEntry
 	prefixFence            = 'g' // bucket -> FenceBucket
-	prefixSuperseded       = 'k' // epoch, index -> SupersededKey
+	prefixDrainLog         = 'j' // epoch, index -> drainLogRow
+	prefixSuperseded       = 'k' // epoch, index -> legacySupersededKey
 	prefixPrefixLengths    = 'l' // -> prefixLengths
 	prefixLocalUpload      = 'm' // bucket, name, 0, upload -> Upload
 	prefixRecord           = 'o' // namespace and bucket, name -> storedRecord, with an inline body
 	prefixLocalPart        = 'p' // upload, part number -> UploadedPart
+	prefixRetained         = 'r' // bucket, name, 0, content version -> retainedContent, with an inline body
 	prefixSession          = 's' // node -> sessionList
 	prefixTombstone        = 't' // position -> a queue's page of tombstoneEntry
 	prefixUnreferencedBlob = 'u' // blob -> blobState
@@ -67,10 +69,6 @@ func makeLocalUploadKey(key object.Key, upload object.UploadID) []byte {
 
 func makeLocalPartKey(upload object.UploadID, number uint16) []byte {
 	return binary.BigEndian.AppendUint16(append([]byte{prefixLocalPart}, upload[:]...), number)
-}
-
-func makeSupersededKey(epoch object.Epoch, index uint64) []byte {
-	return binary.BigEndian.AppendUint64(appendPositionKey(nil, prefixSuperseded, uint64(epoch)), index)
 }
 
 // makeUpperBound returns the lowest row key above every key that starts with prefix.

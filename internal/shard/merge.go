@@ -7,7 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple Merge Offer
+//msgp:tuple Offer
+//msgp:vartuple Merge
 
 // Merge merges records from the other cluster, each in one atomic step. Merged
 // changes are not marked dirty. Its result is one Outcome per offer.
@@ -19,6 +20,7 @@ type Merge struct {
 	// at or below the stable version. Only an operator's repair sets it.
 	RestoreMissing bool
 	Offers         []Offer
+	IsLegacy       bool // See commandDecoder.getTarget.
 }
 
 // Offer is the whole record of one object.
@@ -36,47 +38,56 @@ type Outcome uint8
 // absent. Nothing was merged.
 const OutcomeNeedContent Outcome = 1 << object.RegisterCount
 
-// GetSuperseded returns the offered registers that are older than the receiver's.
+// GetSuperseded returns the offered registers that the merged record does not show.
 func (o Outcome) GetSuperseded() object.Registers { return object.Registers(o) & object.AllRegisters }
 
-// Verdict is the effect that an offer would have.
+// OfferEffect is the effect that an offer would have.
 //
-//msgp:ignore Verdict
-type Verdict struct {
+//msgp:ignore OfferEffect
+type OfferEffect struct {
 	Outcome Outcome
 	Changed object.Registers // If empty, the offer needs no log write.
 }
 
-// judgeOffer loads row, and decides the effect of offer. It also returns the record to merge the offer into.
-func (m *Merge) judgeOffer(source view, row *recordRow, offer *Offer) (Verdict, object.Record, error) {
-	err := row.load(source, offer.Key)
-	if err != nil {
-		return Verdict{}, object.Record{}, err
+// evaluateOffer loads row, and decides the effect of offer. It also returns the merged record.
+func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect OfferEffect, merged object.Record, err error) {
+	if err := row.load(source, offer.Key); err != nil {
+		return effect, merged, err
 	}
 	if !m.RestoreMissing {
 		row.assumeTombstone(source.state.Stable)
 	}
-	local := row.Record
-	verdict := Verdict{Outcome: Outcome(local.FindNewerRegisters(&offer.Record)), Changed: offer.Record.FindNewerRegisters(&local)}
+	local := &row.Record
+	merged = object.Merge(*local, offer.Record)
+	effect = OfferEffect{Outcome: Outcome(merged.FindDifferentRegisters(&offer.Record)), Changed: merged.FindDifferentRegisters(local)}
+	if merged.Unbound != nil {
+		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
+	}
+	if !m.IsLegacy && offer.Key.IsObject() {
+		// Even superseded content can raise the date, but only if the clocks are further apart than the writes.
+		if merged.MergeLastModified(local, &offer.Record); row.exists && merged.GetLastModified() > local.GetLastModified() {
+			effect.Changed |= object.HeadersRegister
+		}
+	}
 
-	if content := &offer.Record.Content; verdict.Changed.Has(object.ContentRegister) && !content.Deleted {
+	if content := &offer.Record.Content; effect.Changed.Has(object.ContentRegister) && !content.Deleted {
 		hasBytes := offer.HasBody || content.Size == 0
 		if !content.IsInline() {
 			hasBytes, err = areBlobsComplete(source.rows, content.Parts)
 		}
 		if !hasBytes {
-			verdict = Verdict{Outcome: OutcomeNeedContent}
+			effect = OfferEffect{Outcome: OutcomeNeedContent}
 		}
 	}
-	return verdict, local, err
+	return effect, merged, err
 }
 
-// JudgeOffer returns the effect that an offer of merge would have on the
-// applied state. Registers only rise, so a register that it does not report as
+// EvaluateOffer returns the effect that an offer of merge would have on the
+// applied state. A record only moves forward, so a register that it does not report as
 // changed is settled for good, even on a replica that lags.
-func (s *Shard) JudgeOffer(merge *Merge, offer *Offer) (Verdict, error) {
-	verdict, _, err := merge.judgeOffer(s.getView(), new(recordRow), offer)
-	return verdict, err
+func (s *Shard) EvaluateOffer(merge *Merge, offer *Offer) (OfferEffect, error) {
+	effect, _, err := merge.evaluateOffer(s.getView(), new(recordRow), offer)
+	return effect, err
 }
 
 func (m *Merge) apply(tx *transaction) (any, error) {
@@ -110,17 +121,22 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 		}
 	}
 	row := &tx.buffers.row
-	verdict, local, err := m.judgeOffer(tx.getView(), row, offer)
-	if err != nil || verdict.Changed == 0 {
-		return verdict.Outcome, err
+	effect, merged, err := m.evaluateOffer(tx.getView(), row, offer)
+	if err != nil || effect.Changed == 0 {
+		return effect.Outcome, err
 	}
-	if verdict.Changed.Has(object.ContentRegister) {
+	if effect.Changed.Has(object.ContentRegister) {
 		if _, err := tx.referenceBlobs(content.Parts); err != nil {
 			return 0, err
 		}
 	}
-	if err := tx.replaceRecord(row, new(object.Merge(local, offer.Record)), body); err != nil {
+	if !m.IsLegacy {
+		if err := tx.retainOverwritten(row, &merged); err != nil {
+			return 0, err
+		}
+	}
+	if err := tx.replaceRecord(row, &merged, body); err != nil {
 		return 0, err
 	}
-	return verdict.Outcome, tx.endCompletedUpload(offer.Key, content, false, 0)
+	return effect.Outcome, tx.endCompletedUpload(offer.Key, content, false, 0)
 }

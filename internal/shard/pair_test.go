@@ -81,7 +81,7 @@ func (p *testPair) send(cluster topology.Site) {
 		requireNoError(p.t, err)
 		message.acknowledge = &Acknowledge{From: head, To: claimed}
 		for index := range entries {
-			message.acknowledge.Tally.Add(&entries[index], Settlement{})
+			message.acknowledge.AddResult(&entries[index], nil, 0)
 		}
 		if record, body := side.read(testKey); record != nil {
 			message.merge.Offers, message.body = []Offer{{Key: testKey, Record: *record, HasBody: body != nil}}, body

@@ -105,7 +105,9 @@ func (v view) findPrefixVersion(key object.Key) (highest object.Version, err err
 // applyCoveringVersion merges a delete at version, which may be zero, into record.
 func applyCoveringVersion(record *object.Record, version object.Version) {
 	if version.After(record.Content.Version) {
-		*record = object.Merge(*record, object.NewTombstone(version))
+		covered, tombstone := *record, object.NewTombstone(version)
+		*record = object.Merge(covered, tombstone)
+		record.MergeLastModified(&covered, &tombstone)
 	}
 }
 

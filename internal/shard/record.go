@@ -7,13 +7,14 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple storedRecord
+//msgp:vartuple storedRecord
 //msgp:ignore recordRow
 
 // storedRecord is the value of a record's row.
 type storedRecord struct {
 	Record        object.Record
 	DirtyPosition uint64 // Of the object's latest entry in the dirty list; 0 if it never had one.
+	IsRetained    bool   // A retained copy may share the content.
 }
 
 // recordRow is a record's row as loaded for a read or an update.
@@ -45,6 +46,7 @@ func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 	r.key, r.rowKey = key, appendObjectKey(slices.Grow(r.rowKey[:0], objectKeyHeaderSize+len(key.Name)), prefixRecord, key)
 	row, found, err := reader.Get(r.rowKey)
 	if r.exists, r.body = found, row.Body; found {
+		r.IsRetained = false // The first storage format lacks it.
 		err = decodeValue(r.rowKey, row, &r.storedRecord)
 	} else {
 		r.storedRecord = storedRecord{}
@@ -89,7 +91,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		tx.emptyRanges.recordCreation(row.key)
 	}
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
-	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition}
+	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	switch {
 	case row.key.GetNamespace() == object.NamespacePrefixes:
@@ -107,6 +109,9 @@ func (tx *transaction) removeRecord(row *recordRow) error {
 }
 
 func (tx *transaction) releaseContent(row *recordRow) error {
+	if isMoved, err := tx.moveContentToRetained(row); err != nil || isMoved {
+		return err
+	}
 	if err := tx.releaseBlobs(row.storedParts); err != nil {
 		return err
 	}

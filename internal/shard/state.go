@@ -7,7 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:tuple state
+//msgp:vartuple state
 
 // state is the fixed-size part of a shard, rewritten with every batch.
 type state struct {
@@ -19,14 +19,17 @@ type state struct {
 	// Dirty.Tail. A worker may have read the record of an entry below Claimed,
 	// so only entries from Claimed on can absorb a new change.
 	Claimed       uint64
-	OldestDirty   Mark   // Of the entry at Dirty.Head, if there is one.
-	DeferredCount uint64 // Entries that wait for their content to be shipped.
-	Accounts      []Account
+	OldestDirty   ChangeStamp // Of the entry at Dirty.Head, if there is one.
+	DeferredCount uint64      // Entries that wait for their content to be shipped.
+	Counters      []EpochCounters
 
 	Tombstones queue
 	Stable     object.Version // No tombstone above it has been collected. It only rises.
 
 	Copy CopyProgress
+
+	Retention      []epochRetention
+	ExpiredThrough object.Epoch // The highest epoch whose retention period has ended.
 
 	prefixLengths prefixLengths `msg:"-"` // It rarely changes, so it has a row of its own.
 }
@@ -38,7 +41,8 @@ func newState() state {
 
 func (s *state) clone() *state {
 	clone := *s
-	clone.Accounts = slices.Clone(s.Accounts)
+	clone.Counters = slices.Clone(s.Counters)
+	clone.Retention = slices.Clone(s.Retention)
 	return &clone
 }
 

@@ -7,7 +7,7 @@ import (
 
 //msgp:tuple Status
 
-// Status summarizes a shard's replication state. Callers must not modify Accounts.
+// Status summarizes a shard's replication state. Callers must not modify Counters.
 type Status struct {
 	Version object.Version // The logged epoch and the last sequence issued in it.
 	// Shipped is the version through which the peer has merged everything that
@@ -18,9 +18,9 @@ type Status struct {
 
 	BacklogObjects  int64 // Dirty and deferred entries; an object can have several.
 	BacklogBytes    int64
-	DeferredObjects int64 // The part of BacklogObjects that waits for its content to be shipped.
-	OldestChange    Mark  // Of the backlog; zero if there is none.
-	Accounts        []Account
+	DeferredObjects int64       // The part of BacklogObjects that waits for its content to be shipped.
+	OldestChange    ChangeStamp // Of the backlog; zero if there is none.
+	Counters        []EpochCounters
 
 	Tombstones int64 // An upper bound.
 
@@ -39,16 +39,16 @@ func (s *Shard) GetStatus() (Status, error) {
 		Version:         state.Version,
 		Stable:          state.Stable,
 		DeferredObjects: int64(state.DeferredCount),
-		Accounts:        state.Accounts,
+		Counters:        state.Counters,
 		Tombstones:      int64(s.GetTombstoneCount()),
 		PeerIncarnation: state.Copy.PeerIncarnation,
 	}
-	for _, account := range state.Accounts {
-		status.BacklogObjects += account.BacklogObjects
-		status.BacklogBytes += account.BacklogBytes
+	for _, counters := range state.Counters {
+		status.BacklogObjects += counters.BacklogObjects
+		status.BacklogBytes += counters.BacklogBytes
 	}
 
-	oldest := DirtyEntry{Position: state.Dirty.Head, Mark: state.OldestDirty}
+	oldest := DirtyEntry{Position: state.Dirty.Head, OldestChange: state.OldestDirty}
 	for priority := Priority(0); priority < PriorityCount && state.DeferredCount > 0; priority++ {
 		entries, err := s.ListDeferred(priority, 0, 1)
 		if err != nil {
@@ -60,14 +60,14 @@ func (s *Shard) GetStatus() (Status, error) {
 	}
 	hasBacklog := oldest.Position < state.Dirty.Tail
 	if hasBacklog {
-		status.OldestChange = oldest.Mark
+		status.OldestChange = oldest.OldestChange
 	}
 
 	status.IsCopying = state.Copy.IsScanning || oldest.Position < state.Copy.EndPosition
 	switch {
 	case status.IsCopying: // The peer may lack any record, so Shipped stays zero.
 	case hasBacklog:
-		status.Shipped = oldest.Mark.Version.GetPrevious()
+		status.Shipped = oldest.OldestChange.Version.GetPrevious()
 	case topology.GetOwner(state.Version.Epoch) == s.cluster:
 		status.Shipped = state.Version
 	default:

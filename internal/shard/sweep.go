@@ -63,6 +63,9 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 // sweepRow stores what reads of a record already return. A tombstone that could be collected
 // is not stored: at or below the stable version it is not dirty, and the peer has the delete.
 func (tx *transaction) sweepRow(rowKey []byte) error {
+	if rowKey[0] == prefixRetained {
+		return tx.sweepRetained(rowKey)
+	}
 	row, err := tx.loadRecord(decodeRecordKey(rowKey))
 	switch {
 	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
@@ -109,7 +112,7 @@ func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
 
 // listCoveredRows returns the keys of up to limit rows under prefix, starting at row key from.
 func listCoveredRows(table *rowstore.Table, prefix object.Key, from []byte, limit int) (rowKeys [][]byte, err error) {
-	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix())} { // In ascending order.
+	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), appendObjectKey(nil, prefixRetained, prefix)} { // In ascending order.
 		iterator, err := table.NewIterator(lower, makeUpperBound(lower))
 		if err != nil {
 			return nil, err

@@ -51,47 +51,62 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 	return 0, fmt.Errorf("unknown operation %d", w.Operation)
 }
 
-// changeRecord issues the next version to a put, delete or edit. A write is a
-// merge with a record whose written registers carry that version.
+// changeRecord runs a put, delete or edit.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	row, err := tx.loadRecord(w.Key)
 	if err != nil {
 		return 0, err
 	}
-	if w.Operation == OperationEdit && !row.Record.IsVisible() {
-		return StatusNoSuchKey, nil
+	if w.Operation == OperationEdit {
+		return w.editRecord(tx, row, result)
 	}
 	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
 		return status, nil
 	}
 
-	change, registers := object.NewTombstone(object.Version{}), object.AllRegisters
+	change := object.NewTombstone(object.Version{})
 	var body rowstore.Body
-	switch w.Operation { //nolint:exhaustive // A delete needs only the tombstone.
-	case OperationEdit:
-		change, registers = *w.Record, w.Registers&^object.ContentRegister
-		if registers.Has(object.HeadersRegister) {
-			result.ETag = row.Record.Content.GetETag()
-		}
-	case OperationPut:
+	if w.Operation == OperationPut {
 		change = *w.Record
 		var status WriteStatus
 		if body, status, err = tx.attachContent(w.Key, &change.Content); err != nil || status != StatusApplied {
 			return status, err
 		}
 	}
+	if err := w.writeRegisters(tx, row, &change, object.AllRegisters, body, result); err != nil {
+		return 0, err
+	}
+	return StatusApplied, tx.endCompletedUpload(w.Key, &change.Content, true, w.Time)
+}
 
+// writeRegisters issues the next version to the given registers of change, and merges them into row.
+func (w *Write) writeRegisters(tx *transaction, row *recordRow, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
 	tx.state.Version.Sequence++
 	result.Version = tx.state.Version
 	change.SetVersions(object.AllRegisters, object.Version{})
 	change.SetVersions(registers, tx.state.Version)
-	if err := tx.markDirty(row, &change, w.Time); err != nil {
-		return 0, err
+	if !w.IsLegacy && row.Record.GetLatestVersion().Epoch < w.Epoch {
+		row.DirtyPosition = 0 // Each epoch gets its own entry, so that its drain log is complete.
 	}
-	if err := tx.replaceRecord(row, new(object.Merge(row.Record, change)), body); err != nil {
-		return 0, err
+	if err := tx.markDirty(row, change, w.Time); err != nil {
+		return err
 	}
-	return StatusApplied, tx.endCompletedUpload(w.Key, &change.Content, true, w.Time)
+
+	var record object.Record
+	if w.EditFlags&EditBound != 0 {
+		record = object.BindEdit(row.Record, *change)
+	} else {
+		record = object.Merge(row.Record, *change)
+	}
+	if !w.IsLegacy && registers.Has(object.HeadersRegister) {
+		record.Headers.ModifiedAt = w.Time
+		record.AdvanceLastModified(&row.Record)
+		result.DateOffset = record.GetLastModified() - w.Time
+	}
+	if !w.IsLegacy && w.Operation == OperationEdit {
+		result.Versions = new(record.GetVersions())
+	}
+	return tx.replaceRecord(row, &record, body)
 }
 
 // attachContent takes ownership of the bytes of an uploaded body: the inline
@@ -117,7 +132,8 @@ func (c *Condition) evaluate(record *object.Record) WriteStatus {
 		return StatusNoSuchKey
 	case c.IfAbsent && record.IsVisible(), c.IfETag != "" && c.IfETag != record.Content.GetETag():
 		return StatusPreconditionFailed
-	case c.IfLatestVersion != object.Version{} && c.IfLatestVersion != record.GetLatestVersion():
+	case c.IfLatestVersion != object.Version{} && c.IfLatestVersion != record.GetLatestVersion(),
+		c.IfVersions != nil && *c.IfVersions != record.GetVersions():
 		return StatusRecordChanged
 	}
 	return StatusApplied

@@ -40,14 +40,14 @@ func TestChaosCatchesDefects(t *testing.T) {
 		"no tombstone for an unknown key": {patch{
 			"internal/shard/write.go",
 			"result.Version = tx.state.Version\n",
-			"result.Version = tx.state.Version\nif w.Operation == OperationDelete && !row.exists { return StatusApplied, nil }\n",
+			"result.Version = tx.state.Version\nif w.Operation == OperationDelete && !row.exists { return nil }\n",
 		}, []string{"failback"}},
 		"wall-clock ordering": {patch{
 			"internal/shard/merge.go",
-			"local := row.Record\n",
-			`local := row.Record
+			"local := &row.Record\n",
+			`local := &row.Record
 			if local.IsVisible() && offer.Record.IsVisible() && local.Headers.ModifiedAt > offer.Record.Headers.ModifiedAt {
-				return Verdict{Outcome: Outcome(object.AllRegisters)}, local, nil
+				return OfferEffect{Outcome: Outcome(object.AllRegisters)}, *local, nil
 			}
 			`,
 		}, []string{"failback", "jump-clock"}},
@@ -57,7 +57,7 @@ func TestChaosCatchesDefects(t *testing.T) {
 			"row.DirtyPosition < tx.state.Dirty.Head",
 		}, []string{"slow-link"}},
 		"early tombstone collection": {patch{
-			"internal/replication/collection.go",
+			"internal/replication/stable.go",
 			"object.MinVersion(shipped, w.peerShipped)",
 			"object.MaxVersion(shipped, w.peerShipped)",
 		}, []string{"failback"}},

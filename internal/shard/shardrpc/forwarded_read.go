@@ -61,7 +61,7 @@ func (o *observation) isDeferred(priority shard.Priority) (bool, error) {
 	for {
 		entries, err := o.shard.ListDeferred(priority, o.nextDeferred[priority], deferredPageLength)
 		for _, entry := range entries {
-			if entry.Mark.Version.After(o.version) {
+			if entry.OldestChange.Version.After(o.version) {
 				return false, err
 			}
 			if o.includesKey(entry.Key) {

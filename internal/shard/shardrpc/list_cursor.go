@@ -123,7 +123,7 @@ func (c recordCursor) makeEntry(isValid bool) *ListEntry {
 		entry.Position.Upload = new(key.GetUploadID())
 	}
 	if record != nil {
-		entry.Size, entry.ETag, entry.Time, entry.Owner = record.Content.Size, record.Content.GetETag(), record.Headers.ModifiedAt, record.Content.Owner
+		entry.Size, entry.ETag, entry.Time, entry.Owner = record.Content.Size, record.Content.GetETag(), record.GetLastModified(), record.Content.Owner
 	}
 	return entry
 }

@@ -108,6 +108,8 @@ func (c *keyChecker) checkKey(key uint32, recorded view, indexes []uint32) {
 	slices.SortFunc(c.answered, func(x, y *Operation) int { return cmp.Compare(x.Start, y.Start) })
 	c.collectCommits()
 	c.checkRealTimeOrder()
+	c.checkSelfCopies()
+	c.checkAbsentKeyEdits()
 	c.checkFinalState()
 	if c.options.SearchLinearizations {
 		c.checkLinearizability()
@@ -151,7 +153,7 @@ func isWellFormed(operation *Operation) bool {
 	case operation.Outcome != Succeeded:
 		return true
 	case operation.Kind.IsWrite():
-		return operation.GetLatestVersion() != 0
+		return operation.GetLatestVersion() != 0 && (!operation.Kind.IsBound() || operation.Versions[ContentIndex] != 0)
 	}
 	return !slices.Contains(operation.Versions[:], 0)
 }

@@ -35,7 +35,7 @@ func makeRead(cluster topology.Site, writes ...Operation) Operation {
 	read := Operation{Kind: Get, Cluster: cluster, Observed: object.AllRegisters}
 	for _, write := range writes {
 		for index, version := range write.Versions {
-			if version != 0 {
+			if write.GetWrittenRegisters().Has(1 << index) {
 				read.Versions[index], read.Values[index] = version, write.Values[index]
 			}
 		}
@@ -81,11 +81,15 @@ func TestCheckScriptedHistories(t *testing.T) {
 		newPut, newTags  = makeWrite(Put, 4, 2, 1), makeWrite(PutTags, 5, 2, 2)
 		newDelete        = makeWrite(Delete, 0, 2, 3)
 		batchDelete      = makeWrite(BatchDelete, 0, 1, 2)
+		boundTags        = makeWrite(BoundPutTags, 6, 2, 4)
+		regrant, keptACL = makeWrite(ReplaceHeaders, 1, 1, 2), makeWrite(ReplaceHeaders, 1, 1, 6)
 		corruptRead      = makeRead(clusterA, put1)
 		otherKeyPut      = newPut
 		misattributedPut = newPut
 	)
 	corruptRead.Values[ContentIndex] = CorruptValue
+	boundTags.SetEditedVersions(put1.Versions)
+	keptACL.SetEditedVersions(put2.Versions)
 	otherKeyPut.Key = 1
 	misattributedPut.Cluster = clusterA
 
@@ -98,6 +102,10 @@ func TestCheckScriptedHistories(t *testing.T) {
 		{"unshipped upload keeps a later tag edit", "", Options{}, []Operation{
 			put1, put2, makePrimaryRead(2, false, put1), newTags, makeFinalRead(clusterA, put2, newTags), makeFinalRead(clusterB, put2, newTags)}},
 		{"unshipped delete wins over a later edit", "", Options{}, []Operation{put1, delete1, newTags, makeFinalRead(clusterA), makeFinalRead(clusterB)}},
+		{"drained content cancels a bound edit", "", Options{}, []Operation{
+			put1, put2, boundTags, makePrimaryRead(2, false, put1, boundTags), makeFinalRead(clusterA, put2), makeFinalRead(clusterB, put2)}},
+		{"edit of an absent key governs a later arrival", "", Options{}, []Operation{
+			put1, makePrimaryRead(2, false), newTags, makePrimaryRead(2, false), makeFinalRead(clusterA, put1, newTags), makeFinalRead(clusterB, put1, newTags)}},
 		{"standby lags", "", Options{}, []Operation{put1, put2, makeRead(clusterB), makeRead(clusterB, put1)}},
 		{"unknown upload takes effect late", "", Options{}, []Operation{
 			put1, withOutcome(Unknown, put2), makePrimaryRead(1, true, put1), makeFinalRead(clusterA, put2), makeFinalRead(clusterB, put2)}},
@@ -139,6 +147,12 @@ func TestCheckScriptedHistories(t *testing.T) {
 			batchDelete, newPut, makeFinalRead(clusterA), makeFinalRead(clusterB)}},
 		{"clusters disagree on an unknown delete", RuleFinalState, Options{}, []Operation{
 			put1, withOutcome(Unknown, delete1), makeFinalRead(clusterA), makeFinalRead(clusterB, put1)}},
+		{"bound edit outlives its content", RuleBoundEdit, Options{}, []Operation{put1, put2, boundTags, makeRead(clusterB, put2, boundTags)}},
+		{"bound edit vanishes from its content", RuleFreshness, Options{}, []Operation{put1, boundTags, makeRead(clusterB, put1)}},
+		{"bound edit is lost", RuleFinalState, Options{}, []Operation{put1, boundTags, makeFinalRead(clusterA, put1), makeFinalRead(clusterB, put1, boundTags)}},
+		{"self-copy grants again", RuleSelfCopy, Options{}, []Operation{put1, regrant}},
+		{"self-copy keeps another ACL", RuleSelfCopy, Options{}, []Operation{put2, keptACL}},
+		{"edit misses an undrained upload", RuleAbsentKeyEdit, Options{}, []Operation{put1, withOutcome(NotFound, newTags), makeRead(clusterB, put1)}},
 		{"final read is missing", RuleFinalState, Options{}, []Operation{put1, makeFinalRead(clusterA, put1)}},
 	}
 	for _, test := range tests {

@@ -17,7 +17,11 @@ type commit struct {
 	// operation is the acknowledged write or, if isRevealed, the first read to end that saw the version.
 	operation  *Operation
 	isRevealed bool
-	// issued holds the latest version of each register among this and the earlier commits of the same cluster.
+	// content is the content version that the edit found or, if isRevealed, that a read first showed with it.
+	// The commit applies only to that content if isBound, and possibly so if mayBeBound.
+	content             Version
+	isBound, mayBeBound bool
+	// issued holds the latest version of each register among this and the earlier unbound commits of the same cluster.
 	issued Versions
 }
 
@@ -34,9 +38,10 @@ func (c *keyChecker) collectCommits() {
 	c.commits = c.commits[:0]
 	for _, write := range c.answered {
 		if write.IsAcknowledgedWrite() {
-			registers := write.Kind.GetWrittenRegisters()
+			registers := write.GetWrittenRegisters()
 			c.commits = append(c.commits, commit{
 				version: write.GetLatestVersion(), registers: registers, known: registers, values: write.Values, operation: write,
+				content: write.Versions[ContentIndex], isBound: write.Kind.IsBound(), mayBeBound: write.Kind.IsBound(),
 			})
 		}
 	}
@@ -59,7 +64,9 @@ func (c *keyChecker) collectCommits() {
 			c.deletes = append(c.deletes, current)
 		}
 		clusterIssued := &issued[current.version.GetEpoch()%2]
-		clusterIssued.raiseRegisters(current.registers, current.version)
+		if !current.mayBeBound {
+			clusterIssued.raiseRegisters(current.registers, current.version)
+		}
 		current.issued = *clusterIssued
 	}
 }
@@ -78,7 +85,7 @@ func (c *keyChecker) attributeRead(read *Operation) {
 		register := object.Registers(1) << index
 		position, found := slices.BinarySearchFunc(c.commits, version, compareCommitVersion)
 		if !found {
-			c.commits = slices.Insert(c.commits, position, commit{version: version, operation: read, isRevealed: true})
+			c.commits = slices.Insert(c.commits, position, commit{version: version, operation: read, isRevealed: true, content: read.Versions[ContentIndex], mayBeBound: true})
 		}
 		source := &c.commits[position]
 		if source.isRevealed {
@@ -89,6 +96,10 @@ func (c *keyChecker) attributeRead(read *Operation) {
 			c.addViolation(RuleProvenance, "the %s register of %v does not come from %v", object.RegisterNames[index], read, source.operation)
 			return
 		}
+		if source.isBound && source.content != read.Versions[ContentIndex] {
+			c.addViolation(RuleBoundEdit, "%v shows %v with another content", read, source.operation)
+			return
+		}
 	}
 }
 
@@ -96,6 +107,7 @@ func (c *keyChecker) attributeRead(read *Operation) {
 func (c *commit) recordObservation(read *Operation, index int) {
 	register := object.Registers(1) << index
 	c.registers |= register
+	c.mayBeBound = c.mayBeBound && c.content == read.Versions[ContentIndex]
 	if index == ContentIndex {
 		c.registers = object.AllRegisters
 	}
@@ -114,6 +126,9 @@ func (c *commit) canBe(write *Operation) bool {
 		if c.known.Has(1<<index) && write.Values[index] != value {
 			return false
 		}
+	}
+	if write.Kind.IsBound() && !c.mayBeBound {
+		return false
 	}
 	return !write.Kind.IsDelete() && c.registers&^write.Kind.GetWrittenRegisters() == 0 && write.Start <= c.operation.End
 }
@@ -139,6 +154,9 @@ func (c *keyChecker) matchRevealedCommits() {
 	}
 	for index := range c.commits {
 		revealed := &c.commits[index]
+		if revealed.isRevealed {
+			revealed.mayBeBound = slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsBound() && revealed.canBe(write) })
+		}
 		if clear(visited); !revealed.isRevealed || assign(revealed) {
 			continue
 		}
@@ -148,6 +166,14 @@ func (c *keyChecker) matchRevealedCommits() {
 			c.addViolation(RuleProvenance, "no write accounts for version %v in %v", revealed.version, revealed.operation)
 		}
 	}
+}
+
+// findCommit returns the commit with the given version, or nil.
+func (c *keyChecker) findCommit(version Version) *commit {
+	if position, found := slices.BinarySearchFunc(c.commits, version, compareCommitVersion); found {
+		return &c.commits[position]
+	}
+	return nil
 }
 
 // hasUnknownDelete reports whether a delete of unknown outcome began by deadline.

@@ -20,7 +20,10 @@ func (c *keyChecker) replayCommits() (versions Versions, isPresent bool) {
 			// After a delete in an older epoch, the editing cluster may not have known of it.
 			c.addViolation(RuleLinearizability, "%v edited the object deleted at %v", current.operation, versions[ContentIndex])
 		}
-		versions.raiseRegisters(current.registers, current.version)
+		// Whether an unacknowledged edit was bound shows only in whether it outlived its content.
+		if !current.mayBeBound || current.content == versions[ContentIndex] {
+			versions.raiseRegisters(current.registers, current.version)
+		}
 	}
 	return versions, isPresent
 }

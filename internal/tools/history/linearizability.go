@@ -22,8 +22,9 @@ const (
 // is known once the epoch has written it, or has read it with no older epoch
 // undrained. Until then, writes that drain in may change it at any time.
 type modelState struct {
-	known  object.Registers
-	values Values
+	known     object.Registers
+	values    Values
+	isDeleted bool // By a write of this epoch.
 }
 
 func (s modelState) isAbsent() bool {
@@ -37,10 +38,7 @@ func (s modelState) applyOperation(operation *Operation) (bool, modelState) {
 	case operation.Outcome == NotFound:
 		registers, values = object.ContentRegister, Values{}
 	case operation.Kind.IsWrite():
-		if operation.Kind.IsEdit() && s.isAbsent() {
-			return operation.Outcome == Unknown, s
-		}
-		return true, s.setRegisters(operation.Kind.GetWrittenRegisters(), values)
+		return s.applyWrite(operation)
 	case s.isAbsent():
 		return false, s
 	}
@@ -53,6 +51,27 @@ func (s modelState) applyOperation(operation *Operation) (bool, modelState) {
 		return true, s.setRegisters(registers, values)
 	}
 	return true, s
+}
+
+func (s modelState) applyWrite(write *Operation) (bool, modelState) {
+	if write.Kind.IsEdit() && s.isAbsent() {
+		// A node can learn later than another that the older epochs have drained.
+		return write.Outcome == Unknown || write.Kind.canEditAbsentKey() && !write.IsDrained && !s.isDeleted, s
+	}
+	registers, isACLKnown := write.GetWrittenRegisters(), s.known.Has(object.ACLRegister)
+	switch {
+	case write.hasKeptACL() && isACLKnown && s.values[ACLIndex] != write.Values[ACLIndex]:
+		return false, s
+	case write.Kind.IsSelfCopy() && write.Outcome == Unknown && write.Values[ACLIndex] != 0 && !isACLKnown:
+		registers &^= object.ACLRegister // It may have restated grants that a drain then replaces.
+	case !write.Kind.IsEdit():
+		s.isDeleted = write.Kind.IsDelete()
+	}
+	if write.Kind.IsBound() && !s.known.Has(object.ContentRegister) && (!write.IsDrained || write.Outcome == Unknown) {
+		s.known &^= registers // Content that drains in cancels the edit.
+		return true, s
+	}
+	return true, s.setRegisters(registers, write.Values)
 }
 
 func (s modelState) setRegisters(registers object.Registers, values Values) modelState {

@@ -28,6 +28,10 @@ const (
 	DeleteTags
 	PutACL
 	ReplaceHeaders // CopyObject onto itself.
+	// The same edits with a precondition on the content, which binds them to it.
+	BoundPutTags
+	BoundPutACL
+	BoundReplaceHeaders
 	Get
 	Head
 	GetTags
@@ -36,7 +40,8 @@ const (
 
 var kindNames = [...]string{
 	"Put", "PutWithMetadata", "MultipartPut", "Copy", "Delete", "BatchDelete",
-	"PutTags", "DeleteTags", "PutACL", "ReplaceHeaders", "Get", "Head", "GetTags", "GetACL",
+	"PutTags", "DeleteTags", "PutACL", "ReplaceHeaders",
+	"BoundPutTags", "BoundPutACL", "BoundReplaceHeaders", "Get", "Head", "GetTags", "GetACL",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -50,19 +55,28 @@ func (k Kind) IsUpload() bool { return k < Delete }
 // IsDelete reports whether the request deletes an object.
 func (k Kind) IsDelete() bool { return k == Delete || k == BatchDelete }
 
-// IsEdit reports whether the request changes only metadata, of an object that must exist.
+// IsEdit reports whether the request changes only metadata.
 func (k Kind) IsEdit() bool { return k > BatchDelete && k < Get }
 
-// GetWrittenRegisters returns the registers that the request sets.
+// IsBound reports whether the request is an edit that applies only to the content that it found.
+func (k Kind) IsBound() bool { return k >= BoundPutTags && k < Get }
+
+// IsSelfCopy reports whether the request copies an object onto itself.
+func (k Kind) IsSelfCopy() bool { return k == ReplaceHeaders || k == BoundReplaceHeaders }
+
+// canEditAbsentKey reports whether the request needs no object while an older epoch is undrained.
+func (k Kind) canEditAbsentKey() bool { return k.IsEdit() && !k.IsBound() && !k.IsSelfCopy() }
+
+// GetWrittenRegisters returns the registers that the request can set.
 func (k Kind) GetWrittenRegisters() object.Registers {
 	switch {
 	case k.IsUpload(), k.IsDelete():
 		return object.AllRegisters
-	case k == PutTags, k == DeleteTags:
+	case k == PutTags, k == DeleteTags, k == BoundPutTags:
 		return object.TagsRegister
-	case k == PutACL:
+	case k == PutACL, k == BoundPutACL:
 		return object.ACLRegister
-	case k == ReplaceHeaders:
+	case k.IsSelfCopy():
 		return object.HeadersRegister | object.ACLRegister
 	}
 	return 0
@@ -133,7 +147,8 @@ type Operation struct {
 	// Both are readings of History.GetTime.
 	Start, End time.Duration
 	// Versions holds, for a successful read, the version of every register and,
-	// for a successful write, its version in the registers that it set.
+	// for a successful write, its version in the registers that it set. A bound edit also
+	// has the version of its content, and a self-copy that of an ACL which it left alone.
 	Versions Versions
 	// Values holds what a write sent, or what a read returned in Observed.
 	Values Values
@@ -165,6 +180,29 @@ func (o *Operation) SetWriteVersion(version Version) {
 			o.Versions[index] = version
 		}
 	}
+}
+
+// SetEditedVersions records what an acknowledged edit depends on, given the record's versions after it.
+func (o *Operation) SetEditedVersions(versions Versions) {
+	if o.Kind.IsBound() {
+		o.Versions[ContentIndex] = versions[ContentIndex]
+	}
+	if o.Kind.IsSelfCopy() {
+		o.Versions[ACLIndex] = versions[ACLIndex]
+	}
+}
+
+// hasKeptACL reports whether the operation is an acknowledged self-copy that left the ACL register alone.
+func (o *Operation) hasKeptACL() bool {
+	return o.Kind.IsSelfCopy() && o.Versions[ACLIndex] != o.Versions[HeadersIndex]
+}
+
+// GetWrittenRegisters returns the registers that a write set or, if its outcome is unknown, may have set.
+func (o *Operation) GetWrittenRegisters() object.Registers {
+	if o.hasKeptACL() {
+		return object.HeadersRegister
+	}
+	return o.Kind.GetWrittenRegisters()
 }
 
 // IsAcknowledgedWrite reports whether the operation is a write that succeeded.

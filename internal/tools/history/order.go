@@ -12,6 +12,8 @@ import (
 type floor struct {
 	versions Versions
 	proofs   [object.RegisterCount]*Operation
+	// edits holds the versions of bound edits. They are a bound only for the content in versions.
+	edits Versions
 	// isPresent is set if the content at the bound is a body, so that only a later delete explains an absence.
 	isPresent bool
 }
@@ -20,11 +22,32 @@ func newFloor(versions Versions, proof *Operation, isPresent bool) floor {
 	return floor{versions: versions, proofs: [...]*Operation{proof, proof, proof, proof}, isPresent: isPresent}
 }
 
+// newObjectFloor returns the floor that a successful read or write proves.
+func (c *keyChecker) newObjectFloor(operation *Operation) floor {
+	kind := operation.Kind
+	proved := newFloor(operation.Versions, operation, !kind.IsWrite() || kind.IsUpload() || kind.IsBound())
+	for index, version := range operation.Versions {
+		if version <= operation.Versions[ContentIndex] {
+			continue
+		}
+		if source := c.findCommit(version); source == nil || source.mayBeBound {
+			proved.versions[index] = 0
+			if proved.isPresent {
+				proved.edits[index] = version
+			}
+		}
+	}
+	return proved
+}
+
 func (f *floor) raise(other *floor) {
 	if other.versions[ContentIndex] > f.versions[ContentIndex] {
-		f.isPresent = other.isPresent
+		f.isPresent, f.edits = other.isPresent, other.edits
 	} else if other.versions[ContentIndex] == f.versions[ContentIndex] {
 		f.isPresent = f.isPresent || other.isPresent
+		for index, version := range other.edits {
+			f.edits[index] = max(f.edits[index], version)
+		}
 	}
 	for index, version := range other.versions {
 		if version > f.versions[index] {
@@ -64,10 +87,10 @@ func (c *keyChecker) checkRealTimeOrder() {
 			proved = c.checkAbsence(operation, &bound)
 		case operation.Kind.IsWrite():
 			c.checkWriteOrder(operation, &bound)
-			proved = newFloor(operation.Versions, operation, operation.Kind.IsUpload())
+			proved = c.newObjectFloor(operation)
 		default:
 			c.checkRead(operation, &bound)
-			proved = newFloor(operation.Versions, operation, true)
+			proved = c.newObjectFloor(operation)
 		}
 		c.completions = append(c.completions, completion{operation, proved})
 	}
@@ -81,6 +104,10 @@ func (c *keyChecker) checkWriteOrder(write *Operation, bound *floor) {
 			c.addViolation(RuleVersionOrder, "%v is not ordered after %v", write, proof)
 			return
 		}
+		if bound.edits[index] >= write.GetLatestVersion() {
+			c.addViolation(RuleVersionOrder, "%v is not ordered after the bound edit %v", write, bound.edits[index])
+			return
+		}
 	}
 }
 
@@ -88,6 +115,10 @@ func (c *keyChecker) checkRead(read *Operation, bound *floor) {
 	for index, version := range read.Versions {
 		if version < bound.versions[index] {
 			c.addViolation(RuleFreshness, "the %s register of %v is behind %v", object.RegisterNames[index], read, bound.proofs[index])
+			return
+		}
+		if version < bound.edits[index] && read.Versions[ContentIndex] == bound.versions[ContentIndex] {
+			c.addViolation(RuleFreshness, "the %s register of %v is behind the bound edit %v", object.RegisterNames[index], read, bound.edits[index])
 			return
 		}
 	}

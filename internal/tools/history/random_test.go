@@ -13,6 +13,22 @@ import (
 type modelRecord struct {
 	versions Versions
 	values   Values
+	edits    [object.RegisterCount]modelEdit // The highest bound edit of each register.
+}
+
+type modelEdit struct {
+	content, version Version
+	value            Value
+}
+
+// applyBoundEdits returns r as a read shows it.
+func (r modelRecord) applyBoundEdits() modelRecord {
+	for index, edit := range r.edits {
+		if edit.content == r.versions[ContentIndex] && edit.version > r.versions[index] {
+			r.versions[index], r.values[index] = edit.version, edit.value
+		}
+	}
+	return r
 }
 
 // modelStore is a correct pair of clusters that executes each operation at one
@@ -33,6 +49,9 @@ func (s *modelStore) shipRecord(from topology.Site) {
 		if version > destination.versions[index] {
 			destination.versions[index], destination.values[index] = version, source.values[index]
 		}
+		if edit, other := source.edits[index], &destination.edits[index]; edit.content > other.content || edit.content == other.content && edit.version > other.version {
+			*other = edit
+		}
 	}
 	s.isDrained = s.isDrained || from != topology.GetOwner(s.epoch)
 }
@@ -46,7 +65,7 @@ func (s *modelStore) beginOperation(kind Kind, cluster topology.Site) Operation 
 }
 
 func (s *modelStore) executeRead(cluster topology.Site, isFinal bool) {
-	read, record := s.beginOperation(Get, cluster), s.records[cluster]
+	read, record := s.beginOperation(Get, cluster), s.records[cluster].applyBoundEdits()
 	read.IsFinal = isFinal
 	if record.values[ContentIndex] == 0 {
 		read.Outcome = NotFound
@@ -68,12 +87,22 @@ func (s *modelStore) executeWrite() {
 		write.Outcome = Refused
 	case fate == 1:
 		write.Outcome = Unknown
-	case write.Kind.IsEdit() && record.values[ContentIndex] == 0:
+	case write.Kind.IsEdit() && record.values[ContentIndex] == 0 &&
+		(s.isDrained || !write.Kind.canEditAbsentKey() || record.versions[ContentIndex].GetEpoch() == s.epoch):
 		write.Outcome = NotFound
 	default:
 		write.SetWriteVersion(makeVersion(s.epoch, uint64(s.lastWrite)))
+		before, after := record.applyBoundEdits(), write.Versions
+		if after[ContentIndex] = before.versions[ContentIndex]; write.Values[ACLIndex] != 0 && write.Values[ACLIndex] == before.values[ACLIndex] {
+			after[ACLIndex] = before.versions[ACLIndex]
+		}
+		write.SetEditedVersions(after)
 		for index, version := range write.Versions {
-			if version != 0 {
+			switch {
+			case !write.GetWrittenRegisters().Has(1 << index):
+			case write.Kind.IsBound():
+				record.edits[index] = modelEdit{after[ContentIndex], version, write.Values[index]}
+			default:
 				record.versions[index], record.values[index] = version, write.Values[index]
 			}
 		}

@@ -17,6 +17,9 @@ const (
 	RuleFreshness       Rule = "reads neither lag nor regress (P4)"
 	RuleAtomicity       Rule = "an object changes in one step (P2, P4)"
 	RuleLinearizability Rule = "the primary is linearizable (P4)"
+	RuleBoundEdit       Rule = "a bound edit applies only to its content (P2)"
+	RuleSelfCopy        Rule = "a self-copy never grants again (P2)"
+	RuleAbsentKeyEdit   Rule = "an edit governs an upload that has yet to drain (P2)"
 	RuleFinalState      Rule = "both clusters hold all writes in version order (P1, P2)"
 )
 

@@ -25,6 +25,7 @@ var defaultKinds = []history.Kind{
 	history.Put, history.Put, history.PutWithMetadata, history.PutWithMetadata, history.MultipartPut, history.Copy,
 	history.Delete, history.Delete, history.BatchDelete,
 	history.PutTags, history.PutTags, history.DeleteTags, history.PutACL, history.PutACL, history.ReplaceHeaders,
+	history.BoundPutTags, history.BoundPutACL, history.BoundReplaceHeaders,
 	history.Get, history.Get, history.Get, history.Get, history.Get, history.Get, history.Head, history.GetTags, history.GetACL,
 }
 

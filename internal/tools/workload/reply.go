@@ -31,15 +31,23 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 		operation.SetWriteVersion(parseVersion(string(e.response.FindElement("EpochstoreVersion"))))
 	case operation.Kind.IsWrite():
 		operation.SetWriteVersion(parseVersion(string(header.Peek("X-Epochstore-Version"))))
-	default:
-		var text string
-		rest := string(header.Peek("X-Epochstore-Versions"))
-		for index := range operation.Versions {
-			text, rest, _ = strings.Cut(rest, ",")
-			operation.Versions[index] = parseVersion(text)
+		if operation.Kind.IsEdit() {
+			operation.SetEditedVersions(e.parseVersions())
 		}
+	default:
+		operation.Versions = e.parseVersions()
 		e.decodeValues(operation)
 	}
+}
+
+func (e *exchange) parseVersions() (versions history.Versions) {
+	var text string
+	rest := string(e.response.Header.Peek("X-Epochstore-Versions"))
+	for index := range versions {
+		text, rest, _ = strings.Cut(rest, ",")
+		versions[index] = parseVersion(text)
+	}
+	return versions
 }
 
 func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
@@ -49,7 +57,7 @@ func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 		return history.Unknown
 	case status/100 == 2:
 		return history.Succeeded
-	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage:
+	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage, status == http.StatusPreconditionFailed && kind.IsBound():
 		return history.Refused
 	case status == http.StatusInternalServerError:
 		return history.Unknown

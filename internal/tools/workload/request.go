@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
@@ -35,11 +36,11 @@ func getWrittenValues(kind history.Kind, write history.Value) history.Values {
 		return history.Values{write, write, 0, 0}
 	case history.PutWithMetadata, history.MultipartPut, history.Copy:
 		return history.Values{write, write, write, acl}
-	case history.PutTags:
+	case history.PutTags, history.BoundPutTags:
 		return history.Values{history.TagsIndex: write}
-	case history.PutACL:
+	case history.PutACL, history.BoundPutACL:
 		return history.Values{history.ACLIndex: acl}
-	case history.ReplaceHeaders:
+	case history.ReplaceHeaders, history.BoundReplaceHeaders:
 		return history.Values{history.HeadersIndex: write, history.ACLIndex: acl}
 	default:
 		return history.Values{}
@@ -50,6 +51,14 @@ func formatValue(value history.Value) string { return strconv.FormatUint(uint64(
 
 func (e *exchange) sendOperation(operation *history.Operation) error {
 	key, values := e.driver.options.GetKeyName(operation.Key), operation.Values
+	var etag string
+	if operation.Kind.IsBound() {
+		e.beginRequest(http.MethodHead, key, "")
+		if err := e.sendPreparatoryRequest(); err != nil && e.response.Header.StatusCode() != http.StatusNotFound {
+			return fmt.Errorf("%w: %w", s3client.ErrNotSent, err)
+		}
+		etag = cmp.Or(string(e.response.Header.Peek("ETag")), `"absent"`)
+	}
 	switch operation.Kind {
 	case history.Put, history.PutWithMetadata:
 		e.beginRequest(http.MethodPut, key, "")
@@ -68,15 +77,15 @@ func (e *exchange) sendOperation(operation *history.Operation) error {
 	case history.BatchDelete:
 		e.beginRequest(http.MethodPost, "", "delete=")
 		e.setXMLBody("<Delete><Object><Key>", html.EscapeString(key), "</Key></Object></Delete>")
-	case history.PutTags:
+	case history.PutTags, history.BoundPutTags:
 		e.beginRequest(http.MethodPut, key, "tagging=")
 		e.setXMLBody("<Tagging><TagSet><Tag><Key>write</Key><Value>", formatValue(values[history.TagsIndex]), "</Value></Tag></TagSet></Tagging>")
 	case history.DeleteTags:
 		e.beginRequest(http.MethodDelete, key, "tagging=")
-	case history.PutACL:
+	case history.PutACL, history.BoundPutACL:
 		e.beginRequest(http.MethodPut, key, "acl=")
 		e.addHeader("x-amz-acl", cannedACLs[values[history.ACLIndex]])
-	case history.ReplaceHeaders:
+	case history.ReplaceHeaders, history.BoundReplaceHeaders:
 		e.beginCopy(key, key, values)
 	case history.Get:
 		e.beginRequest(http.MethodGet, key, "")
@@ -86,6 +95,11 @@ func (e *exchange) sendOperation(operation *history.Operation) error {
 		e.beginRequest(http.MethodGet, key, "tagging=")
 	case history.GetACL:
 		e.beginRequest(http.MethodGet, key, "acl=")
+	}
+	if operation.Kind == history.BoundReplaceHeaders {
+		e.addHeader("x-amz-copy-source-if-match", etag)
+	} else if operation.Kind.IsBound() {
+		e.addHeader("if-match", etag)
 	}
 	return e.client.Do(&e.request, &e.response)
 }

@@ -1,0 +1,49 @@
+package s3
+
+import (
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// authorizeEdit checks the permission and the conditional headers of a metadata edit,
+// and returns the condition under which that decision holds. The bucket's owner
+// usually needs no read. Anyone else edits only the record that permitted it.
+func (r *request) authorizeEdit(permission object.Permission) (gateway.Condition, error) {
+	conditions := parseReadConditions(r.Headers, "if-")
+	if r.isBucketOwner() && conditions == (readConditions{ifMatch: conditions.ifMatch}) && !strings.Contains(conditions.ifMatch, ",") {
+		return parseWriteCondition(r.Headers)
+	}
+	record, err := r.readForEdit(permission)
+	return gateway.Condition{Observed: record}, err
+}
+
+// readForEdit returns the record of the request's object if the user holds
+// permission on it and the conditional headers hold.
+func (r *request) readForEdit(permission object.Permission) (*object.Record, error) {
+	conditions := parseReadConditions(r.Headers, "if-")
+	if conditions.ifMatch == "" && r.Headers.Has("if-match") {
+		return nil, errEmptyIfMatch
+	}
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return nil, err
+	}
+	record, err := r.readRecord(permission)
+	if err != nil {
+		return nil, err
+	}
+	return record, conditions.checkRecord(record)
+}
+
+// editObject applies a metadata edit to the request's object. A precondition on
+// the content binds the edit to the content that satisfied it.
+func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
+	conditions := parseReadConditions(r.Headers, "if-")
+	edit.IsBound = edit.IsBound || conditions.namesContent() || r.Query.Has("versionId")
+	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
+	if err == nil {
+		r.addVersionsHeader(result.Versions)
+	}
+	return result, r.hideMissingKey(r.bucket, err)
+}

@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:vartuple Acknowledge
+//msgp:tuple EntryResult CoalescedEntry
+
+// EntryResult says what became of the registers that a dirty entry stood for.
+type EntryResult struct {
+	Applied, Superseded object.Registers
+}
+
+func (r EntryResult) encode() byte { return byte(r.Applied | r.Superseded<<object.RegisterCount) }
+
+func decodeEntryResult(encoded byte) EntryResult {
+	return EntryResult{Applied: object.Registers(encoded) & object.AllRegisters, Superseded: object.Registers(encoded >> object.RegisterCount)}
+}
+
+// GetEpoch returns the epoch of the entry's changes, or zero for an entry that MarkForCopy added.
+func (e *DirtyEntry) GetEpoch() object.Epoch { return e.OldestChange.Version.Epoch }
+
+// FindChanges returns the registers of record that the entry stands for. The answer
+// selects bodies to attach and feeds the drain report; convergence never depends on it.
+func (e *DirtyEntry) FindChanges(record *object.Record) object.Registers {
+	if e.GetEpoch() == 0 {
+		return object.AllRegisters
+	}
+	var changed object.Registers
+	for index, version := range record.GetVersions() {
+		if topology.GetOwner(version.Epoch) == topology.GetOwner(e.GetEpoch()) && !e.OldestChange.Version.After(version) {
+			changed |= 1 << index
+		}
+	}
+	return changed
+}
+
+// ComputeResult says what became of the entry's changes, given the peer's answer to
+// the offer of record. record is nil if it has been collected.
+func (e *DirtyEntry) ComputeResult(record *object.Record, outcome Outcome) EntryResult {
+	if record == nil {
+		return EntryResult{}
+	}
+	changed := e.FindChanges(record)
+	if changed == 0 {
+		// The peer's later writes arrived here first and replaced every change.
+		// Only a retained copy still shows which registers had changed.
+		return EntryResult{Superseded: object.ContentRegister}
+	}
+	applied := changed &^ outcome.GetSuperseded()
+	if changed.Has(object.ContentRegister) {
+		changed = object.AllRegisters // Including any that the peer's writes have replaced here.
+	}
+	return EntryResult{Applied: applied, Superseded: changed &^ applied}
+}
+
+// Acknowledge clears the claimed entries in [From, To). The peer has durably
+// merged the record of each, as read after the claim, unless the entry is in
+// Deferred or Coalesced. Once no claimed entry remains, it claims all the others. It
+// has no effect unless From is the head of the list, and no result.
+type Acknowledge struct {
+	From, To uint64
+	Deferred []DeferredEntry
+	// AddResult and AddCoalesced set the other fields.
+	Counters  CounterUpdate
+	Results   []byte // An EntryResult for each position from From on; zero if it has none.
+	Coalesced []CoalescedEntry
+}
+
+// CoalescedEntry says that the deferred entry at Into also stands for the changes of the entry at Position.
+type CoalescedEntry struct {
+	Key            object.Key
+	Position, Into uint64
+}
+
+// AddResult records the peer's final answer to the offer of record, as in DirtyEntry.ComputeResult.
+func (a *Acknowledge) AddResult(entry *DirtyEntry, record *object.Record, outcome Outcome) {
+	result, index := entry.ComputeResult(record, outcome), int(entry.Position-a.From)
+	a.Counters.addResult(entry, result)
+	if index >= len(a.Results) {
+		a.Results = append(a.Results, make([]byte, index+1-len(a.Results))...)
+	}
+	a.Results[index] = result.encode()
+}
+
+// AddCoalesced clears entry because the deferred entry at position into, which has
+// the same key and epoch, will ship its changes.
+func (a *Acknowledge) AddCoalesced(entry *DirtyEntry, into uint64) {
+	a.Counters.addResult(entry, EntryResult{})
+	a.Coalesced = append(a.Coalesced, CoalescedEntry{Key: entry.Key, Position: entry.Position, Into: into})
+}
+
+func (a *Acknowledge) apply(tx *transaction) (any, error) {
+	state := &tx.state
+	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed {
+		return nil, nil
+	}
+	for index := range a.Deferred {
+		tx.addDeferred(&a.Deferred[index])
+	}
+	for _, coalesced := range a.Coalesced {
+		if err := tx.moveDirtyPosition(coalesced); err != nil {
+			return nil, err
+		}
+	}
+	tx.updateCounters(&a.Counters)
+	tx.savePage(&tx.buffers.dirtyPage)
+	if err := a.retainSupersededEntries(tx); err != nil {
+		return nil, err
+	}
+	tx.logAcknowledged(a)
+	tx.deleteDirtyPages(a.From, a.To)
+	state.Dirty.Head = a.To
+	if a.To == state.Claimed {
+		state.Claimed = state.Dirty.Tail
+	}
+	if a.To == a.From || state.Dirty.isEmpty() {
+		return nil, nil
+	}
+	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.To, a.To+1)
+	if err == nil {
+		state.OldestDirty = oldest[0].OldestChange
+	}
+	return nil, err
+}
+
+// moveDirtyPosition keeps a record's DirtyPosition at the entry that will ship its changes.
+func (tx *transaction) moveDirtyPosition(coalesced CoalescedEntry) error {
+	row := &tx.buffers.row
+	err := row.loadStored(tx.batch, coalesced.Key)
+	if err == nil && row.DirtyPosition == coalesced.Position {
+		row.DirtyPosition = coalesced.Into
+		tx.setRow(row.rowKey, &row.storedRecord, row.body)
+	}
+	return err
+}
+
+func (a *Acknowledge) retainSupersededEntries(tx *transaction) error {
+	for index, encoded := range a.Results {
+		superseded, position := decodeEntryResult(encoded).Superseded, a.From+uint64(index)
+		if superseded == 0 {
+			continue
+		}
+		entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, position, position+1)
+		if err == nil {
+			err = tx.retainSuperseded(&entries[0], superseded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:ignore RetainedKey RetainedPage
+
+// maxRetainedPageLength bounds the retained rows that one scan decodes.
+const maxRetainedPageLength = 512
+
+// RetainedKey describes a retained copy.
+type RetainedKey struct {
+	Key        object.Key
+	Superseded object.Registers
+	Versions   object.Versions
+}
+
+// RetainedPage is a part of the retained copies of one epoch, in the order of their keys.
+type RetainedPage struct {
+	Keys []RetainedKey
+	Next []byte // Where to continue; nil after the last page.
+}
+
+// scanRetained visits the copies of epoch in a bounded number of the rows that start with
+// lower, from row key from on. It returns where to continue, or nil at the end.
+func (s *Shard) scanRetained(epoch object.Epoch, lower, from []byte, visit func(rowKey []byte, row *retainedContent) error) (next []byte, err error) {
+	rowCount := 0
+	if bytes.Compare(from, lower) < 0 {
+		from = lower
+	}
+	scanError := scanValues(s.table.Load(), from, makeUpperBound(lower), func(rowKey []byte, row *retainedContent) bool {
+		if rowCount++; rowCount > maxRetainedPageLength {
+			next = bytes.Clone(rowKey)
+		} else if row.findCopy(epoch) != nil {
+			err = visit(rowKey, row)
+		}
+		return next == nil && err == nil
+	})
+	return next, errors.Join(err, scanError)
+}
+
+// ListRetained returns the next copies of epoch that match filter. from is nil or the last page's Next.
+func (s *Shard) ListRetained(epoch object.Epoch, filter KeyFilter, from []byte) (page RetainedPage, err error) {
+	lower, source := []byte{prefixRetained}, s.getView()
+	if filter.Bucket != 0 {
+		lower = appendObjectKey(nil, prefixRetained, object.Key{Bucket: filter.Bucket, Name: filter.Prefix})
+	}
+	page.Next, err = s.scanRetained(epoch, lower, from, func(rowKey []byte, row *retainedContent) error {
+		key, retained := decodeRetainedKey(rowKey), row.findCopy(epoch)
+		isPurged, err := row.isPurged(source, key)
+		if !isPurged {
+			page.Keys = append(page.Keys, RetainedKey{Key: key, Superseded: retained.Superseded, Versions: retained.Record.GetVersions()})
+		}
+		return err
+	})
+	return page, err
+}
+
+// findRetainedKey returns the key of the row with the newest copy of key from epoch, or nil.
+func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []byte, err error) {
+	for page := (RetainedPage{}); ; {
+		page, err = s.ListRetained(epoch, KeyFilter{Bucket: key.Bucket, Prefix: key.Name + "\x00"}, page.Next)
+		for _, retained := range page.Keys {
+			if retained.Key == key {
+				rowKey = makeRetainedKey(key, retained.Versions[0])
+			}
+		}
+		if err != nil || page.Next == nil {
+			return rowKey, err
+		}
+	}
+}
+
+// ReadRetained is ReadObjectInto for the newest retained copy of key with a superseded change of epoch.
+func (s *Shard) ReadRetained(key object.Key, epoch object.Epoch, buffer []byte) (*object.Record, []byte, error) {
+	rowKey, err := s.findRetainedKey(key, epoch)
+	if err != nil || rowKey == nil {
+		return nil, nil, err
+	}
+	for table, live := s.table.Load(), new(recordRow); ; {
+		// The body moves from the object's row to the retained one, so they are read in that order.
+		if err := live.loadStored(table, key); err != nil {
+			return nil, nil, err
+		}
+		var content retainedContent
+		row, found, err := table.Get(rowKey)
+		if found {
+			err = decodeValue(rowKey, row, &content)
+		}
+		retained, ownerKey := content.findCopy(epoch), rowKey
+		if err != nil || retained == nil {
+			return nil, nil, err
+		}
+		if !content.OwnsBody {
+			ownerKey, row.Body = live.rowKey, live.body
+		}
+		if body, err := table.ReadBody(ownerKey, row.Body, buffer); !errors.Is(err, rowstore.ErrBodyReplaced) {
+			return &retained.Record, body, err
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// checkSelfCopies checks that a self-copy leaves the ACL register alone exactly if it restates grants.
+func (c *keyChecker) checkSelfCopies() {
+	var previous *commit // The last one that set the ACL.
+	for index := range c.commits {
+		current := &c.commits[index]
+		write, acl := current.operation, current.values[ACLIndex]
+		switch {
+		case current.isRevealed || !write.Kind.IsSelfCopy():
+		case write.hasKeptACL():
+			if kept := c.findCommit(write.Versions[ACLIndex]); acl == 0 || kept != nil && kept.known.Has(object.ACLRegister) && kept.values[ACLIndex] != acl {
+				c.addViolation(RuleSelfCopy, "%v left an ACL whose grants it does not restate", write)
+			}
+		case acl == 0 || previous == nil || previous.isRevealed || previous.mayBeBound || previous.version.GetEpoch() != current.version.GetEpoch():
+			// It grants nothing, or the ACL that it found is not certain.
+		case previous.values[ACLIndex] == acl && !slices.ContainsFunc(c.unknown, func(other *Operation) bool { return other.Start <= write.End }):
+			c.addViolation(RuleSelfCopy, "%v wrote the grants of %v again", write, previous.operation)
+		}
+		if current.registers.Has(object.ACLRegister) {
+			previous = current
+		}
+	}
+}
+
+// checkAbsentKeyEdits checks that no upload of an older epoch reaches a cluster after that has
+// refused an edit of the key as absent.
+func (c *keyChecker) checkAbsentKeyEdits() {
+	var refusals [topology.ClusterB + 1]*Operation // The first of each cluster's latest epoch.
+	for _, operation := range c.answered {
+		switch refusal := refusals[operation.Cluster]; {
+		case operation.Outcome == NotFound && operation.Kind.canEditAbsentKey() && !operation.IsDrained:
+			if refusal == nil || operation.Epoch > refusal.Epoch {
+				refusals[operation.Cluster] = operation
+			}
+		case refusal != nil && isSuccessfulRead(operation) && operation.Start > refusal.End && operation.Versions[ContentIndex].GetEpoch() < refusal.Epoch:
+			c.addViolation(RuleAbsentKeyEdit, "%v shows an older upload that %v should have edited", operation, refusal)
+			return
+		}
+	}
+}

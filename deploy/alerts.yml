@@ -11,6 +11,13 @@ groups:
           summary: No node holds a lease, so no write is accepted.
           action: Run "epochstore status". If the primary is down and the standby is healthy, run "epochstore failover".
 
+      - alert: EpochstoreFailoverBlocked
+        expr: max(epochstore_failover_blocked) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The primary has failed, and the standby is too far behind to be promoted automatically.
+          action: Restart the primary, or read its last backlog in "epochstore status" and run "epochstore failover".
+
       # Only a leader that a quorum confirms exports a shard's series.
       - alert: EpochstoreShardsUnavailable
         expr: |
@@ -21,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards of cluster {{ $labels.site }} have no leader. Their backlog is unknown."
-          action: Restart the nodes that "epochstore status" lists as unreachable.
+          action: Restart the nodes that "epochstore status" lists as unreachable. If their disks are lost, run "epochstore shard restore".
 
       - alert: EpochstoreNodeDown
         expr: up{job="epochstore"} == 0

@@ -8,9 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -60,22 +62,40 @@ func setPromotionRunner(command *cobra.Command, defaultTimeout time.Duration, pr
 	command.Args = cobra.NoArgs
 	target := command.Flags().String("to", "", "the `cluster` to make the primary: a or b")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
-	setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
+	setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, _ []string) error {
 		cluster, err := topology.ParseCluster(*target)
 		if err != nil {
 			return fmt.Errorf("--to: %w", err)
 		}
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout of %v elapsed", *timeout))
 		defer cancel()
+		// The query waits for unreachable nodes, so it runs while the leases expire.
+		unshipped := make(chan string, 1)
+		go func() { unshipped <- describeUnshipped(ctx, file, cluster.GetPeer()) }()
 		configuration, err := promote(ctx, client, cluster)
 		if err != nil {
 			return err
 		}
 		message := fmt.Sprintf("Cluster %s is the primary in epoch %d.\n", cluster, configuration.Epoch)
 		if configuration.HasUndrainedEpoch() {
+			message += <-unshipped
 			message += fmt.Sprintf("Undrained epochs: %v. Watch them with: epochstore status --watch\n", configuration.ListEpochs(control.EpochUndrained))
 		}
 		_, err = fmt.Fprint(command.OutOrStdout(), message)
 		return err
 	})
+}
+
+func describeUnshipped(ctx context.Context, file *config.File, cluster topology.Site) string {
+	_ = wait.Sleep(ctx, control.LeaseDuration/2) // The control group commits the cluster's last reports.
+	var status *admin.Status
+	client, err := admin.Dial(file)
+	if err == nil {
+		defer client.Close()
+		status, err = client.GetStatus(ctx)
+	}
+	if err != nil {
+		return fmt.Sprintf("Unshipped on %s: unknown (%v).\n", cluster, err)
+	}
+	return formatUnshipped(cluster, status.Clusters[cluster])
 }

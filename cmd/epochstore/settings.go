@@ -20,6 +20,7 @@ func newSettingsCommand() *cobra.Command {
 	automaticFailover := command.Flags().Bool("automatic-failover", false, "promote a healthy standby when the primary stops serving")
 	repairDelay := command.Flags().Duration("repair-delay", 0, "how long a node is unreachable before its replicas are re-created elsewhere")
 	minDrainRate := command.Flags().Int("min-drain-rate", 0, "small objects per second and node that a drain may always take, even if users slow down")
+	maxFailoverLag := command.Flags().Duration("max-failover-lag", 0, "age of the oldest unshipped change above which only an operator promotes the standby")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
 		var change control.ChangeSettings
 		if command.Flags().Changed("automatic-failover") {
@@ -31,6 +32,9 @@ func newSettingsCommand() *cobra.Command {
 		if command.Flags().Changed("min-drain-rate") {
 			change.MinDrainRate = minDrainRate
 		}
+		if command.Flags().Changed("max-failover-lag") {
+			change.MaxFailoverLag = maxFailoverLag
+		}
 		if change != (control.ChangeSettings{}) {
 			if _, err := client.Submit(command.Context(), change); err != nil {
 				return err
@@ -41,7 +45,8 @@ func newSettingsCommand() *cobra.Command {
 			return err
 		}
 		return printReport(command.OutOrStdout(), configuration.Settings, false, func(s control.Settings) string {
-			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\n", s.AutomaticFailover, s.RepairDelay, s.MinDrainRate)
+			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\nmax-failover-lag\t%v\n",
+				s.AutomaticFailover, s.RepairDelay, s.MinDrainRate, s.GetMaxFailoverLag())
 		})
 	})
 }

@@ -140,7 +140,7 @@ func formatStatus(status *admin.Status) string {
 	for _, record := range status.Epochs[max(0, len(status.Epochs)-listedEpochCount):] {
 		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%s\n", record.Epoch, topology.GetOwner(record.Epoch), record.Reason, formatTime(record.ActivatedAt), formatEpochState(record))
 	}
-	return text.String() + formatNodeProblems(status.Nodes)
+	return text.String() + formatNodeProblems(status.Nodes) + formatOutages(status)
 }
 
 func formatBacklog(direction, epoch string, backlog admin.Backlog) string {

@@ -174,7 +174,7 @@ func newSnapshot(current *deployment, answers map[topology.NodeID]answer) *snaps
 			continue
 		}
 		for _, report := range received.report.Shards {
-			if status := &report.Status; status.PeerIncarnation != uint64(current.Clusters[cluster.GetPeer()].Incarnation) {
+			if status := &report.Status; status.PeerIncarnation != uint64(current.Clusters[cluster.GetPeer()].GetShardIncarnation(report.ID)) {
 				// What the shard has shipped went to another incarnation of the peer.
 				status.Shipped, status.IsCopying = object.Version{}, true
 			}

@@ -97,6 +97,8 @@ type nodeReport struct {
 	Traffic    trafficCounters
 	// Shards lists the shards whose leadership a quorum confirmed during the request.
 	Shards []ShardReport
+	// Backlogs is set by the control voters.
+	Backlogs control.Backlogs `json:",omitzero"`
 }
 
 // ShardReport is the state of a shard at its leader.

@@ -128,6 +128,7 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 		report.Traffic = sumOperations(s.options.GetS3Statistics().Operations)
 	}
 	configuration := s.options.Control.GetConfiguration()
+	report.Backlogs = control.GetBacklogs(s.options.Host.GetGroup(configuration.GetControlGroup()))
 	if request.KnownRevision == nil || getRevision(configuration).isAfter(*request.KnownRevision) {
 		report.Deployment = describeDeployment(configuration)
 	}
@@ -144,11 +145,7 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
 		}
-		report := ShardReport{ID: led.id, Status: status}
-		if status.OldestChange.Time != 0 {
-			report.BacklogAgeSeconds = max(0, s.options.Now().Sub(time.UnixMilli(status.OldestChange.Time)).Seconds())
-		}
-		reports = append(reports, report)
+		reports = append(reports, ShardReport{ID: led.id, Status: status, BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds()})
 	}
 	return reports, nil
 }

@@ -45,11 +45,16 @@ type ClusterStatus struct {
 	// DegradedShards counts the shards with a replica on an unreachable node.
 	DegradedShards int  `json:"degraded_shards"`
 	Rebuilding     bool `json:"rebuilding"`
+	// RestoringShards are being reconciled with the other cluster. They count as unknown.
+	RestoringShards []topology.ShardID `json:"restoring_shards"`
+	control.Health
 
 	// Traffic needs an earlier GetStatus on the same Client.
 	Traffic *Traffic `json:"traffic"`
 
 	Backlog
+	// LastReportedBacklog stands in for Backlog while that is unknown.
+	LastReportedBacklog *ReportedBacklog `json:"last_reported_backlog,omitempty"`
 	// BacklogByEpoch has an entry for each epoch with unshipped changes. Epoch 0
 	// is the copy to a rebuilt cluster.
 	BacklogByEpoch []EpochBacklog `json:"backlog_by_epoch"`
@@ -174,6 +179,10 @@ func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
 func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	current := taken.deployment
 	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
+	status.RestoringShards, status.Health = current.Clusters[cluster].ListRestoringShards(), current.Clusters[cluster].Health
+	if len(status.UnknownShards) > 0 {
+		status.LastReportedBacklog = taken.findReportedBacklog(cluster)
+	}
 	hasLease := false
 	for _, node := range current.Nodes {
 		if node.ID.GetSite() != cluster {

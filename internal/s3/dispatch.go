@@ -174,9 +174,13 @@ func (r *request) getResponseSize() int64 {
 
 // answerHealthCheck serves load balancers, without authentication.
 func (r *request) answerHealthCheck(check string) error {
-	switch {
-	case check != "live" && check != "primary":
-		return s3error.New(s3error.NoSuchKey, "The health checks are %slive and %[1]sprimary.", healthPathPrefix)
+	cluster := r.server.options.Node.GetSite()
+	switch unavailable := r.server.control.GetConfiguration().Clusters[cluster].Health.UnavailableShards; {
+	case check != "live" && check != "primary" && check != "shards":
+		return s3error.New(s3error.NoSuchKey, "The health checks are %slive, %[1]sprimary and %[1]sshards.", healthPathPrefix)
+	case check == "shards" && len(unavailable) > 0:
+		// The primary check still passes, so that a load balancer keeps the other shards in service.
+		return s3error.New(s3error.ServiceUnavailable, "Shards %v of cluster %s are unavailable.", unavailable, cluster)
 	case check == "primary" && (r.server.isShuttingDown.Load() || !r.server.control.IsPrimary()):
 		return control.ErrNotPrimary
 	}

@@ -21,6 +21,7 @@ func collectControl(out output, client *control.Client) {
 	configuration, statistics := client.GetConfiguration(), client.GetStatistics()
 	out.addGauge("epoch", "The latest activated epoch that the node knows.", float64(configuration.Epoch))
 	out.addGauge("undrained_epochs", "Earlier epochs that are not yet drained.", float64(len(configuration.ListEpochs(control.EpochUndrained))))
+	out.addFlag("failover_blocked", "Whether the primary has failed with more lag than automatic failover allows.", configuration.Clusters[configuration.GetPrimary()].Health.IsFailoverBlocked)
 	out.addGauge("shards", "Shards per cluster.", float64(configuration.ShardCount))
 	out.addFlag("lease_held", "Whether the node holds a lease to accept writes.", client.GetRole().Role == control.RolePrimary)
 	out.addCounter("lease_renewals_total", "Successful reads of the epoch record.", statistics.Renewals)

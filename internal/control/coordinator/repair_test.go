@@ -10,14 +10,14 @@ import (
 
 func (d *deployment) expectInitialPlacement(c *control.Configuration) {
 	d.t.Helper()
-	if actual, expected := c.Clusters[a].Placement, d.initial.Clusters[a].Placement; !slices.EqualFunc(actual, expected, haveSameNodes) {
+	if actual, expected := c.Clusters[b].Placement, d.initial.Clusters[b].Placement; !slices.EqualFunc(actual, expected, haveSameNodes) {
 		d.t.Errorf("the placement is %v, expected %v", actual, expected)
 	}
 }
 
 func TestRepairWaitsForFreeSpace(t *testing.T) {
 	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
-		nodes := listNodes(a, testNodeCount)
+		nodes := listNodes(b, testNodeCount)
 		for _, node := range nodes {
 			d.diskUsages.Store(node, control.DiskUsage{ReplicaBytes: 750, FreeBytes: 300})
 		}
@@ -25,7 +25,7 @@ func TestRepairWaitsForFreeSpace(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		configuration := d.waitUntilSettled()
 		d.expectInitialPlacement(configuration)
-		if actual := configuration.Clusters[a].Health.NodesWithoutSpace; !slices.Equal(actual, nodes[:3]) {
+		if actual := configuration.Clusters[b].Health.NodesWithoutSpace; !slices.Equal(actual, nodes[:3]) {
 			t.Errorf("the nodes without space are %v, expected %v", actual, nodes[:3])
 		}
 		d.diskUsages.Clear()
@@ -34,14 +34,14 @@ func TestRepairWaitsForFreeSpace(t *testing.T) {
 }
 
 func TestUnfinishedRepairIsCanceled(t *testing.T) {
-	nodes := listNodes(a, testNodeCount)
+	nodes := listNodes(b, testNodeCount)
 	target, lost := nodes[2], nodes[3]
 	for name, cancel := range map[string]func(*deployment){
 		"the node returns": func(d *deployment) { d.startNodes(lost) },
 		"the target fills": func(d *deployment) { d.diskUsages.Store(target, control.DiskUsage{ReplicaBytes: 960, FreeBytes: 40}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second, DisableAutomaticFailover: true}, func(_ *testing.T, d *deployment) {
+			runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(_ *testing.T, d *deployment) {
 				// Only target has space, and the remaining replicas of its one missing shard cannot reach it.
 				for _, node := range nodes[:2] {
 					d.diskUsages.Store(node, control.DiskUsage{ReplicaBytes: 900, FreeBytes: 100})
@@ -49,10 +49,10 @@ func TestUnfinishedRepairIsCanceled(t *testing.T) {
 					d.network.Cut(target, node)
 				}
 				d.stopNodes(lost)
-				d.waitUntil("a repair has begun", func(c *control.Configuration) bool { return len(c.Clusters[a].Repairing) == 1 })
+				d.waitUntil("a repair has begun", func(c *control.Configuration) bool { return len(c.Clusters[b].Repairing) == 1 })
 				time.Sleep(5 * time.Second)
 				cancel(d)
-				d.expectInitialPlacement(d.waitUntil("no replica moves", func(c *control.Configuration) bool { return len(c.Clusters[a].Departing) == 0 }))
+				d.expectInitialPlacement(d.waitUntil("no replica moves", func(c *control.Configuration) bool { return len(c.Clusters[b].Departing) == 0 }))
 			})
 		})
 	}

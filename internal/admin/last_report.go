@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// ReportedBacklog is a cluster's backlog as its shards last reported it to the control group.
+// It lacks the changes of about the last second before they fell silent.
+type ReportedBacklog struct {
+	Objects    int64   `json:"objects"`
+	Bytes      int64   `json:"bytes"`
+	AgeSeconds float64 `json:"age_seconds"` // Of the oldest change, at the time of the report.
+	// ReportedAt is zero until the control group has noticed the silence.
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+}
+
+// findReportedBacklog returns the newest ReportedBacklog of cluster that a control voter holds, or nil.
+func (s *snapshot) findReportedBacklog(cluster topology.Site) *ReportedBacklog {
+	var newest control.Backlogs
+	for _, received := range s.answers {
+		if received.err == nil && received.report.Backlogs.Sequence > newest.Sequence {
+			newest = received.report.Backlogs
+		}
+	}
+	total, isKnown := newest.GetTotal(cluster)
+	if !isKnown {
+		return nil
+	}
+	return &ReportedBacklog{Objects: total.Objects, Bytes: total.Bytes, AgeSeconds: total.Age.Seconds(), ReportedAt: total.SilentSince}
+}

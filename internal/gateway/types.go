@@ -81,9 +81,9 @@ type WriteResult struct {
 	// ErrNoSuchKey or ErrPreconditionFailed.
 	Lease      Lease
 	Version    object.Version
-	ETag       string                               // Without quotation marks; set if the write replaced the headers.
-	Checksum   object.Checksum                      // Set by PutObject and CompleteUpload.
-	ModifiedAt int64                                // Unix milliseconds; set if the write replaced the headers.
+	ETag       string          // Without quotation marks; set if the write replaced the headers.
+	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
+	ModifiedAt int64           // Unix milliseconds; set if the write replaced the headers.
 	Versions   object.Versions // Of the record after an edit.
 }
 

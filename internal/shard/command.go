@@ -50,42 +50,48 @@ const (
 	kindConvertUpload
 	kindStartRetention
 	kindExpireRetention
+	kindApplyCollectedDeletes
+	kindFinishRestore
 )
 
-func (*Write) getKind() commandKind             { return kindWrite }
-func (*StageChunk) getKind() commandKind        { return kindStageChunk }
-func (*FenceBucket) getKind() commandKind       { return kindFenceBucket }
-func (*AdvanceEpoch) getKind() commandKind      { return kindAdvanceEpoch }
-func (*Merge) getKind() commandKind             { return kindMerge }
-func (*Acknowledge) getKind() commandKind       { return kindAcknowledge }
-func (*SettleDeferred) getKind() commandKind    { return kindSettleDeferred }
-func (*CollectTombstones) getKind() commandKind { return kindCollectTombstones }
-func (*DropBlobs) getKind() commandKind         { return kindDropBlobs }
-func (*ExpireUpload) getKind() commandKind      { return kindExpireUpload }
-func (*MarkForCopy) getKind() commandKind       { return kindMarkForCopy }
-func (*SweepPrefixes) getKind() commandKind     { return kindSweepPrefixes }
-func (*RemoveParts) getKind() commandKind       { return kindRemoveParts }
-func (*ConvertUpload) getKind() commandKind     { return kindConvertUpload }
-func (*StartRetention) getKind() commandKind    { return kindStartRetention }
-func (*ExpireRetention) getKind() commandKind   { return kindExpireRetention }
+func (*Write) getKind() commandKind                 { return kindWrite }
+func (*StageChunk) getKind() commandKind            { return kindStageChunk }
+func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
+func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
+func (*Merge) getKind() commandKind                 { return kindMerge }
+func (*Acknowledge) getKind() commandKind           { return kindAcknowledge }
+func (*SettleDeferred) getKind() commandKind        { return kindSettleDeferred }
+func (*CollectTombstones) getKind() commandKind     { return kindCollectTombstones }
+func (*DropBlobs) getKind() commandKind             { return kindDropBlobs }
+func (*ExpireUpload) getKind() commandKind          { return kindExpireUpload }
+func (*MarkForCopy) getKind() commandKind           { return kindMarkForCopy }
+func (*SweepPrefixes) getKind() commandKind         { return kindSweepPrefixes }
+func (*RemoveParts) getKind() commandKind           { return kindRemoveParts }
+func (*ConvertUpload) getKind() commandKind         { return kindConvertUpload }
+func (*StartRetention) getKind() commandKind        { return kindStartRetention }
+func (*ExpireRetention) getKind() commandKind       { return kindExpireRetention }
+func (*ApplyCollectedDeletes) getKind() commandKind { return kindApplyCollectedDeletes }
+func (*FinishRestore) getKind() commandKind         { return kindFinishRestore }
 
 var commandConstructors = [...]func() Command{
-	kindWrite:             func() Command { return new(Write) },
-	kindStageChunk:        func() Command { return new(StageChunk) },
-	kindFenceBucket:       func() Command { return new(FenceBucket) },
-	kindAdvanceEpoch:      func() Command { return new(AdvanceEpoch) },
-	kindMerge:             func() Command { return new(Merge) },
-	kindAcknowledge:       func() Command { return new(Acknowledge) },
-	kindSettleDeferred:    func() Command { return new(SettleDeferred) },
-	kindCollectTombstones: func() Command { return new(CollectTombstones) },
-	kindDropBlobs:         func() Command { return new(DropBlobs) },
-	kindExpireUpload:      func() Command { return new(ExpireUpload) },
-	kindMarkForCopy:       func() Command { return new(MarkForCopy) },
-	kindSweepPrefixes:     func() Command { return new(SweepPrefixes) },
-	kindRemoveParts:       func() Command { return new(RemoveParts) },
-	kindConvertUpload:     func() Command { return new(ConvertUpload) },
-	kindStartRetention:    func() Command { return new(StartRetention) },
-	kindExpireRetention:   func() Command { return new(ExpireRetention) },
+	kindWrite:                 func() Command { return new(Write) },
+	kindStageChunk:            func() Command { return new(StageChunk) },
+	kindFenceBucket:           func() Command { return new(FenceBucket) },
+	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
+	kindMerge:                 func() Command { return new(Merge) },
+	kindAcknowledge:           func() Command { return new(Acknowledge) },
+	kindSettleDeferred:        func() Command { return new(SettleDeferred) },
+	kindCollectTombstones:     func() Command { return new(CollectTombstones) },
+	kindDropBlobs:             func() Command { return new(DropBlobs) },
+	kindExpireUpload:          func() Command { return new(ExpireUpload) },
+	kindMarkForCopy:           func() Command { return new(MarkForCopy) },
+	kindSweepPrefixes:         func() Command { return new(SweepPrefixes) },
+	kindRemoveParts:           func() Command { return new(RemoveParts) },
+	kindConvertUpload:         func() Command { return new(ConvertUpload) },
+	kindStartRetention:        func() Command { return new(StartRetention) },
+	kindExpireRetention:       func() Command { return new(ExpireRetention) },
+	kindApplyCollectedDeletes: func() Command { return new(ApplyCollectedDeletes) },
+	kindFinishRestore:         func() Command { return new(FinishRestore) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

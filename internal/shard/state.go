@@ -31,6 +31,8 @@ type state struct {
 	Retention      []epochRetention
 	ExpiredThrough object.Epoch // The highest epoch whose retention period has ended.
 
+	ReconciledIncarnation uint32 // Of the latest FinishRestore.
+
 	prefixLengths prefixLengths `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:tuple CollectedQuery Collected
+//msgp:vartuple ApplyCollectedDeletes FinishRestore
+
+// CollectedQuery asks the peer of a restored shard which of Keys it has no record of.
+type CollectedQuery struct {
+	Incarnation uint32 // Of the restored shard.
+	Keys        []object.Key
+}
+
+// Collected is the answer to a CollectedQuery.
+type Collected struct {
+	// IsCopied reports that the incarnation has merged every record of the peer. Until then Deletes is empty.
+	IsCopied bool
+	Deletes  ApplyCollectedDeletes
+}
+
+// FindCollected answers query from the applied state.
+func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
+	status, err := s.GetStatus()
+	if err != nil || status.IsCopying || status.PeerIncarnation != uint64(query.Incarnation) {
+		return Collected{}, err
+	}
+	table := s.table.Load()
+	for stable := status.Stable; ; {
+		deletes := ApplyCollectedDeletes{Stable: stable}
+		for _, key := range query.Keys {
+			_, found, err := table.Get(makeRecordKey(key))
+			if err != nil {
+				return Collected{}, err
+			}
+			if !found {
+				deletes.Keys = append(deletes.Keys, key)
+			}
+		}
+		// A missing record is a tombstone only at the stable version of the moment at which it was missing.
+		var stored state
+		if _, err := getValue(table, stateKey, &stored); err != nil || stored.Stable == stable {
+			return Collected{IsCopied: true, Deletes: deletes}, err
+		}
+		stable = stored.Stable
+	}
+}
+
+// ApplyCollectedDeletes merges a tombstone at the peer's stable version into the records of Keys, which
+// the peer lacks. Content above that version is merely unshipped, and stays. It has no result.
+type ApplyCollectedDeletes struct {
+	Stable object.Version
+	Keys   []object.Key
+}
+
+func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
+	for _, key := range a.Keys {
+		row, err := tx.loadRecord(key)
+		// A prefix tombstone is not visible. At a higher version, it would delete later objects.
+		if err == nil && row.Record.IsVisible() && a.Stable.After(row.Record.Content.Version) {
+			err = tx.replaceRecord(row, new(object.Merge(row.Record, object.NewTombstone(a.Stable))), rowstore.Body{})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// FinishRestore lets an incarnation of the shard serve. It has no result.
+type FinishRestore struct {
+	Incarnation uint32
+	// Epoch and Revision are at or above any that the lost entries carried.
+	Epoch    object.Epoch
+	Revision uint64
+}
+
+func (f *FinishRestore) apply(tx *transaction) (any, error) {
+	tx.state.observe(f.Epoch, f.Revision)
+	tx.state.ReconciledIncarnation = max(tx.state.ReconciledIncarnation, f.Incarnation)
+	return nil, nil
+}
+
+// IsReconciled reports whether the restore that began incarnation has finished. Incarnation 0 needs none.
+func (s *Shard) IsReconciled(incarnation uint32) bool {
+	return incarnation <= s.published.Load().ReconciledIncarnation
+}

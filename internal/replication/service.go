@@ -66,7 +66,7 @@ func Start(options Options) *Service {
 		Host:       options.Host,
 		Logger:     options.Logger,
 		NewWorker:  s.newWorker,
-		IsOutdated: func(w *worker) bool { return w.identity != s.getIdentity() },
+		IsOutdated: func(w *worker) bool { return w.identity != s.getIdentity(w.Leader) },
 	})
 	s.handle(methodOffer, (*worker).receiveOffers)
 	s.handle(methodFindChunks, (*worker).findChunks)
@@ -101,9 +101,13 @@ func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Ke
 	return err
 }
 
-func (s *Service) getIdentity() header {
+// getIdentity takes the own incarnation from the Raft group, which follows the configuration with a delay.
+func (s *Service) getIdentity(leader *maintenance.Leader) header {
 	clusters := s.options.GetConfiguration().Clusters
-	return header{SenderIncarnation: clusters[s.cluster].Incarnation, ReceiverIncarnation: clusters[s.cluster.GetPeer()].Incarnation}
+	return header{
+		SenderIncarnation:   max(clusters[s.cluster].Incarnation, leader.Group.GetStatus().GetIncarnation()),
+		ReceiverIncarnation: clusters[s.cluster.GetPeer()].GetShardIncarnation(leader.ID),
+	}
 }
 
 // Statistics holds the counters of a Service since it started.

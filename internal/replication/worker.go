@@ -38,7 +38,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	return &worker{
 		Service:       s,
 		Leader:        leader,
-		identity:      s.getIdentity(),
+		identity:      s.getIdentity(leader),
 		commitWindows: newCommitWindows(),
 		peerProbe:     make(chan struct{}, 1),
 		deferredWake:  [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},

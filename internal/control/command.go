@@ -36,6 +36,10 @@ var commandTypes = map[string]reflect.Type{
 	"record_shipped":   reflect.TypeFor[RecordShipped](),
 	"record_serving":   reflect.TypeFor[RecordServing](),
 
+	"register_disks":         reflect.TypeFor[RegisterDisks](),
+	"retire_disk":            reflect.TypeFor[RetireDisk](),
+	"finish_disk_evacuation": reflect.TypeFor[FinishDiskEvacuation](),
+
 	"change_nodes":        reflect.TypeFor[ChangeNodes](),
 	"retire_node":         reflect.TypeFor[RetireNode](),
 	"set_replicas":        reflect.TypeFor[SetReplicas](),

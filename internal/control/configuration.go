@@ -56,6 +56,8 @@ type Configuration struct {
 	Leaving []topology.NodeID `json:"leaving,omitempty"`
 	// Retired lists removed nodes. Their IDs are never reused.
 	Retired []topology.NodeID `json:"retired,omitempty"`
+	// Disks lists the pack disks of the members, by node and directory.
+	Disks []Disk `json:"disks,omitempty"`
 
 	// Forks holds, for each forced failover, the last CatalogRevision that it kept.
 	// Each one replaces the control group; their number is the group's generation.

@@ -43,13 +43,13 @@ type Disk struct {
 	probeNow  chan struct{}     // Signals an I/O error to the monitor.
 	lock      io.Closer         // Only the monitor uses it.
 
-	incomingCount, readBytes, writtenBytes atomic.Uint64
+	readBytes, writtenBytes atomic.Uint64
 
 	mutex  sync.Mutex
 	health health
 	// durableShards holds the shards whose directory is known to survive a power loss.
 	durableShards map[topology.ShardID]bool
-	created       []pack.FragmentID
+	unsettled     map[pack.FragmentID]bool
 	damaged       map[pack.FragmentID]bool
 }
 
@@ -98,17 +98,29 @@ func (d *Disk) ListFragments(ctx context.Context, shard topology.ShardID) (ids [
 func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
 	err := d.runOperation(ctx, PieceSize, func() error { return ignoreNotExist(d.fs.Remove(d.getFragmentPath(id))) })
 	if err == nil {
-		d.ClearDamage(id)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.damaged, id)
+		delete(d.unsettled, id)
 	}
 	return err
 }
 
-// TakeCreated returns the fragments that were written since the last call.
-func (d *Disk) TakeCreated() (ids []pack.FragmentID) {
+// AddUnsettled records fragments that no layout is known to contain. Write adds each new one.
+func (d *Disk) AddUnsettled(ids ...pack.FragmentID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	ids, d.created = d.created, nil
-	return ids
+	for _, id := range ids {
+		d.unsettled[id] = true
+	}
+}
+
+// TakeUnsettled removes and returns the fragments of AddUnsettled that have not been deleted.
+func (d *Disk) TakeUnsettled() []pack.FragmentID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	defer clear(d.unsettled)
+	return slices.Collect(maps.Keys(d.unsettled))
 }
 
 // ListDamaged returns the fragments in which a read has found damage.

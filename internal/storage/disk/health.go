@@ -41,6 +41,8 @@ const (
 	StateRetiring State = "retiring"
 	StateFailed   State = "failed"
 	StateMissing  State = "missing" // The directory has no stamp.
+	// StateUnreachable describes a disk whose node does not answer.
+	StateUnreachable State = "unreachable"
 )
 
 // IsLost reports whether the fragments of a disk in state s must be rebuilt from others.
@@ -62,15 +64,20 @@ type Status struct {
 	ReadBytes        uint64  `json:"read_bytes"`
 	WrittenBytes     uint64  `json:"written_bytes"`
 	DamagedFragments uint64  `json:"damaged_fragments"`
+	// IsInventoried is set once the shards know of every fragment that the disk has found absent or damaged.
+	IsInventoried bool       `json:"is_inventoried"`
+	Scrub         ScrubState `json:"scrub"`
 }
 
 // health is the mutable state of a Disk.
 type health struct {
 	id                         topology.DiskID
 	failure                    error
+	isInventoried              bool
 	isRetiring                 bool
 	totalBytes, availableBytes uint64
 	damageCount                uint64
+	scrub                      ScrubState
 	checkStartedAt             time.Time // Zero between checks.
 
 	writerCount  int
@@ -102,7 +109,8 @@ func (d *Disk) GetStatus() Status {
 	status := Status{
 		ID: h.id, Directory: d.directory, State: StateHealthy,
 		TotalBytes: h.totalBytes, AvailableBytes: h.availableBytes, SyncSeconds: max(h.syncDuration, stallDuration).Seconds(),
-		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount,
+		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount, Scrub: h.scrub,
+		IsInventoried: h.isInventoried && len(d.damaged) == 0,
 	}
 	switch {
 	case errors.Is(failure, errNoStamp) || errors.Is(failure, fs.ErrNotExist):
@@ -128,6 +136,11 @@ func (d *Disk) updateHealth(update func(*health)) {
 // SetRetiring makes the disk refuse or accept new fragments.
 func (d *Disk) SetRetiring(isRetiring bool) {
 	d.updateHealth(func(h *health) { h.isRetiring = isRetiring })
+}
+
+// MarkInventoried records that disk id was compared with every pack table. It holds until the disk leaves service.
+func (d *Disk) MarkInventoried(id topology.DiskID) {
+	d.updateHealth(func(h *health) { h.isInventoried = h.id == id })
 }
 
 // IsSealed reports whether the disk is retiring and no write is in progress, so that it gains no fragment.
@@ -186,7 +199,7 @@ func (d *Disk) runMonitor(ctx context.Context) {
 		d.updateHealth(func(h *health) { h.checkStartedAt = time.Now() })
 		usage, err := d.checkDirectory(request.mayFormat, needsProbe)
 		d.updateHealth(func(h *health) {
-			h.failure, h.checkStartedAt = err, time.Time{}
+			h.failure, h.checkStartedAt, h.isInventoried = err, time.Time{}, h.isInventoried && err == nil
 			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, d.options.GetReserveBytes(usage.TotalBytes))
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
 		})

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,10 @@ type Options struct {
 	FS           vfs.FS
 	Node         topology.NodeID
 	DeploymentID string
+	ShardCount   int
+	// ScrubDeadline is the longest time for which a fragment goes unverified.
+	ScrubDeadline time.Duration
+	Now           func() time.Time // The wall clock.
 	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes.
 	GetReserveBytes func(totalBytes uint64) uint64
 	Scheduler       *scheduler.Scheduler
@@ -83,8 +88,8 @@ func (s *Set) Open(directory string, mayFormat bool) (*Disk, error) {
 func (s *Set) addDisk(directory string) *Disk {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.IndexFunc(s.disks, func(d *Disk) bool { return d.directory == directory }); index >= 0 {
-		return s.disks[index]
+	if d := findDirectory(s.disks, directory); d != nil {
+		return d
 	}
 	d := &Disk{
 		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(),
@@ -96,7 +101,10 @@ func (s *Set) addDisk(directory string) *Disk {
 		s.disks, s.monitors[d] = append(slices.Clip(s.disks), d), monitor{stop, stopped}
 		go func() {
 			defer close(stopped)
+			var scrubbing sync.WaitGroup
+			scrubbing.Go(func() { d.runScrubber(ctx) })
 			d.runMonitor(ctx)
+			scrubbing.Wait()
 		}()
 	}
 	return d
@@ -143,6 +151,25 @@ func (s *Set) Find(id topology.DiskID) *Disk {
 		}
 	}
 	return nil
+}
+
+// FindDirectory returns the disk in directory, or nil.
+func (s *Set) FindDirectory(directory string) *Disk { return findDirectory(s.List(), directory) }
+
+func findDirectory(disks []*Disk, directory string) *Disk {
+	if index := slices.IndexFunc(disks, func(d *Disk) bool { return d.directory == directory }); index >= 0 {
+		return disks[index]
+	}
+	return nil
+}
+
+// ListStatuses returns the status of each disk.
+func (s *Set) ListStatuses() (statuses []Status) {
+	for _, d := range s.List() {
+		statuses = append(statuses, d.GetStatus())
+	}
+	slices.SortFunc(statuses, func(x, y Status) int { return cmp.Compare(x.Directory, y.Directory) })
+	return statuses
 }
 
 // Allocate chooses the disk for a new fragment of size bytes: required, or if that is zero

@@ -51,6 +51,18 @@ func (d *Disk) readStamp() (topology.DiskID, error) {
 	return stored.ID, nil
 }
 
+// CheckAttached reads the stamp, and returns an error unless the directory still holds disk id.
+func (d *Disk) CheckAttached(id topology.DiskID) error {
+	stamped, err := d.readStamp()
+	if err == nil && stamped != id {
+		err = fmt.Errorf("disk %s has replaced disk %s", stamped, id)
+	}
+	if err != nil {
+		return fmt.Errorf("pack directory %s: %w", d.directory, err)
+	}
+	return nil
+}
+
 // formatDirectory gives an empty directory a new identity. It does not create the
 // parent directory, which is the mount point.
 func (d *Disk) formatDirectory() (topology.DiskID, error) {
@@ -96,8 +108,8 @@ func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.health.id, d.health.isRetiring = id, false
-	d.durableShards, d.damaged, d.created = map[topology.ShardID]bool{}, map[pack.FragmentID]bool{}, nil
+	d.health.id, d.health.isRetiring, d.health.isInventoried, d.health.scrub = id, false, false, ScrubState{}
+	d.durableShards, d.damaged, d.unsettled = map[topology.ShardID]bool{}, map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
 	return nil
 }
 

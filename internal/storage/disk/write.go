@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -22,7 +23,7 @@ const writebackSize = 8 * PieceSize
 // order, in pieces of PieceSize but for the last. After an error the fragment is
 // absent or complete.
 func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receivePiece func() ([]byte, error)) error {
-	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(d.incomingCount.Add(1), 10))
+	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(rand.Uint64(), 10))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return d.observeError(err)
@@ -33,9 +34,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, ignoreNotExist(d.fs.Remove(path)))
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.created = append(d.created, id)
+	d.AddUnsettled(id)
 	return nil
 }
 

@@ -11,16 +11,15 @@ import (
 // balanceTolerance is how far the used share of a disk may lie from the cluster's without any move.
 const balanceTolerance = 0.05
 
-// Balancer plans moves from disks that are fuller than their cluster to disks that are emptier.
-type Balancer struct {
-	view *View
+// balancer plans moves from disks that are fuller than their cluster to disks that are emptier.
+type balancer struct {
 	// excess is, for each writable disk, its used share minus that of the cluster.
 	excess  map[topology.DiskID]float64
 	targets []candidate
 }
 
-// NewBalancer returns nil if every disk is within balanceTolerance.
-func (v *View) NewBalancer() *Balancer {
+// newBalancer returns nil if every disk is within balanceTolerance.
+func (v *View) newBalancer() *balancer {
 	var disks []diskReport
 	var totalBytes, availableBytes float64
 	for _, node := range v.nodes {
@@ -34,7 +33,7 @@ func (v *View) NewBalancer() *Balancer {
 			}
 		}
 	}
-	b, isUneven := &Balancer{view: v, excess: map[topology.DiskID]float64{}}, false
+	b, isUneven := &balancer{excess: map[topology.DiskID]float64{}}, false
 	for _, d := range disks {
 		excess := availableBytes/totalBytes - float64(d.AvailableBytes)/float64(d.TotalBytes)
 		b.excess[d.ID], isUneven = excess, isUneven || max(excess, -excess) > balanceTolerance
@@ -49,7 +48,11 @@ func (v *View) NewBalancer() *Balancer {
 }
 
 // PlanMove plans to move one fragment, where its source or its target is outside balanceTolerance.
-func (b *Balancer) PlanMove(layout *pack.Layout) (Plan, bool) {
+func (v *View) PlanMove(layout *pack.Layout) (Plan, bool) {
+	b := v.newBalancer()
+	if b == nil {
+		return Plan{}, false
+	}
 	rand.Shuffle(len(b.targets), func(x, y int) { b.targets[x], b.targets[y] = b.targets[y], b.targets[x] })
 	var best Plan
 	bestExcess := 0.0
@@ -58,7 +61,7 @@ func (b *Balancer) PlanMove(layout *pack.Layout) (Plan, bool) {
 		if excess <= bestExcess {
 			continue
 		}
-		placed := b.view.placeReplacements(layout, []int{index}, nil)
+		placed := v.placeReplacements(layout, []int{index}, nil)
 		targetIndex := slices.IndexFunc(b.targets, func(target candidate) bool {
 			return max(excess, -b.excess[target.disk]) > balanceTolerance && placed.isPermitted(index, target)
 		})

@@ -61,6 +61,7 @@ func (c *testCluster) startNode(n *testNode) {
 	logger, nodeScheduler, endpoint := slog.New(slog.DiscardHandler), scheduler.New(), c.network.StartTransport(n.id)
 	disks := disk.NewSet(disk.Options{
 		FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.interceptOperation)), Node: n.id, DeploymentID: "test",
+		ShardCount: 1, ScrubDeadline: 1000 * time.Hour, Now: time.Now,
 		GetReserveBytes: func(uint64) uint64 { return 1 }, Scheduler: nodeScheduler, Logger: logger,
 	})
 	if _, err := disks.Open("/packs", true); err != nil {

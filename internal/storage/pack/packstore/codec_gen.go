@@ -77,9 +77,10 @@ func (z *deleteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *diskReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.ID))
+	o = msgp.AppendString(o, z.Directory)
 	o = msgp.AppendBool(o, z.IsRetiring)
 	o = msgp.AppendUint64(o, z.TotalBytes)
 	o = msgp.AppendUint64(o, z.AvailableBytes)
@@ -103,6 +104,14 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.ID = topology.DiskID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Directory, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Directory")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -145,7 +154,7 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *diskReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Directory) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -60,6 +60,7 @@ type nodeReport struct {
 
 type diskReport struct {
 	ID             topology.DiskID
+	Directory      string
 	IsRetiring     bool
 	TotalBytes     uint64
 	AvailableBytes uint64

@@ -75,10 +75,17 @@ type Plan struct {
 // nothing to replace or, for now, no node to replace it on.
 func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	var indexes []int
+	reachableCount := 0
 	for index, fragment := range layout.Fragments {
+		if node := v.findNode(fragment.Disk.GetNode()); node != nil && !node.isDown {
+			reachableCount++ // Even a damaged fragment or a failed disk may have the blocks that the others lack.
+		}
 		if v.getFragmentCondition(fragment).NeedsReplacement() {
 			indexes = append(indexes, index)
 		}
+	}
+	if len(indexes) == 0 || reachableCount < int(layout.DataCount) {
+		return Plan{}, false
 	}
 	countPlaceable := func(isSelected func(*nodeView) bool) (count int) {
 		trial := v.placeReplacements(layout, indexes, v.listCandidates(isSelected))

@@ -89,14 +89,11 @@ func TestBalancerMovesAFragmentToAnEmptyDisk(t *testing.T) {
 		setUsedPercents(50, 50, 50, 100)
 		layout := c.writePack(data, pack.FullStrength)
 		setUsedPercents(50, 52, 50, 47)
-		if c.nodes[0].GetView().NewBalancer() != nil {
-			t.Fatal("disks within the tolerance are balanced")
-		}
+		c.requireNoPlan(layout, (*View).PlanMove)
 		setUsedPercents(50, 52, 50, 0)
-		planMove := func(v *View, layout *pack.Layout) (Plan, bool) { return v.NewBalancer().PlanMove(layout) }
-		layout = c.repairPack(layout, planMove)
+		layout = c.repairPack(layout, (*View).PlanMove)
 		c.requireCode(layout, replicationCode, 0)
-		c.requireNoPlan(layout, planMove)
+		c.requireNoPlan(layout, (*View).PlanMove)
 		c.requireRange(c.nodes[3], layout, 0, data)
 		if source, target := c.nodes[1].countFiles(), c.nodes[3].countFiles(); source != 0 || target != 1 {
 			t.Errorf("the fullest disk has %d files and the empty one %d, expected 0 and 1", source, target)

@@ -70,7 +70,8 @@ func (s *Store) handleReport(request *transport.Request) {
 	for _, d := range s.options.Disks.List() {
 		if status := d.GetStatus(); !status.State.IsLost() {
 			report.Disks = append(report.Disks, diskReport{
-				ID: status.ID, IsRetiring: status.State == disk.StateRetiring, TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes,
+				ID: status.ID, Directory: status.Directory, IsRetiring: status.State == disk.StateRetiring,
+				TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes,
 			})
 		}
 	}

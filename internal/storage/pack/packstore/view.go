@@ -55,6 +55,19 @@ func (s *Store) GetView() *View {
 	return v
 }
 
+// ListDisks returns the directory of each disk that is in service on a reachable node.
+func (v *View) ListDisks() map[topology.DiskID]string {
+	directories := map[topology.DiskID]string{}
+	for _, node := range v.nodes {
+		if node.report != nil && !node.isDown {
+			for _, d := range node.report.Disks {
+				directories[d.ID] = d.Directory
+			}
+		}
+	}
+	return directories
+}
+
 // findNode returns nil for a node that is not a member.
 func (v *View) findNode(id topology.NodeID) *nodeView {
 	for index := range v.nodes {

@@ -1,0 +1,147 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	scrubFile = "scrub.json"
+	// scrubSaveInterval is the time between two saves of the position, and before a retry.
+	scrubSaveInterval = time.Minute
+)
+
+// ScrubState is the position of the periodic scrub of a disk. It survives a restart.
+type ScrubState struct {
+	StartedAt   time.Time `json:"started_at,omitzero"`
+	CompletedAt time.Time `json:"completed_at,omitzero"` // The end of the last whole pass.
+	Progress    float64   `json:"progress"`              // Of the current pass, from 0 to 1.
+	// The pass has verified the fragments before PackNumber of Shard.
+	Shard      topology.ShardID `json:"shard"`
+	PackNumber uint64           `json:"pack_number"`
+}
+
+// ScrubResult counts the fragments of one pass.
+type ScrubResult struct {
+	VerifiedFragments, DamagedFragments int
+}
+
+// Add adds the counts of other to r.
+func (r *ScrubResult) Add(other ScrubResult) {
+	r.VerifiedFragments += other.VerifiedFragments
+	r.DamagedFragments += other.DamagedFragments
+}
+
+// Scrub verifies every fragment now. The damaged ones appear in ListDamaged.
+func (d *Disk) Scrub(ctx context.Context) (ScrubResult, error) {
+	result, err := d.verifyFragments(ctx, ScrubState{}, func(ScrubState) error { return nil })
+	if err == nil {
+		d.updateHealth(func(h *health) { h.scrub.CompletedAt = d.options.Now() })
+	}
+	return result, err
+}
+
+// runScrubber spreads each pass evenly over half of the deadline, so that no fragment waits
+// longer than the deadline wherever two passes reach it. After a downtime it catches up.
+func (d *Disk) runScrubber(ctx context.Context) {
+	for wait.Sleep(ctx, checkInterval) == nil {
+		if d.GetStatus().State.IsLost() {
+			continue
+		}
+		if err := d.continueScrub(ctx, d.options.ScrubDeadline/2); err != nil && ctx.Err() == nil {
+			d.options.Logger.Warn("scrub was interrupted", "directory", d.directory, "error", err)
+			_ = wait.Sleep(ctx, scrubSaveInterval)
+		}
+	}
+}
+
+func (d *Disk) continueScrub(ctx context.Context, period time.Duration) error {
+	state, savedAt := d.loadScrubState(), time.Time{}
+	waitUntilDue := func(position ScrubState) error {
+		if d.publishScrubState(position); time.Since(savedAt) >= scrubSaveInterval || position.Progress == 1 {
+			d.saveScrubState()
+			savedAt = time.Now()
+		}
+		offset := time.Duration(position.Progress * float64(period))
+		return wait.Sleep(ctx, position.StartedAt.Add(offset).Sub(d.options.Now()))
+	}
+	if state.Progress < 1 {
+		if _, err := d.verifyFragments(ctx, state, waitUntilDue); err != nil {
+			return err
+		}
+		state.Progress, state.CompletedAt = 1, d.options.Now()
+	}
+	if err := waitUntilDue(state); err != nil {
+		return err
+	}
+	d.publishScrubState(ScrubState{StartedAt: d.options.Now()})
+	return nil
+}
+
+// verifyFragments continues the pass at position, and calls beforeFragment with each new position.
+func (d *Disk) verifyFragments(ctx context.Context, position ScrubState, beforeFragment func(ScrubState) error) (result ScrubResult, err error) {
+	ctx, diskID := scheduler.WithClass(ctx, scheduler.ClassMaintenance), d.GetID()
+	for ; int(position.Shard) < d.options.ShardCount; position.Shard, position.PackNumber = position.Shard+1, 0 {
+		ids, err := d.ListFragments(ctx, position.Shard)
+		if err != nil {
+			return result, err
+		}
+		slices.SortFunc(ids, func(x, y pack.FragmentID) int { return cmp.Compare(x.Pack.Number, y.Pack.Number) })
+		for index, id := range ids {
+			if id.Pack.Number < position.PackNumber {
+				continue
+			}
+			position.PackNumber = id.Pack.Number
+			position.Progress = (float64(position.Shard) + (float64(index)+0.5)/float64(len(ids))) / float64(d.options.ShardCount)
+			if err := cmp.Or(beforeFragment(position), d.CheckAttached(diskID)); err != nil {
+				return result, err
+			}
+			if err := ignoreNotExist(d.Verify(ctx, id)); errors.Is(err, ErrDamaged) {
+				result.DamagedFragments++
+			} else if err != nil {
+				return result, err
+			}
+			result.VerifiedFragments++
+		}
+	}
+	return result, d.CheckAttached(diskID)
+}
+
+// loadScrubState starts a new pass if the state is absent, unreadable or from the future.
+func (d *Disk) loadScrubState() ScrubState {
+	state := d.GetStatus().Scrub
+	if state.StartedAt.IsZero() {
+		encoded, _ := atomicfile.Read(d.fs, d.fs.PathJoin(d.directory, scrubFile))
+		_ = json.Unmarshal(encoded, &state)
+	}
+	if now := d.options.Now(); state.StartedAt.IsZero() || state.StartedAt.After(now) {
+		return ScrubState{StartedAt: now, CompletedAt: state.CompletedAt}
+	}
+	return state
+}
+
+func (d *Disk) publishScrubState(state ScrubState) {
+	d.updateHealth(func(h *health) {
+		if h.scrub.CompletedAt.After(state.CompletedAt) {
+			state.CompletedAt = h.scrub.CompletedAt
+		}
+		h.scrub = state
+	})
+}
+
+// saveScrubState ignores a failure, which at worst repeats a part of the pass.
+func (d *Disk) saveScrubState() {
+	if encoded, err := json.Marshal(d.GetStatus().Scrub); err == nil {
+		_ = d.observeError(atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, scrubFile), encoded))
+	}
+}

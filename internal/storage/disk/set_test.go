@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+)
+
+func requireState(t *testing.T, d *Disk, expected State) {
+	t.Helper()
+	time.Sleep(2 * checkInterval)
+	if status := d.GetStatus(); status.State != expected {
+		t.Fatalf("the status is %+v, expected state %s", status, expected)
+	}
+}
+
+func TestDiskAdmitsOnlyItsOwner(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	openSet(t, fileSystem, "/disk")
+	requireRefusal := func(expected string, change func(*Options)) {
+		t.Helper()
+		options := newTestOptions(fileSystem)
+		change(&options)
+		set := NewSet(options)
+		defer set.Close()
+		if _, err := set.Open("/disk", true); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Open = %v, expected an error with %q", err, expected)
+		}
+		if _, _, err := set.Allocate(1, 0); !errors.Is(err, ErrNoDisk) {
+			t.Errorf("Allocate = %v, expected ErrNoDisk", err)
+		}
+	}
+	writeStamp := func(content string) func(*Options) {
+		return func(*Options) { requireNoError(t, atomicfile.Write(fileSystem, "/disk/"+stampFile, []byte(content))) }
+	}
+	requireRefusal("another process", func(*Options) {})
+	requireRefusal("belongs to node a0", func(o *Options) { o.Node++ })
+	requireRefusal("deployment_id", func(o *Options) { o.DeploymentID = "other" })
+	requireRefusal("format version is 2", writeStamp(`{"format_version": 2}`))
+	requireRefusal("corrupt", writeStamp("{"))
+	requireRefusal("owner is unknown", func(*Options) { requireNoError(t, fileSystem.Remove("/disk/"+stampFile)) })
+}
+
+func TestUnmountedDiskIsNotFormattedAndReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		set := openSet(t, fileSystem, "/disk")
+		d := set.List()[0]
+		id := d.GetID()
+		requireNoError(t, fileSystem.Rename("/disk", "/unmounted"))
+		requireState(t, d, StateMissing)
+		requireNoError(t, fileSystem.Rename("/unmounted", "/disk"))
+		requireState(t, set.Find(id), StateHealthy)
+
+		requireNoError(t, fileSystem.RemoveAll("/disk"))
+		if _, err := set.Open("/disk", false); !errors.Is(err, errNoStamp) {
+			t.Fatalf("Open without mayFormat = %v", err)
+		}
+		if _, err := set.Open("/disk", true); err != nil || d.GetID() == id {
+			t.Fatalf("the replacement of disk %s is %s; error: %v", id, d.GetID(), err)
+		}
+	})
+}
+
+func TestFailedStalledAndFullDisksReceiveNoFragments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing, isStalled atomic.Bool
+		memory := vfs.NewMem()
+		set := openSet(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			for strings.HasPrefix(operation.Path, "/bad") && isStalled.Load() {
+				time.Sleep(time.Second)
+			}
+			if strings.HasPrefix(operation.Path, "/bad") && isFailing.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.EIO
+			}
+			return nil
+		})), "/bad", "/good")
+		bad := set.List()[0]
+		requireFailure := func() {
+			t.Helper()
+			requireState(t, bad, StateFailed)
+			for range 30 {
+				d, release, err := set.Allocate(1, 0)
+				if err != nil || d == bad {
+					t.Fatalf("Allocate chose the failed disk or returned %v", err)
+				}
+				release()
+			}
+		}
+		isFailing.Store(true)
+		if _, err := writeFragment(bad, newFragmentID(1), 10); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Write = %v, expected EIO", err)
+		}
+		requireFailure()
+		isFailing.Store(false)
+		requireState(t, bad, StateHealthy)
+
+		isStalled.Store(true)
+		time.Sleep(stallTimeout)
+		requireFailure()
+		isStalled.Store(false)
+
+		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 999})
+		requireState(t, bad, StateFull)
+		if _, _, err := set.Allocate(1, 0); !errors.Is(err, ErrFull) {
+			t.Fatalf("Allocate within the reserve = %v, expected ErrFull", err)
+		}
+	})
+}

@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand())
 
 	// Operation.
-	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand())
+	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
 	root.AddCommand(newNodeCommand(), newUserCommand(), newSettingsCommand())
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 

@@ -86,8 +86,8 @@ func handleShard[Input, Output any](s *Server, method transport.Method, handler 
 }
 
 // confirmLeadership returns the shards among groups for which a quorum confirms
-// this node's leadership before ctx ends. A deposed leader's state may be stale,
-// and must not pass for an empty backlog.
+// this node's leadership before ctx ends. The state of a deposed leader or of an
+// unfinished restore may be stale, and must not pass for an empty backlog.
 func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledShard {
 	results := make(chan ledShard, len(groups))
 	pendingCount := 0
@@ -97,11 +97,12 @@ func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledSha
 		}
 		pendingCount++
 		group.ReadIndex(func(err error) {
-			if err != nil {
+			replica := group.GetStateMachine().(*shard.Shard)
+			if err != nil || !replica.IsReconciled(group.GetStatus().GetIncarnation()) {
 				results <- ledShard{}
 				return
 			}
-			results <- ledShard{Shard: group.GetStateMachine().(*shard.Shard), id: topology.ShardID(group.GetID())}
+			results <- ledShard{Shard: replica, id: topology.ShardID(group.GetID())}
 		})
 	}
 	var confirmed []ledShard

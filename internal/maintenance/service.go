@@ -11,6 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,6 +56,12 @@ func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s,
 
 // Run runs each task on a goroutine of its own.
 func (w *worker) Run(ctx context.Context) {
+	// A restored shard has forgotten which versions of its logged epoch it issued, and some tasks issue versions.
+	for !w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) && w.Commit(ctx, &shard.AdvanceEpoch{Epoch: w.options.GetConfiguration().Epoch}) != nil {
+		if wait.Sleep(ctx, readIndexRetryDelay) != nil {
+			return
+		}
+	}
 	var tasks sync.WaitGroup
 	for _, task := range w.listTasks() {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

@@ -16,6 +16,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
+	"github.com/epochstore/epochstore/internal/replication/restore"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -224,6 +225,14 @@ func (n *Node) startDataPath() error {
 	})
 	n.replication.Store(service)
 	n.stopLater(service.Close)
+	n.stopLater(restore.Start(restore.Options{
+		Cluster:          n.options.ID.GetSite(),
+		Router:           router,
+		Server:           server,
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		Logger:           n.options.Logger,
+	}).Close)
 
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
 		Host:             n.host,

@@ -37,10 +37,10 @@ func (r localReplicas) ListLedShards(now time.Time) []control.ShardReport {
 	var reports []control.ShardReport
 	for group, replica := range r.iterateLedShards() {
 		status, err := replica.GetStatus()
-		if err != nil {
+		raftStatus := group.GetStatus()
+		if err != nil || !replica.IsReconciled(raftStatus.GetIncarnation()) {
 			continue // A shard without a report counts as unknown.
 		}
-		raftStatus := group.GetStatus()
 		report := control.ShardReport{
 			Shard:   topology.ShardID(group.GetID()),
 			Term:    raftStatus.Term,

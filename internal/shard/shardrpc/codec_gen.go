@@ -830,7 +830,10 @@ func (z *listRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
-		o = msgp.AppendUint32(o, uint32(z.Shards[za0001]))
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Shards[za0001].ID))
+		o = msgp.AppendUint32(o, z.Shards[za0001].Incarnation)
 	}
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
@@ -861,17 +864,32 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Shards) >= int(zb0002) {
 		z.Shards = (z.Shards)[:zb0002]
 	} else {
-		z.Shards = make([]topology.ShardID, zb0002)
+		z.Shards = make([]shardReference, zb0002)
 	}
 	for za0001 := range z.Shards {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
 		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shards", za0001)
+				err = msgp.WrapError(err, "Shards", za0001, "ID")
 				return
 			}
-			z.Shards[za0001] = topology.ShardID(zb0003)
+			z.Shards[za0001].ID = topology.ShardID(zb0004)
+		}
+		z.Shards[za0001].Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001, "Incarnation")
+			return
 		}
 	}
 	bts, err = z.Query.UnmarshalMsg(bts)
@@ -885,7 +903,7 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *listRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + z.Query.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (16 + msgp.Uint32Size + msgp.Uint32Size)) + z.Query.Msgsize()
 	return
 }
 
@@ -981,6 +999,52 @@ func (z *redirect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z redirect) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z shardReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	o = msgp.AppendUint32(o, z.Incarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shardReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		z.ID = topology.ShardID(zb0002)
+	}
+	z.Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z shardReference) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -12,7 +12,7 @@ import (
 // that does not lead refuses the request.
 type route struct {
 	address   Address
-	header    []byte
+	header    []byte               // For a shard that was never restored.
 	leader    atomic.Uint32        // A topology.NodeID; zero until the first request.
 	probeTick atomic.Pointer[tick] // The tick in which the last probe was sent.
 }
@@ -21,12 +21,23 @@ func newRoutes(cluster topology.Site, shardCount int) []route {
 	routes := make([]route, shardCount)
 	for index := range routes {
 		id := topology.ShardID(index)
-		routes[index].address, routes[index].header = Address{Cluster: cluster, Shard: id}, encodeHeader(id)
+		routes[index].address, routes[index].header = Address{Cluster: cluster, Shard: id}, encodeHeader(shardReference{ID: id})
 	}
 	return routes
 }
 
 func (r *Router) getRoute(address Address) *route { return &r.routes[address.Cluster][address.Shard] }
+
+func (r *Router) getReference(address Address) shardReference {
+	return shardReference{ID: address.Shard, Incarnation: r.getConfiguration().Clusters[address.Cluster].Restores[address.Shard].Incarnation}
+}
+
+func (r *Router) getHeader(route *route) []byte {
+	if reference := r.getReference(route.address); reference.Incarnation != 0 {
+		return encodeHeader(reference)
+	}
+	return route.header
+}
 
 // GetLeader returns the node that the next request to address is sent to.
 func (r *Router) GetLeader(address Address) topology.NodeID { return r.getLeader(r.getRoute(address)) }
@@ -69,7 +80,7 @@ func (r *Router) probeLeader(route *route, silent topology.NodeID, current *tick
 
 func (r *Router) handleAnnouncement(request *transport.Request) {
 	routes := r.routes[request.From.GetSite()]
-	if id, _, err := decodeHeader(request.Payload); err == nil && int(id) < len(routes) {
-		routes[id].leader.Store(uint32(request.From))
+	if reference, _, err := decodeHeader(request.Payload); err == nil && int(reference.ID) < len(routes) {
+		routes[reference.ID].leader.Store(uint32(request.From))
 	}
 }

@@ -128,7 +128,7 @@ func (r *Router) collectPages(ctx context.Context, cluster topology.Site, query 
 func (r *Router) listNode(ctx context.Context, node topology.NodeID, routes []*route, query ListQuery, deadline time.Time) (*listReply, []*route, error) {
 	request := listRequest{Query: query}
 	for _, target := range routes {
-		request.Shards = append(request.Shards, target.address.Shard)
+		request.Shards = append(request.Shards, r.getReference(target.address))
 	}
 	call := attempt{node: node, lane: transport.LaneRequest, method: methodList, deadline: deadline}
 	encoded, err := r.runAttempt(ctx, call, routes, [][]byte{EncodeMessage(&request)})

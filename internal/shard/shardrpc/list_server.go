@@ -29,9 +29,10 @@ func (s *Server) handleList(call *transport.Request) {
 		call.ReplyError(fmt.Errorf("decode list request: %w", err))
 		return
 	}
-	for _, id := range listing.request.Shards {
+	for _, reference := range listing.request.Shards {
+		id := reference.ID
 		group, leader := s.findLedGroup(id)
-		if group == nil {
+		if group == nil || !isServing(group, reference.Incarnation) {
 			listing.resolveShard(Request{ID: id}, leader)
 			continue
 		}

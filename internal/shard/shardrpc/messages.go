@@ -18,7 +18,7 @@ import (
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.UserID with:string
 //msgp:tuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
-//msgp:tuple ListQuery ListPosition ListEntry listRequest listReply redirect
+//msgp:tuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
 
 type objectRequest struct {
 	Key         object.Key
@@ -136,9 +136,17 @@ type ListEntry struct {
 	IsDeleted bool
 }
 
+// shardReference names the shard of a request.
+type shardReference struct {
+	ID topology.ShardID
+	// Incarnation is that of the latest restore that the sender knows, or zero. It keeps
+	// the request from a leader that a partition has hidden the restore from.
+	Incarnation uint32
+}
+
 // listRequest asks one node for a merged page of the shards that it leads.
 type listRequest struct {
-	Shards []topology.ShardID
+	Shards []shardReference
 	Query  ListQuery
 }
 

@@ -49,16 +49,19 @@ type Address struct {
 
 func (a Address) String() string { return fmt.Sprintf("shard %d of cluster %s", a.Shard, a.Cluster) }
 
-// headerSize is the length of the shard ID that starts every routed request.
-const headerSize = 4
+// headerSize is the length of the shardReference that starts every routed request.
+const headerSize = 8
 
-func encodeHeader(id topology.ShardID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(id)) }
+func encodeHeader(reference shardReference) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(reference.ID)), reference.Incarnation)
+}
 
-func decodeHeader(payload []byte) (topology.ShardID, []byte, error) {
+func decodeHeader(payload []byte) (shardReference, []byte, error) {
 	if len(payload) < headerSize {
-		return 0, nil, errors.New("request has no shard ID")
+		return shardReference{}, nil, errors.New("request has no shard ID")
 	}
-	return topology.ShardID(binary.BigEndian.Uint32(payload)), payload[headerSize:], nil
+	reference := shardReference{ID: topology.ShardID(binary.BigEndian.Uint32(payload)), Incarnation: binary.BigEndian.Uint32(payload[4:])}
+	return reference, payload[headerSize:], nil
 }
 
 // EncodeMessage returns the MessagePack encoding of message.

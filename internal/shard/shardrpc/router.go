@@ -74,7 +74,7 @@ func (r *Router) callWithGracePeriod(ctx context.Context, address Address, lane 
 	var storage [4][]byte
 	deadline := getDeadline(ctx)
 	call := attempt{lane: lane, method: method, deadline: deadline.Add(gracePeriod)}
-	parts = append(append(storage[:0], target.header), parts...)
+	parts = append(append(storage[:0], r.getHeader(target)), parts...)
 	mayHaveEffect := false
 	for attemptCount := 1; ; attemptCount++ {
 		call.node = r.getLeader(target)

@@ -51,8 +51,8 @@ func NewServer(options ServerOptions) *Server {
 		uploadQueues: uploadQueues{queues: map[topology.ShardID]*uploadQueue{}},
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
-	s.Handle(methodPropose, handlePropose)
-	s.Handle(methodProposeUpload, s.handleProposeUpload)
+	s.handleIfServing(methodPropose, handlePropose)
+	s.handleIfServing(methodProposeUpload, s.handleProposeUpload)
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
@@ -77,7 +77,8 @@ type Request struct {
 	Shard   *shard.Shard
 	Payload []byte // Owned by the handler.
 
-	call *transport.Request
+	call        *transport.Request
+	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
 	readTerm uint64
 	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
@@ -142,28 +143,55 @@ func newNotLeaderError(leader topology.NodeID) error {
 // replica that considers itself the leader, and it must not block.
 func (s *Server) Handle(method transport.Method, handler func(Request)) {
 	s.transport.Handle(method, func(call *transport.Request) {
-		id, payload, err := decodeHeader(call.Payload)
+		reference, payload, err := decodeHeader(call.Payload)
 		if err != nil {
 			call.ReplyError(fmt.Errorf("method %d: %w", method, err))
 			return
 		}
-		group, leader := s.findLedGroup(id)
+		group, leader := s.findLedGroup(reference.ID)
 		if group == nil {
 			call.ReplyError(newNotLeaderError(leader))
 			return
 		}
-		handler(Request{From: call.From, ID: id, Group: group, Shard: getShard(group), Payload: payload, call: call, areMarksChecked: s.host.AreMarksChecked()})
+		handler(Request{
+			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
+			call: call, incarnation: reference.Incarnation, areMarksChecked: s.host.AreMarksChecked(),
+		})
 	})
 }
 
-// HandleRead is Handle for a short linearizable read. The handler runs on a
+// HandleBlocking is Handle for a handler that reads the disk. It runs on a worker.
+func (s *Server) HandleBlocking(method transport.Method, handler func(Request) error) {
+	s.Handle(method, func(request Request) {
+		if !s.bulkWorkers.submit(readTask{request: request, handler: handler}) {
+			request.ReplyError(ErrOverloaded)
+		}
+	})
+}
+
+// handleIfServing is Handle for users' requests, which a restored shard refuses until it is reconciled.
+func (s *Server) handleIfServing(method transport.Method, handler func(Request)) {
+	s.Handle(method, func(request Request) {
+		if !isServing(request.Group, request.incarnation) {
+			request.ReplyError(ErrUnavailable)
+			return
+		}
+		handler(request)
+	})
+}
+
+func isServing(group *multiraft.Group, incarnation uint32) bool {
+	return getShard(group).IsReconciled(max(incarnation, group.GetStatus().GetIncarnation()))
+}
+
+// HandleRead is handleIfServing for a short linearizable read. The handler runs on a
 // worker once the shard has applied every earlier write, and may read the disk.
 func (s *Server) HandleRead(method transport.Method, handler func(Request) error) {
 	s.handleRead(method, s.readWorkers, handler)
 }
 
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
-	s.Handle(method, func(request Request) {
+	s.handleIfServing(method, func(request Request) {
 		request.readTerm = request.Group.GetStatus().Term
 		request.Group.ReadIndex(func(err error) {
 			if err != nil {
@@ -204,5 +232,5 @@ func (s *Server) findLedGroup(id topology.ShardID) (*multiraft.Group, topology.N
 func getShard(group *multiraft.Group) *shard.Shard { return group.GetStateMachine().(*shard.Shard) }
 
 func (s *Server) announceLeader(request Request) {
-	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(request.ID))
+	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(shardReference{ID: request.ID}))
 }

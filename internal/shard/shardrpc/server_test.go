@@ -69,7 +69,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 		delayedError := make(chan error)
 		go func() {
 			var err error
-			first, err = client.Call(t.Context(), replicas[0], transport.LaneRequest, methodTest, encodeHeader(0))
+			first, err = client.Call(t.Context(), replicas[0], transport.LaneRequest, methodTest, encodeHeader(shardReference{}))
 			delayedError <- err
 		}()
 		time.Sleep(time.Second)
@@ -84,7 +84,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 
 		close(resumed)
 		firstError := <-delayedError
-		second, err := client.Call(t.Context(), replicas[1], transport.LaneRequest, methodTest, encodeHeader(0))
+		second, err := client.Call(t.Context(), replicas[1], transport.LaneRequest, methodTest, encodeHeader(shardReference{}))
 		requireNoError(t, err)
 		if !errors.Is(firstError, newNotLeaderError(0)) {
 			t.Errorf("the deposed leader returned epoch %v with error %v and its successor then %v, expected a redirect", first, firstError, second)

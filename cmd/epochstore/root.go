@@ -3,21 +3,18 @@ package main
 import (
 	"errors"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/release"
 )
-
-// version is set by the linker in release builds.
-var version string
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "epochstore",
 		Short:         "An S3-compatible object store that fails over between two clusters without losing writes",
-		Version:       getVersion(),
+		Version:       release.GetName(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -30,21 +27,13 @@ func newRootCommand() *cobra.Command {
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
-	root.AddCommand(newNodeCommand(), newUserCommand(), newSettingsCommand())
+	root.AddCommand(newNodeCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand())
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())
 
 	return root
-}
-
-// getVersion returns the release version, or else the module version that the Go toolchain recorded.
-func getVersion() string {
-	if information, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return information.Main.Version
-	}
-	return version
 }
 
 // addConfigFlag adds --config to command and its subcommands. The returned function loads the file

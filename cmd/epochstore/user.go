@@ -1,9 +1,8 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,20 +11,15 @@ import (
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
 func newUserCommand() *cobra.Command {
 	command := newGroupCommand("user", "Manage S3 users and their access keys")
 	command.AddCommand(
-		newKeyCommand("create NAME", "Create a user and print its first access key",
-			func(name string, key control.AccessKey) control.Command {
-				return control.CreateUser{Name: name, Key: key}
-			}),
-		newKeyCommand("rotate NAME", "Print a new access key for a user; the old keys work until revoked",
-			func(name string, key control.AccessKey) control.Command {
-				return control.AddAccessKey{UserName: name, Key: key}
-			}),
+		newKeyCommand("create NAME", "Create a user and print its first access key", (*operator.Operator).CreateUser),
+		newKeyCommand("rotate NAME", "Print a new access key for a user; the old keys work until revoked", (*operator.Operator).AddAccessKey),
 		newRemovalCommand("revoke ACCESS_KEY_ID", "Revoke an access key",
 			func(id string) control.Command { return control.RevokeAccessKey{ID: id} }),
 		newRemovalCommand("delete NAME", "Delete a user who owns no bucket",
@@ -43,20 +37,19 @@ type issuedKey struct {
 	SecretAccessKey string        `json:"secret_access_key"`
 }
 
-func newKeyCommand(use, description string, newChange func(name string, key control.AccessKey) control.Command) *cobra.Command {
+func newKeyCommand(use, description string, issueKey func(*operator.Operator, context.Context, string, *pki.SecretsKey) (control.AccessKey, error)) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
-	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
-		name, key := arguments[0], control.GenerateAccessKey()
-		configuration, err := client.Submit(command.Context(), newChange(name, key))
+	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
+		secretsKey, err := file.LoadSecretsKey()
 		if err != nil {
 			return err
 		}
-		stored := configuration.AccessKeys[key.ID]
-		if stored == nil {
-			return fmt.Errorf("user %q was deleted by a concurrent command", name)
+		key, err := issueKey(client, command.Context(), arguments[0], secretsKey)
+		if err != nil {
+			return err
 		}
-		issued := issuedKey{Name: name, ID: stored.User, AccessKeyID: key.ID, SecretAccessKey: string(key.Secret)}
+		issued := issuedKey{Name: arguments[0], ID: key.User, AccessKeyID: key.ID, SecretAccessKey: string(key.Secret)}
 		return printReport(command.OutOrStdout(), issued, *asJSON, func(k issuedKey) string {
 			return fmt.Sprintf("# User %s, ID %s. The secret is not shown again.\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n",
 				k.Name, k.ID, k.AccessKeyID, k.SecretAccessKey)
@@ -66,10 +59,23 @@ func newKeyCommand(use, description string, newChange func(name string, key cont
 
 func newRemovalCommand(use, description string, newChange func(argument string) control.Command) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: description, Args: cobra.ExactArgs(1)}
+	asJSON := command.Flags().Bool("json", false, "print JSON")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
-		_, err := client.Submit(command.Context(), newChange(arguments[0]))
-		return err
+		revocation, err := client.Revoke(command.Context(), newChange(arguments[0]))
+		if err != nil {
+			return err
+		}
+		return printReport(command.OutOrStdout(), revocation, *asJSON, formatRevocation)
 	})
+}
+
+func formatRevocation(revocation operator.Revocation) string {
+	if len(revocation.UnreachableNodes) == 0 {
+		return "The revocation is in force on every node.\n"
+	}
+	return fmt.Sprintf("The revocation is in force for all writes, and for reads on every node except %v, which did not answer.\n"+
+		"They learn of it or stop serving by %s, unless allow-stale-reads exempts them.\n",
+		revocation.UnreachableNodes, revocation.ReadsEndAt.UTC().Format(time.RFC3339))
 }
 
 type listedUser struct {
@@ -81,19 +87,18 @@ func newUserListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List users and their access key IDs, oldest key first", Args: cobra.NoArgs}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
-		configuration, err := client.Refresh(command.Context())
+		configuration, err := client.DownloadCatalog(command.Context())
 		if err != nil {
 			return err
 		}
 		users := []listedUser{}
-		for _, user := range configuration.Users {
+		for user := range configuration.IterateUsers() {
 			listed := listedUser{User: user, AccessKeyIDs: []string{}}
 			for _, key := range configuration.ListAccessKeys(user.ID) {
 				listed.AccessKeyIDs = append(listed.AccessKeyIDs, key.ID)
 			}
 			users = append(users, listed)
 		}
-		slices.SortFunc(users, func(x, y listedUser) int { return cmp.Compare(x.Name, y.Name) })
 		return printReport(command.OutOrStdout(), users, *asJSON, formatUsers)
 	})
 }

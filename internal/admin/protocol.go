@@ -56,9 +56,9 @@ func getRevision(configuration *control.Configuration) revision {
 }
 
 func describeDeployment(configuration *control.Configuration) *deployment {
-	buckets := make(map[string]object.BucketID, len(configuration.Buckets))
-	for name, bucket := range configuration.Buckets {
-		buckets[name] = bucket.ID
+	buckets := map[string]object.BucketID{}
+	for bucket := range configuration.IterateBuckets() {
+		buckets[bucket.Name] = bucket.ID
 	}
 	return &deployment{
 		Revision:   getRevision(configuration),

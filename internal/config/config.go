@@ -24,6 +24,7 @@ type File struct {
 	ShardCount           int       `toml:"shard_count" comment:"Fixed at the first start."`
 	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
 	CertificateDirectory string    `toml:"certificate_directory"`
+	SecretsKeyID         string    `toml:"secrets_key_id,omitempty" comment:"Identifies secrets.key in certificate_directory."`
 	AutomaticFailover    bool      `toml:"automatic_failover"`
 	SegmentSize          int       `toml:"segment_size,omitempty"`       // In bytes; zero selects the log's default.
 	IndexMemoryBytes     int       `toml:"index_memory_bytes,omitempty"` // Zero selects the row store's default.
@@ -41,7 +42,7 @@ type File struct {
 // Credentials is an S3 access key.
 type Credentials struct {
 	AccessKey string `toml:"access_key"`
-	SecretKey string `toml:"secret_key"`
+	SecretKey string `toml:"secret_key,omitempty"` // Empty in the file of a witness.
 }
 
 // S3 configures the S3 endpoint of every node.

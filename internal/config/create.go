@@ -76,7 +76,7 @@ func Create(options CreateOptions) (*File, error) {
 	if err := file.createCertificates(); err != nil {
 		return nil, err
 	}
-	return file, file.Save()
+	return file, file.CreateSecretsKey()
 }
 
 func chooseShardCount(nodes []Node) int {

@@ -69,11 +69,17 @@ func describeDecodeError(err error) error {
 	return err
 }
 
-// Save validates f and atomically writes it to f.Path, readable by its owner only.
+// Save validates f, and writes it to f.Path and its copy for the witness to WitnessFileName.
 func (f *File) Save() error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
+	// In this order, f wins if its own name is WitnessFileName.
+	return errors.Join(f.getWitnessFile().write(), f.write())
+}
+
+// write atomically replaces f.Path by a file that only its owner can read.
+func (f *File) write() error {
 	text, err := toml.Marshal(f)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func (f *File) Validate() error {
 		return errors.New("data_directory is empty")
 	case f.Root.AccessKey == "":
 		return errors.New("root.access_key is missing")
-	case len(f.Root.SecretKey) < minSecretLength:
+	case f.Root.SecretKey != "" && len(f.Root.SecretKey) < minSecretLength:
 		return fmt.Errorf("root.secret_key is shorter than %d characters", minSecretLength)
 	case len(f.Console.Password) < minSecretLength:
 		return fmt.Errorf("console.password is shorter than %d characters", minSecretLength)

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-// MaxBucketCount limits the buckets of a deployment. Every node holds all of them in memory.
-const MaxBucketCount = 10000
 
 // Bucket describes one incarnation of a bucket.
 type Bucket struct {
@@ -124,19 +122,60 @@ type BucketReference struct {
 // GetReference returns the BucketReference of b.
 func (b *Bucket) GetReference() BucketReference { return BucketReference{Name: b.Name, ID: b.ID} }
 
+// GetBucket returns the named bucket, or nil.
+func (c *Catalog) GetBucket(name string) *Bucket { return c.getRow(kindBucket, name).Bucket }
+
+// FindBucketByID returns the bucket with the given ID, or nil.
+func (c *Catalog) FindBucketByID(id object.BucketID) *Bucket {
+	if row, found := c.indexes[indexBucketIDs].Get(new(newBucketRow(Bucket{ID: id}))); found {
+		return row.Bucket
+	}
+	return nil
+}
+
+// IterateBuckets yields every bucket in order of name.
+func (c *Catalog) IterateBuckets() iter.Seq[*Bucket] {
+	return func(yield func(*Bucket) bool) {
+		c.rows[kindBucket].Scan(func(_ string, row *catalogRow) bool { return row.isTombstone() || yield(row.Bucket) })
+	}
+}
+
+// IterateOwnedBuckets yields the buckets of owner in order of name, from firstName on.
+func (c *Catalog) IterateOwnedBuckets(owner object.UserID, firstName string) iter.Seq[*Bucket] {
+	return func(yield func(*Bucket) bool) {
+		c.iterateSecondaryKey(newBucketRow(Bucket{Owner: owner, Name: firstName}))(func(row *catalogRow) bool { return yield(row.Bucket) })
+	}
+}
+
+// IterateDeletingBuckets yields the buckets that have Deleting set.
+func (c *Catalog) IterateDeletingBuckets() iter.Seq[*Bucket] {
+	return func(yield func(*Bucket) bool) {
+		c.indexes[indexDeletingBuckets].Scan(func(row *catalogRow) bool { return yield(row.Bucket) })
+	}
+}
+
 func (c *Configuration) findBucket(reference BucketReference) (*Bucket, error) {
-	if bucket := c.Buckets[reference.Name]; bucket != nil && bucket.ID == reference.ID {
+	if bucket := c.GetBucket(reference.Name); bucket != nil && bucket.ID == reference.ID {
 		return bucket, nil
 	}
 	return nil, ErrNoSuchBucket
 }
 
-// updateBucket raises CatalogRevision and passes the referenced bucket to update.
+// updateBucket passes a copy of the referenced bucket to update, and stores it.
 func (c *Configuration) updateBucket(reference BucketReference, update func(*Bucket)) error {
 	bucket, err := c.findBucket(reference)
+	if err != nil {
+		return err
+	}
+	updated := *bucket
+	update(&updated)
+	return c.putBucket(updated)
+}
+
+func (c *Configuration) putBucket(bucket Bucket) error {
+	err := c.checkSettingsSize(&bucket)
 	if err == nil {
-		c.CatalogRevision++
-		update(bucket)
+		c.changeCatalog(newBucketRow(bucket))
 	}
 	return err
 }
@@ -148,19 +187,17 @@ type createBucket struct {
 }
 
 func (b createBucket) apply(c *Configuration, now time.Time) error {
-	switch existing := c.Buckets[b.Name]; {
+	switch existing := c.GetBucket(b.Name); {
 	case existing != nil && existing.Owner == b.Owner:
 		return ErrBucketOwned
 	case existing != nil:
 		return ErrBucketExists
-	case c.Users[b.Owner] == nil:
+	case c.GetUser(b.Owner) == nil:
 		return ErrNoSuchUser
-	case len(c.Buckets) >= MaxBucketCount:
+	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	c.CatalogRevision++
-	c.Buckets[b.Name] = &Bucket{ID: object.BucketID(c.CatalogRevision), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants}
-	return nil
+	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants})
 }
 
 type setBucketGrants struct {
@@ -191,7 +228,7 @@ func (m markBucket) apply(c *Configuration, _ time.Time) error {
 	}
 	return c.updateBucket(m.Bucket, func(bucket *Bucket) {
 		if !bucket.Deleting {
-			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision
+			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision+1
 		}
 	})
 }
@@ -212,13 +249,14 @@ func (u UnmarkBucket) apply(c *Configuration, _ time.Time) error {
 
 // unmarkBuckets ends every deletion: its fences are on the old primary's shards only.
 func (c *Configuration) unmarkBuckets() {
-	isChanged := false
-	for _, bucket := range c.Buckets {
-		isChanged = isChanged || bucket.Deleting
-		bucket.Deleting, bucket.DeletionRevision = false, 0
+	var rows []catalogRow
+	for bucket := range c.IterateDeletingBuckets() {
+		unmarked := *bucket
+		unmarked.Deleting, unmarked.DeletionRevision = false, 0
+		rows = append(rows, newBucketRow(unmarked))
 	}
-	if isChanged {
-		c.CatalogRevision++
+	if len(rows) > 0 {
+		c.changeCatalog(rows...)
 	}
 }
 
@@ -236,8 +274,7 @@ func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
 	if !bucket.Deleting || bucket.DeletionRevision != d.DeletionRevision {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
-	delete(c.Buckets, bucket.Name)
-	c.CatalogRevision++
+	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
 		unfenced := &cluster.UnfencedDeletions
 		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -23,13 +26,14 @@ var ErrRetired = errors.New("the node was removed from the deployment")
 
 // ClientOptions configures a Client.
 type ClientOptions struct {
-	Transport *transport.Transport
-	FS        vfs.FS
-	Directory string         // Holds the last known Configuration.
-	Initial   *Configuration // Used until the node has learned a newer one.
-	Now       func() time.Time
-	Logger    *slog.Logger
-	OnFatal   func(error)
+	Transport  *transport.Transport
+	FS         vfs.FS
+	Directory  string          // Holds the last known Configuration.
+	Initial    *Configuration  // Used until the node has learned a newer one.
+	SecretsKey *pki.SecretsKey // Nil on a witness, and while the deployment has none.
+	Now        func() time.Time
+	Logger     *slog.Logger
+	OnFatal    func(error)
 }
 
 // Client follows the Configuration and holds the lease of one node.
@@ -38,7 +42,7 @@ type Client struct {
 	options  ClientOptions
 	self     topology.NodeID
 	replicas LocalReplicas
-	files    fileStore
+	files    configurationStore
 
 	lease          atomic.Pointer[leaseState]
 	leaseMutex     sync.Mutex // Orders the updates of lease.
@@ -46,7 +50,9 @@ type Client struct {
 
 	listeners  []func(*Configuration) // Guarded by adoptLock.
 	applied    atomic.Pointer[Configuration]
-	onApplied  chan struct{} // Signals a change of applied.
+	onApplied  chan struct{}           // Signals a change of applied.
+	renewal    atomic.Pointer[renewal] // The latest one whose Configuration is to be adopted.
+	onRenewal  chan struct{}
 	renewNow   chan struct{}
 	recoverNow chan struct{}
 
@@ -69,21 +75,19 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	c := &Client{
 		options:    options,
 		self:       options.Transport.GetSelf(),
-		files:      fileStore{options.FS, options.Directory},
+		files:      configurationStore{fileStore: fileStore{options.FS, options.Directory}},
 		recoverNow: make(chan struct{}, 1),
 		onApplied:  make(chan struct{}, 1),
+		onRenewal:  make(chan struct{}, 1),
 		renewNow:   make(chan struct{}, 1),
 		stop:       func() {},
 	}
-	known := new(Configuration)
-	found, err := c.files.load(configurationFileName, known)
+	known, err := c.files.loadConfiguration()
 	if err != nil {
 		return nil, err
 	}
-	if !found {
-		known = options.Initial
-	}
-	if err := known.checkFormat(); err != nil {
+	known = cmp.Or(known, options.Initial)
+	if err := c.checkSecretsKey(known); err != nil {
 		return nil, err
 	}
 	if known.IsRetired(c.self) {
@@ -92,8 +96,8 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	options.Transport.SetNodes(known.Nodes)
 	options.Transport.SetRetiredNodes(known.Retired)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
-	c.onAdopt = c.install
-	c.lease.Store(new(leaseState{site: c.self.GetSite(), changed: make(chan struct{})}))
+	c.checkAdoptable, c.onAdopt = c.stopIfUnusable, c.install
+	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
 	return c, nil
 }
@@ -115,11 +119,17 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodExchange, transport.AccessAll|transport.AccessRetired, c.handleExchange)
 	transport.HandleJSON(c.transport, methodSealNode, transport.AccessNodes, c.handleSealNode)
 	transport.HandleJSON(c.transport, methodReportShards, transport.AccessAll, c.handleReportShards)
+	transport.HandleJSON(c.transport, methodFetchCatalog, transport.AccessAll, c.handleFetchCatalog)
+	transport.HandleJSON(c.transport, methodAllowStaleReads, transport.AccessOperator, c.handleAllowStaleReads)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
+	c.goroutines.Go(func() { c.adoptRenewals(ctx) })
+	if c.options.SecretsKey != nil {
+		c.goroutines.Go(func() { c.encryptStoredSecrets(ctx) })
+	}
 }
 
 // Close stops the renewals and the calls of listeners.
@@ -143,11 +153,20 @@ func (c *Client) GetStatistics() Statistics {
 	return Statistics{Renewals: c.renewalCount.Load(), RenewalFailures: c.renewalFailureCount.Load()}
 }
 
+// stopIfUnusable stops the node if its release or its secrets key does not fit configuration.
+func (c *Client) stopIfUnusable(configuration *Configuration) error {
+	err := errors.Join(configuration.checkFormat(), c.checkSecretsKey(configuration))
+	if err != nil {
+		c.options.OnFatal(err)
+	}
+	return err
+}
+
 // install persists a newer Configuration and then publishes it.
 func (c *Client) install(configuration *Configuration) error {
 	err := c.saveLostBuckets(configuration)
 	if err == nil {
-		err = c.files.save(configurationFileName, configuration)
+		err = c.files.saveConfiguration(configuration)
 	}
 	if err != nil {
 		err = fmt.Errorf("persist the control configuration: %w", err)
@@ -184,18 +203,18 @@ func (c *Client) adoptApplied(ctx context.Context) {
 	}
 }
 
-func (c *Client) handleExchange(_ context.Context, from topology.NodeID, request exchangeMessage) (exchangeMessage, error) {
+func (c *Client) handleExchange(ctx context.Context, from topology.NodeID, request exchangeMessage) (exchangeMessage, error) {
 	if c.GetConfiguration().IsRetired(from) {
 		request.Configuration = nil
 	}
-	if err := c.Adopt(request.Configuration); err != nil {
+	if err := c.adoptFrom(ctx, request.CatalogSource, request.Configuration); err != nil {
 		return exchangeMessage{}, err
 	}
 	configuration := c.GetConfiguration()
 	response := exchangeMessage{Revision: configuration.Revision}
-	// A retired node's own copy is redacted, and a member that adopted it would lose every access key.
+	// A retired node's own copy has a stale catalog, and a member that adopted it would keep revoked keys.
 	if configuration.Revision > request.Revision && (!configuration.IsRetired(c.self) || configuration.IsRetired(from)) {
-		response.Configuration = configuration.redactFor(from)
+		response.Configuration = configuration
 	}
 	return response, nil
 }
@@ -208,5 +227,11 @@ func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoc
 }
 
 func (c *Client) getReport() NodeReport {
-	return NodeReport{IsLeased: c.GetRole().Role == RolePrimary, Shards: c.replicas.ListLedShards(c.now()), Disk: c.replicas.GetDiskUsage()}
+	return NodeReport{
+		IsLeased:          c.GetRole().Role == RolePrimary,
+		Shards:            c.replicas.ListLedShards(c.now()),
+		Disk:              c.replicas.GetDiskUsage(),
+		MaxClusterVersion: release.MaxClusterVersion,
+		SecretsKeyID:      c.options.SecretsKey.GetID(),
+	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -28,6 +29,9 @@ var commandTypes = map[string]reflect.Type{
 	"delete_user":       reflect.TypeFor[DeleteUser](),
 	"add_access_key":    reflect.TypeFor[AddAccessKey](),
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
+	"encrypt_secrets":   reflect.TypeFor[encryptSecrets](),
+
+	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
 	"begin_epoch":      reflect.TypeFor[BeginEpoch](),
 	"activate_epoch":   reflect.TypeFor[ActivateEpoch](),
@@ -79,14 +83,22 @@ func (s *submission) decodeCommand() (Command, error) {
 		return nil, fmt.Errorf("control command %q is unknown to this version", s.Name)
 	}
 	command := reflect.New(commandType).Interface().(Command)
-	if err := json.Unmarshal(s.Arguments, command); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(s.Arguments))
+	decoder.DisallowUnknownFields() // A replica that ignored a later release's field would diverge.
+	if err := decoder.Decode(command); err != nil {
 		return nil, fmt.Errorf("decode control command %q: %w", s.Name, err)
 	}
 	return command, nil
 }
 
 // Apply returns the Configuration that results from command, or the command's refusal.
-func (c *Configuration) Apply(command Command, now time.Time) (*Configuration, error) {
+func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration, err error) {
+	// Arguments such as a shard out of range panic on every replica alike, and leave c intact.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = newInvalidError("control command %T is malformed: %v", command, cause)
+		}
+	}()
 	next, err := c.clone()
 	if err != nil {
 		return nil, err
@@ -95,5 +107,8 @@ func (c *Configuration) Apply(command Command, now time.Time) (*Configuration, e
 		return nil, err
 	}
 	next.Revision++
+	if next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch {
+		next.TopologyRevision = next.Revision
+	}
 	return next, nil
 }

@@ -72,7 +72,7 @@ func (s *testState) failOver(cluster topology.Site) {
 func (s *testState) createBucket(name string) *Bucket {
 	s.t.Helper()
 	s.expectResult(createBucket{Name: name, Owner: s.FindUser(RootUserName).ID}, nil)
-	return s.Buckets[name]
+	return s.GetBucket(name)
 }
 
 func (s *testState) expectEpochs(state EpochState, expected ...object.Epoch) {
@@ -129,7 +129,7 @@ func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s := newTestState(t)
 	bucket := s.createBucket("photos").GetReference()
 	s.expectResult(markBucket{bucket}, nil)
-	deletion := deleteBucket{Bucket: bucket, DeletionRevision: s.Buckets["photos"].DeletionRevision}
+	deletion := deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}
 	s.failOver(b)
 	if s.CatalogRevision <= deletion.DeletionRevision {
 		t.Fatal("the fence was not lifted")
@@ -140,7 +140,7 @@ func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s.expectResult(RecordShipped{Cluster: a, Through: 1}, nil)
 	s.expectResult(markBucket{bucket}, nil)
 	s.expectResult(deletion, ErrConflict)
-	s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.Buckets["photos"].DeletionRevision}, nil)
+	s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}, nil)
 	if s.createBucket("photos").ID == bucket.ID {
 		t.Fatal("the re-created bucket has its predecessor's ID")
 	}
@@ -166,27 +166,6 @@ func TestUnfencedDeletionsLastUntilTheLatestIsFenced(t *testing.T) {
 	s.expectResult(recordDeletionFence{Cluster: b, Revision: revisions[1]}, nil)
 	if unfenced := s.Clusters[b].UnfencedDeletions; unfenced.MayPrecede(nil) {
 		t.Fatalf("UnfencedDeletions is %+v after the last fence, expected none", unfenced)
-	}
-}
-
-func TestRepeatedSubmissionKeepsItsOutcome(t *testing.T) {
-	s := newTestState(t)
-	machine := machineState{configuration: s.Configuration}
-	create := CreateUser{Name: "ann", Key: GenerateAccessKey()}
-	for _, step := range []struct {
-		requestID string
-		command   Command
-		isRefused bool
-	}{
-		{"1", create, false}, {"1", create, false}, {"2", create, true},
-		{"3", DeleteUser{Name: "ann"}, false}, {"2", create, true}, {"1", create, false},
-	} {
-		if outcome := machine.applyOnce(&submission{RequestID: step.requestID}, step.command); (outcome.Refusal != nil) != step.isRefused {
-			t.Fatalf("%+v has the outcome %+v", step, outcome)
-		}
-	}
-	if machine.configuration.FindUser("ann") != nil || len(machine.configuration.AccessKeys) != 1 {
-		t.Fatal("a repeated submission restored a deleted user")
 	}
 }
 
@@ -259,7 +238,7 @@ func TestForcedFailoverStaysAboveTheReplacedGroup(t *testing.T) {
 	replaced.expectResult(recovery, ErrConflict)
 	s.expectResult(recovery, nil)
 	s.expectResult(recovery, nil)
-	if recovered := s.Buckets[fmt.Sprint("photos-recovered-", lostBucket.ID)]; len(s.Buckets) != 3 || recovered == nil || recovered.ID != lostBucket.ID {
-		t.Fatalf("the buckets after the recovery are %v", s.Buckets)
+	if recovered := s.GetBucket(fmt.Sprint("photos-recovered-", lostBucket.ID)); s.totals.rowCounts[kindBucket] != 3 || recovered == nil || recovered.ID != lostBucket.ID {
+		t.Fatalf("the buckets after the recovery are %v", slices.Collect(s.IterateBuckets()))
 	}
 }

@@ -15,19 +15,19 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// FormatVersion identifies the encoding of a Configuration on disk and on the wire.
-const FormatVersion = 1
-
-// Configuration is a snapshot of the control state. It is immutable once
-// published. It contains secret keys, so its encoding must not be shown to users.
+// Configuration is a snapshot of the control state. It is immutable once published.
 type Configuration struct {
-	FormatVersion int `json:"format_version"`
+	FormatVersion  int                    `json:"format_version"`
+	ClusterVersion release.ClusterVersion `json:"cluster_version"`
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
-	// CatalogRevision rises with every change to Buckets, Users or AccessKeys.
+	// TopologyRevision is the Revision of the last change that was not to the catalog alone.
+	TopologyRevision uint64 `json:"topology_revision"`
+	// CatalogRevision rises with every change to Catalog.
 	CatalogRevision uint64 `json:"catalog_revision"`
 
 	// Epoch is the most recently activated epoch. Its owner is the primary.
@@ -71,9 +71,12 @@ type Configuration struct {
 	// DepartingVoters are no longer in Voters, but may still be in the Raft group.
 	DepartingVoters []topology.NodeID `json:"departing_voters,omitempty"`
 
-	Buckets    map[string]*Bucket      `json:"buckets"` // By name.
-	Users      map[object.UserID]*User `json:"users"`
-	AccessKeys map[string]*AccessKey   `json:"access_keys"` // By access key ID.
+	// Catalog is nil on an operator. It is stored and sent row by row.
+	*Catalog `json:"-"`
+	// RevocationRevision is the CatalogRevision at which an access key was last removed.
+	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
+	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
+	SecretsKeyID string `json:"secrets_key_id,omitempty"`
 
 	Settings Settings `json:"settings"`
 }
@@ -128,13 +131,6 @@ func (s Settings) GetMaxFailoverLag() time.Duration {
 	return cmp.Or(s.MaxFailoverLag, DefaultMaxFailoverLag)
 }
 
-func (c *Configuration) checkFormat() error {
-	if c.FormatVersion != FormatVersion {
-		return fmt.Errorf("the control configuration has format_version %d, expected %d", c.FormatVersion, FormatVersion)
-	}
-	return nil
-}
-
 // GetPrimary returns the cluster that owns Epoch.
 func (c *Configuration) GetPrimary() topology.Site { return topology.GetOwner(c.Epoch) }
 
@@ -175,26 +171,15 @@ func (c *Configuration) IsMember(node topology.NodeID) bool {
 	return found
 }
 
-// clone returns a deep copy that a command may modify.
+// clone returns a copy that a command may modify. It shares the Catalog until changeCatalog.
 func (c *Configuration) clone() (*Configuration, error) {
 	encoded, err := json.Marshal(c)
 	if err != nil {
 		return nil, fmt.Errorf("encode control configuration: %w", err)
 	}
-	clone := new(Configuration)
+	clone := &Configuration{Catalog: c.Catalog}
 	return clone, json.Unmarshal(encoded, clone)
 }
 
 // IsRetired reports whether node was removed from the deployment.
 func (c *Configuration) IsRetired(node topology.NodeID) bool { return slices.Contains(c.Retired, node) }
-
-// redactFor returns c as node may see it. A retired node needs it to learn that
-// it must stop, but gets no access key.
-func (c *Configuration) redactFor(node topology.NodeID) *Configuration {
-	if !c.IsRetired(node) {
-		return c
-	}
-	redacted := *c
-	redacted.AccessKeys = map[string]*AccessKey{}
-	return &redacted
-}

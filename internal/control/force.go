@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +32,7 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 	}
 	next.Forks = append(next.Forks, c.CatalogRevision)
 	next.Revision += forcedRevisionGap
+	next.TopologyRevision = next.Revision
 	next.CatalogRevision += forcedRevisionGap
 	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
 	next.SkipsEpochs = true
@@ -57,9 +57,9 @@ func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
 	if len(next.Forks) <= len(c.Forks) {
 		return lost
 	}
-	for _, bucket := range slices.SortedFunc(maps.Values(c.Buckets), func(x, y *Bucket) int { return cmp.Compare(x.ID, y.ID) }) {
+	for _, bucket := range slices.SortedFunc(c.IterateBuckets(), func(x, y *Bucket) int { return cmp.Compare(x.ID, y.ID) }) {
 		if uint64(bucket.ID) > next.Forks[len(c.Forks)] {
-			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.Users[bucket.Owner]
+			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
 		}
 	}
 	return lost
@@ -74,24 +74,24 @@ func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
 			continue // Every returning node submits it.
 		}
 		addSuffix := func(name string) string { return fmt.Sprintf("%.30s-recovered-%d", name, bucket.ID) }
-		if c.Users[bucket.Owner] == nil {
+		var rows []catalogRow
+		if c.GetUser(bucket.Owner) == nil {
 			owner := *r.Owners[bucket.Owner]
 			if c.FindUser(owner.Name) != nil {
 				owner.Name = addSuffix(owner.Name)
 			}
-			c.Users[owner.ID] = &owner
+			rows = append(rows, newUserRow(owner))
 		}
 		recovered := *bucket
 		recovered.Deleting, recovered.DeletionRevision = false, 0
-		if c.Buckets[recovered.Name] != nil {
+		if c.GetBucket(recovered.Name) != nil {
 			recovered.Name = addSuffix(recovered.Name)
 		}
-		if c.Buckets[recovered.Name] != nil {
+		if c.GetBucket(recovered.Name) != nil {
 			return fmt.Errorf("%w: bucket name %q is in use", ErrConflict, recovered.Name)
 		}
-		c.Buckets[recovered.Name] = &recovered
+		c.changeCatalog(append(rows, newBucketRow(recovered))...)
 		c.RecoveredBuckets = append(c.RecoveredBuckets, bucket.ID)
-		c.CatalogRevision++
 	}
 	return nil
 }
@@ -106,13 +106,28 @@ func (c *Client) saveLostBuckets(next *Configuration) error {
 	return c.files.save(recoveryFileName, lost)
 }
 
+// submitLostBuckets splits lost into commands that fit a log entry even if every bucket has the largest settings.
+func (c *Client) submitLostBuckets(ctx context.Context, lost recoverBuckets) error {
+	const batchSize = 8
+	for buckets := range slices.Chunk(lost.Buckets, batchSize) {
+		batch := recoverBuckets{Generation: lost.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}
+		for _, bucket := range buckets {
+			batch.Owners[bucket.Owner] = lost.Owners[bucket.Owner]
+		}
+		if _, err := c.Submit(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // recoverLostBuckets submits what saveLostBuckets has recorded, in this run or an earlier one.
 func (c *Client) recoverLostBuckets(ctx context.Context) {
 	for ctx.Err() == nil {
 		var lost recoverBuckets
 		found, err := c.files.load(recoveryFileName, &lost)
 		if found {
-			if _, err = c.Submit(ctx, lost); err == nil {
+			if err = c.submitLostBuckets(ctx, lost); err == nil {
 				err = c.files.remove(recoveryFileName)
 			}
 		}

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -19,13 +21,16 @@ const (
 	RootUserName = "root"
 	// DefaultRepairDelay outlasts a reboot, so that one does not move data.
 	DefaultRepairDelay = 5 * time.Minute
+
+	initialRevision = 1
 )
 
 // InitialOptions describes a new deployment.
 type InitialOptions struct {
 	Nodes      []topology.Node // At least three in each cluster, and one witness.
 	ShardCount int             // Positive. Package config chooses and checks it.
-	RootKey    AccessKey       // From GenerateAccessKey.
+	RootKey    AccessKey       // From GenerateAccessKey. It is zero on a witness.
+	SecretsKey *pki.SecretsKey
 	CreatedAt  time.Time
 
 	DisableAutomaticFailover bool
@@ -33,24 +38,17 @@ type InitialOptions struct {
 }
 
 // NewInitialConfiguration returns the first Configuration of a deployment, in
-// which cluster a is the primary. Equal options give equal results.
+// which cluster a is the primary. Without a RootKey, it is a placeholder of
+// revision zero, which the Configuration of any other node replaces.
 func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
-	if options.RootKey.ID == "" || options.RootKey.Secret == "" {
-		return nil, fmt.Errorf("the root access key needs an ID and a secret")
-	}
-	root := &User{ID: deriveUserID(options.RootKey.ID), Name: RootUserName, CreatedAt: options.CreatedAt}
-	rootKey := &AccessKey{ID: options.RootKey.ID, Secret: options.RootKey.Secret, User: root.ID, CreatedAt: options.CreatedAt}
 	c := &Configuration{
-		FormatVersion:   FormatVersion,
-		Revision:        1,
-		CatalogRevision: 1,
-		Epoch:           1,
-		Epochs:          []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
-		ShardCount:      options.ShardCount,
-		Clusters:        map[topology.Site]*Cluster{},
-		Buckets:         map[string]*Bucket{},
-		Users:           map[object.UserID]*User{root.ID: root},
-		AccessKeys:      map[string]*AccessKey{rootKey.ID: rootKey},
+		FormatVersion:  FormatVersion,
+		ClusterVersion: release.MinClusterVersion,
+		Epoch:          1,
+		Epochs:         []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
+		ShardCount:     options.ShardCount,
+		Clusters:       map[topology.Site]*Cluster{},
+		Catalog:        NewCatalog(),
 		Settings: Settings{
 			AutomaticFailover: !options.DisableAutomaticFailover,
 			RepairDelay:       cmp.Or(options.RepairDelay, DefaultRepairDelay),
@@ -70,7 +68,11 @@ func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 	}
 	c.Voters = placement.ChooseVoters(c.Nodes, nil, c.GetPrimary())
 	c.InitialVoters = c.Voters
-	return c, nil
+	if options.RootKey.ID == "" {
+		return c, nil
+	}
+	c.SecretsKeyID = options.SecretsKey.GetID()
+	return c.Apply(CreateUser{Name: RootUserName, Key: options.RootKey.EncryptSecret(options.SecretsKey), SecretsKeyID: c.SecretsKeyID}, options.CreatedAt)
 }
 
 // addNodes adds members whose IDs and peer addresses are not in use.

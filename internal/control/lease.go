@@ -58,6 +58,10 @@ type leaseState struct {
 	isEligible    bool
 	eligibleSince uint64
 
+	startedAt        time.Time
+	catalogExpiresAt time.Time // MaxCatalogAge after the last renewal whose Configuration was adopted.
+	allowsStaleReads bool
+
 	leaseEpoch object.Epoch
 	expiresAt  time.Time
 	lapseAt    time.Time     // expiresAt, or when the node became eligible if that is later.
@@ -109,14 +113,20 @@ func (c *Client) updateLease(update func(*leaseState)) {
 	close(previous.changed)
 }
 
+func (c *Configuration) hasDataOn(node topology.NodeID) bool {
+	cluster := c.Clusters[node.GetSite()]
+	return cluster != nil && !cluster.Rebuilding && c.IsMember(node)
+}
+
+func (c *Configuration) grantsLease(node topology.NodeID) bool {
+	return c.hasDataOn(node) && c.Pending == nil && (c.GetPrimary() == node.GetSite() || c.Forwarding)
+}
+
 func (c *Client) setLeaseConfiguration(configuration *Configuration) {
 	c.updateLease(func(state *leaseState) {
 		previous, wasEligible, now := state.configuration, state.isEligible, time.Now()
-		cluster := configuration.Clusters[state.site]
 		state.configuration = configuration
-		state.hasData = cluster != nil && !cluster.Rebuilding && configuration.IsMember(c.self)
-		state.isEligible = state.hasData && configuration.Pending == nil &&
-			(configuration.GetPrimary() == state.site || configuration.Forwarding)
+		state.hasData, state.isEligible = configuration.hasDataOn(c.self), configuration.grantsLease(c.self)
 
 		isNewEpoch := previous == nil || previous.Epoch != configuration.Epoch
 		if isNewEpoch {
@@ -133,7 +143,11 @@ func (c *Client) setLeaseConfiguration(configuration *Configuration) {
 
 // waitForChange blocks until state is replaced, its waitUntil passes or ctx ends.
 func waitForChange(ctx context.Context, state *leaseState) error {
-	timer := time.NewTimer(time.Until(state.waitUntil))
+	return waitForChangeUntil(ctx, state, state.waitUntil)
+}
+
+func waitForChangeUntil(ctx context.Context, state *leaseState, deadline time.Time) error {
+	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	select {
 	case <-state.changed:
@@ -201,12 +215,20 @@ func (c *Client) ReleaseWrite() { c.writesInFlight.Add(-1) }
 
 // BeginRead admits a read. It waits as AcquireWrite does, but a node without a
 // lease still serves. The caller reads from the shards of the result's Cluster
-// and then calls ConfirmRead. A cluster that is being rebuilt returns ErrNotPrimary.
+// and then calls ConfirmRead. A cluster that is being rebuilt returns ErrNotPrimary,
+// and a node whose catalog is older than MaxCatalogAge returns ErrUnavailable.
 func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
 	for {
 		state, now := c.lease.Load(), time.Now()
 		if !state.hasData {
 			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", ErrNotPrimary)
+		}
+		if !state.hasUsableCatalog(now) {
+			// After a start, the first renewal may have to wait for an election.
+			if deadline := state.startedAt.Add(electionLapseTimeout); !now.Before(deadline) || waitForChangeUntil(ctx, state, deadline) != nil {
+				return state.getRole(now), errStaleCatalog
+			}
+			continue
 		}
 		if state.admitsRead(now) || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
 			return state.getRole(now), nil

@@ -5,38 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
-	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// recentRequestCount is the number of applied submissions that are remembered
-// to recognize a repetition. Repetitions end with the submitter's timeout.
-const recentRequestCount = 1024
-
 // logEntry is one command of the control group's log. One field is set.
 type logEntry struct {
-	// Seed starts the state of a new group, and is ignored afterwards.
+	// SeedPage, or Seed in format 1, starts the state of a new group, and is ignored afterwards.
+	SeedPage   *seedPage                           `json:"seed_page,omitempty"`
 	Seed       *Configuration                      `json:"seed,omitempty"`
 	Submission *submission                         `json:"submission,omitempty"`
 	Marks      map[topology.NodeID]multiraft.Marks `json:"marks,omitempty"`
 	Backlogs   *Backlogs                           `json:"backlogs,omitempty"`
 }
 
-// requestOutcome is the remembered result of a submission.
-type requestOutcome struct {
-	RequestID string           `json:"request_id"`
-	Refusal   *transport.Error `json:"refusal,omitempty"`
-}
-
 // machineState is the replicated state. It is immutable once published.
 type machineState struct {
-	configuration  *Configuration // Nil until the group is seeded.
-	recentRequests []requestOutcome
+	configuration *Configuration // Nil until the group is seeded.
+	seedAttemptID string
 	// marks holds the log positions that each node has reported as durable.
 	marks    map[topology.NodeID]multiraft.Marks
 	backlogs Backlogs
@@ -45,7 +34,7 @@ type machineState struct {
 // The keys of the rows that hold the fields of machineState, as JSON.
 const (
 	configurationKey = "configuration"
-	requestsKey      = "requests"
+	seedAttemptKey   = "seed_attempt"
 	marksKey         = "marks"
 	backlogsKey      = "backlogs"
 )
@@ -55,10 +44,21 @@ type stateMachine struct {
 	state     machineState
 	published atomic.Pointer[machineState]
 	onPublish func(*Configuration) // Must not block.
+
+	requests    *requestLog
+	seedCatalog *Catalog // The table's rows, until the group has a Configuration.
+	// hasFormatOne is set while the catalog is stored inside the Configuration, and not as rows.
+	hasFormatOne bool
 }
 
-func (m *stateMachine) Load(table *rowstore.Table) error {
-	m.state = machineState{}
+func (m *stateMachine) Load(table *rowstore.Table) (err error) {
+	m.state, m.hasFormatOne = machineState{}, false
+	if m.requests, err = loadRequestLog(table); err != nil {
+		return err
+	}
+	if m.seedCatalog, err = loadCatalogRows(table); err != nil {
+		return err
+	}
 	for key, field := range m.state.getFields() {
 		row, found, err := table.Get([]byte(key))
 		if err == nil && found {
@@ -68,16 +68,28 @@ func (m *stateMachine) Load(table *rowstore.Table) error {
 			return fmt.Errorf("load control row %q: %w", key, err)
 		}
 	}
+	if m.state.configuration != nil {
+		m.setLoadedConfiguration(m.state.configuration)
+	}
 	m.Publish()
 	return nil
 }
 
+// setLoadedConfiguration makes a decoded Configuration the state, with seedCatalog unless it has format 1.
+func (m *stateMachine) setLoadedConfiguration(configuration *Configuration) {
+	if m.hasFormatOne = configuration.Catalog != nil; !m.hasFormatOne {
+		configuration.Catalog = m.seedCatalog
+		configuration.historyStart = configuration.CatalogRevision
+	}
+	m.state.configuration, m.seedCatalog = configuration, nil
+}
+
 func (s *machineState) getFields() map[string]any {
-	return map[string]any{configurationKey: &s.configuration, requestsKey: &s.recentRequests, marksKey: &s.marks, backlogsKey: &s.backlogs}
+	return map[string]any{configurationKey: &s.configuration, seedAttemptKey: &s.seedAttemptID, marksKey: &s.marks, backlogsKey: &s.backlogs}
 }
 
 // Apply sets the Result of each submission to its requestOutcome.
-func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
+func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command) (err error) {
 	changedKeys := map[string]bool{}
 	for index := range commands {
 		var entry logEntry
@@ -86,15 +98,18 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 		}
 		switch {
 		case entry.Seed != nil && m.state.configuration == nil:
-			m.state.configuration = entry.Seed
+			m.setLoadedConfiguration(entry.Seed)
 			changedKeys[configurationKey] = true
-		case entry.Submission != nil:
-			command, err := entry.Submission.decodeCommand()
-			if err != nil {
+		case entry.SeedPage != nil && m.state.configuration == nil:
+			if err := m.applySeedPage(batch, entry.SeedPage); err != nil {
 				return err
 			}
-			commands[index].Result = m.state.applyOnce(entry.Submission, command)
-			changedKeys[configurationKey], changedKeys[requestsKey] = true, true
+			changedKeys[configurationKey], changedKeys[seedAttemptKey] = true, true
+		case entry.Submission != nil:
+			if commands[index].Result, err = m.applyOnce(batch, entry.Submission); err != nil {
+				return err
+			}
+			changedKeys[configurationKey] = true
 		case entry.Marks != nil:
 			m.state.mergeMarks(entry.Marks)
 			changedKeys[marksKey] = true
@@ -107,11 +122,13 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 		if !changedKeys[key] {
 			continue
 		}
-		value, err := json.Marshal(field)
-		if err != nil {
-			return fmt.Errorf("encode control row %q: %w", key, err)
+		if err := setRow(batch, key, field); err != nil {
+			return err
 		}
-		batch.Set([]byte(key), value, rowstore.Body{})
+	}
+	if m.hasFormatOne && changedKeys[configurationKey] {
+		m.hasFormatOne = false
+		return writeCatalogRows(batch, m.state.configuration.iterateChanges(rowPosition{}))
 	}
 	return nil
 }
@@ -123,25 +140,22 @@ func (m *stateMachine) Publish() {
 	}
 }
 
-// applyOnce applies command, or repeats the outcome of its earlier submission.
-func (s *machineState) applyOnce(request *submission, command Command) requestOutcome {
-	for _, outcome := range s.recentRequests {
-		if outcome.RequestID == request.RequestID {
-			return outcome
-		}
+// applyOnce applies request, or repeats the outcome of its earlier submission.
+func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *submission) (requestOutcome, error) {
+	if outcome, found := m.requests.outcomes[request.RequestID]; found {
+		return outcome, nil
 	}
-	outcome := requestOutcome{RequestID: request.RequestID}
-	if next, err := s.configuration.Apply(command, request.Time); err == nil {
-		s.configuration = next
-	} else {
-		outcome.Refusal = &transport.Error{Message: err.Error()}
-		if cause, found := errors.AsType[*transport.Error](err); found {
-			outcome.Refusal.Code = cause.Code
-		}
+	command, err := request.decodeCommand()
+	if err != nil {
+		return requestOutcome{}, err
 	}
-	kept := s.recentRequests[max(0, len(s.recentRequests)+1-recentRequestCount):]
-	s.recentRequests = slices.Concat(kept, []requestOutcome{outcome})
-	return outcome
+	next, refusal := m.state.configuration.Apply(command, request.Time)
+	if refusal == nil {
+		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.configuration.CatalogRevision + 1}))
+		m.state.configuration = next
+	}
+	outcome := newRequestOutcome(request.RequestID, refusal)
+	return outcome, errors.Join(err, m.requests.addOutcome(batch, outcome))
 }
 
 func (s *machineState) mergeMarks(reported map[topology.NodeID]multiraft.Marks) {

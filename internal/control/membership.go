@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -111,8 +112,13 @@ func (c *Configuration) retire(id topology.NodeID) {
 }
 
 // checkRevision guards a command that was planned from the Configuration at revision.
+// Changes to the catalog, which any user can cause, do not invalidate a plan.
 func (c *Configuration) checkRevision(revision uint64) error {
-	if c.Revision != revision {
+	oldest := c.TopologyRevision
+	if c.ClusterVersion == release.VersionInitial {
+		oldest = c.Revision
+	}
+	if revision < oldest || revision > c.Revision {
 		return fmt.Errorf("%w: the command was planned at revision %d, which is now %d", ErrConflict, revision, c.Revision)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 const (
 	methodRead transport.Method = 200 + iota
 	methodSubmit
+	methodFindUser
 )
 
 // Methods of every node.
@@ -22,6 +23,8 @@ const (
 	methodSealNode
 	methodReportShards
 	methodGetSurvey
+	methodFetchCatalog
+	methodAllowStaleReads
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.
@@ -43,6 +46,8 @@ type readResponse struct {
 type exchangeMessage struct {
 	Revision      uint64         `json:"revision"`
 	Configuration *Configuration `json:"configuration,omitempty"`
+	// CatalogSource, in a request, is a node that has the catalog of Configuration.
+	CatalogSource topology.NodeID `json:"catalog_source,omitempty"`
 }
 
 // LocalReplicas is the Client's view of the Raft replicas on its node.

@@ -29,7 +29,11 @@ func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
 	}
 	if queue.lastNumber <= earlierCount {
 		number := queue.startCount.Add(1)
-		if _, _, err := r.read(ctx, readRequest{}); err != nil {
+		answer, err := r.read(ctx, readRequest{})
+		if err == nil {
+			err = r.adoptFrom(ctx, answer.voter, answer.response.Configuration)
+		}
+		if err != nil {
 			return nil, err
 		}
 		queue.lastNumber = number

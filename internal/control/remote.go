@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -36,12 +39,27 @@ type Remote struct {
 	onAdopt       func(*Configuration) error
 	configuration atomic.Pointer[Configuration]
 
-	refreshes refreshQueue
+	checkAdoptable func(*Configuration) error
+	source         atomic.Uint32 // The NodeID that sent configuration.
+
+	transferLock *semaphore.Weighted // Guards transfer.
+	transfer     *catalogTransfer    // Nil unless one is incomplete.
+
+	refreshes   refreshQueue
+	submissions submissionWindow
 }
 
 // NewRemote returns a Remote that starts from the Configuration known.
 func NewRemote(t *transport.Transport, known *Configuration, now func() time.Time) *Remote {
-	remote := &Remote{adoptLock: make(chan struct{}, 1), transport: t, now: now, refreshes: refreshQueue{turn: make(chan struct{}, 1)}}
+	remote := &Remote{
+		transport:      t,
+		now:            now,
+		adoptLock:      make(chan struct{}, 1),
+		checkAdoptable: (*Configuration).checkFormat,
+		transferLock:   semaphore.NewWeighted(1),
+		refreshes:      refreshQueue{turn: make(chan struct{}, 1)},
+		submissions:    newSubmissionWindow(),
+	}
 	remote.configuration.Store(known)
 	return remote
 }
@@ -57,34 +75,51 @@ func (r *Remote) lockAdoption() (unlock func()) {
 // Adopt makes configuration the latest known one, unless it is nil or not
 // newer. It must be committed, or the result of ForceFailover.
 func (r *Remote) Adopt(configuration *Configuration) error {
+	return r.adopt(r.getCatalogSource(), configuration)
+}
+
+// getCatalogSource returns a node that has the catalog of the latest known Configuration.
+func (r *Remote) getCatalogSource() topology.NodeID {
+	if r.GetConfiguration().Catalog != nil {
+		return r.transport.GetSelf()
+	}
+	return topology.NodeID(r.source.Load())
+}
+
+func (r *Remote) adopt(source topology.NodeID, configuration *Configuration) error {
 	if configuration == nil {
 		return nil
 	}
 	defer r.lockAdoption()()
-	if configuration.Revision <= r.GetConfiguration().Revision {
+	known := r.GetConfiguration()
+	if configuration.Revision <= known.Revision {
 		return nil
 	}
-	if err := configuration.checkFormat(); err != nil {
+	if err := r.checkAdoptable(configuration); err != nil {
 		return err
 	}
-	r.transport.SetNodes(configuration.Nodes)
-	r.transport.SetRetiredNodes(configuration.Retired)
-	if r.onAdopt != nil {
-		return r.onAdopt(configuration)
+	complete := r.attachCatalog(known, configuration)
+	if complete == nil {
+		return fmt.Errorf("%w: node %s did not supply catalog revision %d", ErrUnavailable, source, configuration.CatalogRevision)
 	}
-	r.configuration.Store(configuration)
+	r.source.Store(uint32(source))
+	r.transport.SetNodes(complete.Nodes)
+	r.transport.SetRetiredNodes(complete.Retired)
+	if r.onAdopt != nil {
+		return r.onAdopt(complete)
+	}
+	r.configuration.Store(complete)
 	return nil
 }
 
-// read performs a linearizable read and adopts its result. It also returns the
-// time at which the answered request was sent.
-func (r *Remote) read(ctx context.Context, request readRequest) (readResponse, time.Time, error) {
+// read performs a linearizable read. The caller adopts its result.
+func (r *Remote) read(ctx context.Context, request readRequest) (leaderAnswer[readResponse], error) {
 	request.Revision = r.GetConfiguration().Revision
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
 	if answer.err != nil {
-		return readResponse{}, time.Time{}, ErrUnavailable
+		return answer, ErrUnavailable
 	}
-	return answer.response, answer.sentAt, r.Adopt(answer.response.Configuration)
+	return answer, nil
 }
 
 // Submit commits command at most once and returns a Configuration that includes
@@ -95,11 +130,18 @@ func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, e
 	if err != nil {
 		return nil, err
 	}
+	leaveWindow, err := r.submissions.enter(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
 	answer := callLeader[*Configuration](ctx, r, methodSubmit, request)
-	if answer.err != nil {
+	if leaveWindow(); answer.err != nil {
 		return nil, answer.err
 	}
-	return answer.response, r.Adopt(answer.response)
+	if err := r.adoptFrom(ctx, answer.voter, answer.response); err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return r.GetConfiguration(), nil
 }
 
 // Exchange asks nodes for their Configurations and adopts the newest. If offer
@@ -107,11 +149,20 @@ func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, e
 func (r *Remote) Exchange(ctx context.Context, nodes []topology.NodeID, offer *Configuration) []topology.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	request := exchangeMessage{Revision: r.GetConfiguration().Revision, Configuration: offer}
-	return CallNodes(nodes, func(node topology.NodeID) error {
-		response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
-		return errors.Join(err, r.Adopt(response.Configuration))
-	})
+	return CallNodes(nodes, func(node topology.NodeID) error { return r.exchangeWith(ctx, node, offer) })
+}
+
+func (r *Remote) exchangeWith(ctx context.Context, node topology.NodeID, offer *Configuration) error {
+	request := exchangeMessage{Revision: r.GetConfiguration().Revision, Configuration: offer, CatalogSource: r.getCatalogSource()}
+	response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
+	if err != nil {
+		return err
+	}
+	// The node has answered, even if a large catalog takes several exchanges to arrive.
+	if err := r.adoptFrom(ctx, node, response.Configuration); !errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return nil
 }
 
 // CallNodes runs call for all nodes in parallel, and returns in order those for which it succeeded.

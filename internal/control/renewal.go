@@ -37,8 +37,11 @@ func (c *Client) renewLeases(ctx context.Context) {
 			request.Marks = c.replicas.GetMarks()
 		}
 		attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
-		response, sentAt, err := c.read(attempt, request)
+		answer, err := c.read(attempt, request)
 		cancel()
+		if err == nil && !areMarksConfirmed { // The marks are those of the groups that this Configuration assigns.
+			err = c.adoptFrom(ctx, answer.voter, answer.response.Configuration)
+		}
 		if err != nil {
 			c.renewalFailureCount.Add(1)
 			// The voters may have changed. A silent one must not delay the next renewal.
@@ -52,10 +55,13 @@ func (c *Client) renewLeases(ctx context.Context) {
 		}
 		c.renewalCount.Add(1)
 		if !areMarksConfirmed {
-			c.replicas.ConfirmMarks(response.StoredMarks)
+			c.replicas.ConfirmMarks(answer.response.StoredMarks)
 			areMarksConfirmed = true
 		}
-		c.extendLease(response.Revision, sentAt)
+		if c.extendLease(&answer); answer.response.Configuration != nil {
+			c.renewal.Store(&answer)
+			wait.Notify(c.onRenewal)
+		}
 		select {
 		case <-ctx.Done():
 		case <-ticker.C:
@@ -82,23 +88,56 @@ func (c *Client) probeVoters(ctx context.Context) (hasQuorum bool) {
 	return true
 }
 
-// extendLease records a linearizable read that was sent at sentAt and returned
-// revision. If the node already knows a later revision, it renews again.
-func (c *Client) extendLease(revision uint64, sentAt time.Time) {
+// renewal is a linearizable read that carried the node's report.
+type renewal = leaderAnswer[readResponse]
+
+// adoptRenewals adopts what the renewals announce, so that no renewal waits for the catalog or the disk.
+func (c *Client) adoptRenewals(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.onRenewal:
+			if answer := c.renewal.Load(); c.adoptFrom(ctx, answer.voter, answer.response.Configuration) == nil {
+				c.extendLease(answer)
+			}
+		}
+	}
+}
+
+// extendLease records a renewal, before or after the adoption of its Configuration.
+// If the node became eligible only at a later revision, it renews again.
+func (c *Client) extendLease(answer *renewal) {
 	c.updateLease(func(state *leaseState) {
-		if revision >= state.eligibleSince && state.isEligible {
-			state.leaseEpoch, state.expiresAt = state.configuration.Epoch, sentAt.Add(LeaseDuration)
-			state.lapseAt, state.waitUntil = state.expiresAt, state.expiresAt.Add(lapseTimeout)
-		} else if state.isEligible {
+		known, revision := state.configuration, answer.response.Revision
+		if known.Revision >= revision {
+			state.catalogExpiresAt, state.allowsStaleReads = getLaterTime(state.catalogExpiresAt, answer.sentAt.Add(MaxCatalogAge)), false
+		} else if latest := answer.response.Configuration; latest.Epoch != known.Epoch || !latest.grantsLease(c.self) || latest.RevocationRevision > known.CatalogRevision {
+			return
+		}
+		expiresAt := answer.sentAt.Add(LeaseDuration)
+		switch {
+		case !state.isEligible || expiresAt.After(state.catalogExpiresAt) || expiresAt.Before(state.expiresAt):
+		case revision < state.eligibleSince:
 			wait.Notify(c.renewNow)
+		default:
+			state.leaseEpoch, state.expiresAt = known.Epoch, expiresAt
+			state.lapseAt, state.waitUntil = expiresAt, expiresAt.Add(lapseTimeout)
 		}
 	})
 }
 
+func getLaterTime(x, y time.Time) time.Time {
+	if x.After(y) {
+		return x
+	}
+	return y
+}
+
 // handleSealNode voids the lease once the admitted writes have ended. Renewals
 // in flight cannot restore it, because the node now knows the pending epoch.
-func (c *Client) handleSealNode(ctx context.Context, _ topology.NodeID, configuration *Configuration) (struct{}, error) {
-	if err := c.Adopt(configuration); err != nil {
+func (c *Client) handleSealNode(ctx context.Context, from topology.NodeID, configuration *Configuration) (struct{}, error) {
+	if err := c.adoptFrom(ctx, from, configuration); err != nil {
 		return struct{}{}, err
 	}
 	for c.writesInFlight.Load() > 0 && c.GetConfiguration().Epoch == configuration.Epoch {

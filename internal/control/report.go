@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -20,6 +21,9 @@ type NodeReport struct {
 	IsLeased bool          `json:"is_leased"`
 	Shards   []ShardReport `json:"shards"`
 	Disk     DiskUsage     `json:"disk"`
+
+	MaxClusterVersion release.ClusterVersion `json:"max_cluster_version"`
+	SecretsKeyID      string                 `json:"secrets_key_id,omitempty"`
 }
 
 // DiskUsage describes the disk that holds a node's replicas.

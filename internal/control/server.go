@@ -4,12 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -17,6 +20,10 @@ import (
 type Server struct {
 	client *Client
 	host   *multiraft.Host
+
+	proposals   submissionWindow
+	broadcaster broadcaster
+	isSeeding   atomic.Bool
 
 	mutex   sync.Mutex
 	reports map[topology.NodeID]ReceivedReport
@@ -31,9 +38,10 @@ type ReceivedReport struct {
 
 // NewServer registers the handlers of the control leader.
 func NewServer(client *Client, host *multiraft.Host) *Server {
-	s := &Server{client: client, host: host, reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
+	s := &Server{client: client, host: host, proposals: newSubmissionWindow(), reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
 	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
+	transport.HandleJSON(client.transport, methodFindUser, transport.AccessOperator, s.handleFindUser)
 	transport.HandleJSON(client.transport, methodGetSurvey, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Survey, error) {
 		return host.GetSurvey()
 	})
@@ -83,7 +91,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	case response.Revision < request.Revision:
 		return readResponse{}, errNotLeader // A forced failover has replaced this group.
 	case response.Revision > request.Revision:
-		response.Configuration = state.configuration.redactFor(from)
+		response.Configuration = state.configuration
 	}
 	if request.Marks == nil {
 		response.StoredMarks = state.marks[from]
@@ -104,34 +112,39 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 	}
 }
 
-func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request submission) (*Configuration, error) {
-	if _, err := request.decodeCommand(); err != nil {
-		return nil, newInvalidError("%v", err)
+func (s *Server) handleFindUser(ctx context.Context, _ topology.NodeID, name string) (object.UserID, error) {
+	group, err := s.getSeededGroup(ctx)
+	if err != nil || awaitCallback(ctx, group.ReadIndex) != nil {
+		return "", errNotLeader
 	}
+	if user := getState(group).configuration.FindUser(name); user != nil {
+		return user.ID, nil
+	}
+	return "", fmt.Errorf("%w: %q", ErrNoSuchUser, name)
+}
+
+func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request submission) (*Configuration, error) {
 	group, err := s.getSeededGroup(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := propose(ctx, group, logEntry{Submission: &request}); err != nil {
+	if err := getState(group).configuration.validateSubmission(&request); err != nil {
+		return nil, err
+	}
+	leaveWindow, err := s.proposals.enter(ctx, &request)
+	if err != nil {
+		return nil, errNotLeader // A refusal would be final, but an earlier leader may have logged the request.
+	}
+	err = propose(ctx, group, logEntry{Submission: &request})
+	if leaveWindow(); err != nil {
 		return nil, err
 	}
 	configuration := getState(group).configuration
-	s.client.Exchange(ctx, configuration.ListNodeIDs(topology.Clusters[:]...), configuration)
+	if s.client.Adopt(configuration) != nil {
+		return nil, ErrOutcomeUnknown
+	}
+	s.broadcaster.broadcast(ctx, s.client.Remote)
 	return configuration, nil
-}
-
-// getSeededGroup returns the control group if this node leads it. A new group
-// is first seeded with the Configuration that named it.
-func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
-	known := s.client.GetConfiguration()
-	group := s.host.GetGroup(known.GetControlGroup())
-	if group == nil || !group.GetStatus().IsLeader {
-		return nil, errNotLeader
-	}
-	if getState(group).configuration == nil && propose(ctx, group, logEntry{Seed: known}) != nil {
-		return nil, errNotLeader
-	}
-	return group, nil
 }
 
 func getState(group *multiraft.Group) *machineState {

@@ -24,9 +24,11 @@ type fileStore struct {
 	directory  string
 }
 
+func (s fileStore) getPath(name string) string { return s.fileSystem.PathJoin(s.directory, name) }
+
 // load decodes the named file into value, and reports whether the file exists.
 func (s fileStore) load(name string, value any) (bool, error) {
-	path := s.fileSystem.PathJoin(s.directory, name)
+	path := s.getPath(name)
 	encoded, err := atomicfile.Read(s.fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -35,9 +37,13 @@ func (s fileStore) load(name string, value any) (bool, error) {
 		return false, err
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
-		return false, fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, err)
+		return false, newCorruptFileError(path, err)
 	}
 	return true, nil
+}
+
+func newCorruptFileError(path string, cause error) error {
+	return fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, cause)
 }
 
 // save replaces the named file atomically and durably.
@@ -46,9 +52,9 @@ func (s fileStore) save(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(s.fileSystem, s.fileSystem.PathJoin(s.directory, name), encoded)
+	return atomicfile.Write(s.fileSystem, s.getPath(name), encoded)
 }
 
 func (s fileStore) remove(name string) error {
-	return s.fileSystem.Remove(s.fileSystem.PathJoin(s.directory, name))
+	return s.fileSystem.Remove(s.getPath(name))
 }

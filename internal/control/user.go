@@ -2,20 +2,14 @@ package control
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"log/slog"
-	"maps"
+	"iter"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-)
-
-// Limits on accounts. Every node holds all of them in memory.
-const (
-	MaxUserCount         = 10000
-	MaxAccessKeysPerUser = 4
 )
 
 var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
@@ -27,39 +21,47 @@ type User struct {
 	CreatedAt time.Time     `json:"created_at"`
 }
 
-// AccessKey is a credential of a user.
+// AccessKey is a credential of a user. It has either a Secret or its Ciphertext.
 type AccessKey struct {
-	ID        string        `json:"id"`
-	Secret    Secret        `json:"secret"`
-	User      object.UserID `json:"user"`
-	CreatedAt time.Time     `json:"created_at"`
+	ID         string        `json:"id"`
+	Secret     Secret        `json:"secret,omitempty"`
+	Ciphertext []byte        `json:"ciphertext,omitempty"`
+	User       object.UserID `json:"user"`
+	CreatedAt  time.Time     `json:"created_at"`
 }
 
-// Secret is a secret access key. Formatting or logging it prints a placeholder.
-type Secret string
+// GetUser returns the user with the given ID, or nil.
+func (c *Catalog) GetUser(id object.UserID) *User { return c.getRow(kindUser, string(id)).User }
 
-func (Secret) String() string { return "[redacted]" }
-
-// LogValue implements slog.LogValuer.
-func (s Secret) LogValue() slog.Value { return slog.StringValue(s.String()) }
+// GetAccessKey returns the access key with the given ID, or nil.
+func (c *Catalog) GetAccessKey(id string) *AccessKey { return c.getRow(kindAccessKey, id).AccessKey }
 
 // FindUser returns the user with the given name, or nil.
-func (c *Configuration) FindUser(name string) *User {
-	for _, user := range c.Users {
-		if user.Name == name {
-			return user
-		}
+func (c *Catalog) FindUser(name string) *User {
+	for row := range c.iterateSecondaryKey(newUserRow(User{Name: name})) {
+		return row.User
 	}
 	return nil
 }
 
+// IterateUsers yields every user in order of name.
+func (c *Catalog) IterateUsers() iter.Seq[*User] {
+	return func(yield func(*User) bool) {
+		c.indexes[indexSecondaryKeys].Ascend(new(newUserRow(User{})), func(row *catalogRow) bool { return row.User != nil && yield(row.User) })
+	}
+}
+
+// FindUserID asks the control leader for the ID of the named user.
+func (r *Remote) FindUserID(ctx context.Context, name string) (object.UserID, error) {
+	answer := callLeader[object.UserID](ctx, r, methodFindUser, name)
+	return answer.response, answer.err
+}
+
 // ListAccessKeys returns the keys of user, oldest first.
-func (c *Configuration) ListAccessKeys(user object.UserID) []*AccessKey {
+func (c *Catalog) ListAccessKeys(user object.UserID) []*AccessKey {
 	var keys []*AccessKey
-	for _, key := range c.AccessKeys {
-		if key.User == user {
-			keys = append(keys, key)
-		}
+	for row := range c.iterateSecondaryKey(newAccessKeyRow(AccessKey{User: user})) {
+		keys = append(keys, row.AccessKey)
 	}
 	slices.SortFunc(keys, func(x, y *AccessKey) int { return cmp.Or(x.CreatedAt.Compare(y.CreatedAt), cmp.Compare(x.ID, y.ID)) })
 	return keys
@@ -67,8 +69,9 @@ func (c *Configuration) ListAccessKeys(user object.UserID) []*AccessKey {
 
 // CreateUser adds a user with one access key.
 type CreateUser struct {
-	Name string
-	Key  AccessKey // From GenerateAccessKey.
+	Name         string
+	Key          AccessKey // From GenerateAccessKey and EncryptSecret.
+	SecretsKeyID string    `json:",omitempty"`
 }
 
 func (u CreateUser) apply(c *Configuration, now time.Time) error {
@@ -77,33 +80,49 @@ func (u CreateUser) apply(c *Configuration, now time.Time) error {
 		return newInvalidError("user name %q does not match %s", u.Name, userNamePattern)
 	case c.FindUser(u.Name) != nil:
 		return newInvalidError("user %q already exists", u.Name)
-	case len(c.Users) >= MaxUserCount:
+	case c.isAtLimit(kindUser, MaxUserCount):
 		return newInvalidError("the limit of %d users is reached", MaxUserCount)
 	}
-	id := deriveUserID(u.Key.ID)
-	c.Users[id] = &User{ID: id, Name: u.Name, CreatedAt: now}
-	return AddAccessKey{UserName: u.Name, Key: u.Key}.apply(c, now)
+	user := User{ID: deriveUserID(u.Key.ID), Name: u.Name, CreatedAt: now}
+	key, err := c.prepareAccessKey(&user, u.Key, u.SecretsKeyID, now)
+	if err == nil {
+		c.changeCatalog(newUserRow(user), key)
+	}
+	return err
 }
 
 // AddAccessKey gives a user a further access key.
 type AddAccessKey struct {
-	UserName string
-	Key      AccessKey // From GenerateAccessKey.
+	UserName     string
+	Key          AccessKey // From GenerateAccessKey and EncryptSecret.
+	SecretsKeyID string    `json:",omitempty"`
 }
 
 func (a AddAccessKey) apply(c *Configuration, now time.Time) error {
 	user := c.FindUser(a.UserName)
-	switch {
-	case user == nil:
+	if user == nil {
 		return fmt.Errorf("%w: %q", ErrNoSuchUser, a.UserName)
-	case a.Key.ID == "" || a.Key.Secret == "" || c.AccessKeys[a.Key.ID] != nil:
-		return newInvalidError("access key %q is incomplete or already in use", a.Key.ID)
-	case len(c.ListAccessKeys(user.ID)) >= MaxAccessKeysPerUser:
-		return newInvalidError("user %q has the maximum of %d access keys; revoke one first", a.UserName, MaxAccessKeysPerUser)
 	}
-	c.AccessKeys[a.Key.ID] = &AccessKey{ID: a.Key.ID, Secret: a.Key.Secret, User: user.ID, CreatedAt: now}
-	c.CatalogRevision++
-	return nil
+	key, err := c.prepareAccessKey(user, a.Key, a.SecretsKeyID, now)
+	if err == nil {
+		c.changeCatalog(key)
+	}
+	return err
+}
+
+// prepareAccessKey returns the row that gives key to user.
+func (c *Configuration) prepareAccessKey(user *User, key AccessKey, secretsKeyID string, now time.Time) (catalogRow, error) {
+	isEncrypted := secretsKeyID != ""
+	switch {
+	case secretsKeyID != c.SecretsKeyID:
+		return catalogRow{}, newSecretsKeyError(secretsKeyID, c)
+	case key.ID == "" || (key.Secret == "") != isEncrypted || (len(key.Ciphertext) > 0) != isEncrypted || c.GetAccessKey(key.ID) != nil:
+		return catalogRow{}, newInvalidError("access key %q is incomplete or already in use", key.ID)
+	case len(c.ListAccessKeys(user.ID)) >= MaxAccessKeysPerUser:
+		return catalogRow{}, newInvalidError("user %q has the maximum of %d access keys; revoke one first", user.Name, MaxAccessKeysPerUser)
+	}
+	key.User, key.CreatedAt = user.ID, now
+	return newAccessKeyRow(key), nil
 }
 
 // RevokeAccessKey removes an access key.
@@ -112,11 +131,11 @@ type RevokeAccessKey struct {
 }
 
 func (r RevokeAccessKey) apply(c *Configuration, _ time.Time) error {
-	if c.AccessKeys[r.ID] == nil {
+	if c.GetAccessKey(r.ID) == nil {
 		return newInvalidError("access key %q does not exist", r.ID)
 	}
-	delete(c.AccessKeys, r.ID)
-	c.CatalogRevision++
+	c.changeCatalog(newTombstone(kindAccessKey, r.ID))
+	c.RevocationRevision = c.CatalogRevision
 	return nil
 }
 
@@ -130,15 +149,14 @@ func (d DeleteUser) apply(c *Configuration, _ time.Time) error {
 	if user == nil {
 		return fmt.Errorf("%w: %q", ErrNoSuchUser, d.Name)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Buckets)) {
-		if c.Buckets[name].Owner == user.ID {
-			return newInvalidError("user %q still owns bucket %q", d.Name, name)
-		}
+	for bucket := range c.IterateOwnedBuckets(user.ID, "") {
+		return newInvalidError("user %q still owns bucket %q", d.Name, bucket.Name)
 	}
+	tombstones := []catalogRow{newTombstone(kindUser, string(user.ID))}
 	for _, key := range c.ListAccessKeys(user.ID) {
-		delete(c.AccessKeys, key.ID)
+		tombstones = append(tombstones, newTombstone(kindAccessKey, key.ID))
 	}
-	delete(c.Users, user.ID)
-	c.CatalogRevision++
+	c.changeCatalog(tombstones...)
+	c.RevocationRevision = c.CatalogRevision
 	return nil
 }

@@ -37,7 +37,7 @@ func (b Bucket) makeKey(name string) object.Key { return object.Key{Bucket: b.ID
 // ResolveBucket returns the named bucket. ErrNoSuchBucket is linearizable.
 func (g *Gateway) ResolveBucket(ctx context.Context, name string) (Bucket, error) {
 	configuration := g.control.GetConfiguration()
-	if bucket := configuration.Buckets[name]; bucket != nil && !bucket.Deleting {
+	if bucket := configuration.GetBucket(name); bucket != nil && !bucket.Deleting {
 		return g.findBucket(ctx, configuration, name)
 	}
 	return g.refreshBucket(ctx, name)
@@ -52,7 +52,7 @@ func (g *Gateway) refreshBucket(ctx context.Context, name string) (Bucket, error
 }
 
 func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configuration, name string) (Bucket, error) {
-	bucket := configuration.Buckets[name]
+	bucket := configuration.GetBucket(name)
 	if err := g.fenceDeletions(ctx, configuration, bucket); err != nil {
 		return Bucket{}, err
 	}

@@ -114,7 +114,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 	// The configuration is read after the lease, so it includes every deletion
 	// mark from before this epoch, for which the shard may hold no fence.
 	configuration := g.control.GetConfiguration()
-	switch current := configuration.Buckets[bucket.Name]; {
+	switch current := configuration.GetBucket(bucket.Name); {
 	case current == nil || current.ID != bucket.ID:
 		return WriteResult{}, errStaleConfiguration
 	case current.Deleting:

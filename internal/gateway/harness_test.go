@@ -61,7 +61,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 		configuration := &control.Configuration{
 			Epoch: 1, CatalogRevision: 1, ShardCount: testShardCount,
 			Clusters: map[topology.Site]*control.Cluster{},
-			Buckets:  map[string]*control.Bucket{testBucketName: {ID: 1, Name: testBucketName}},
+			Catalog:  control.NewCatalog(control.Bucket{ID: 1, Name: testBucketName}),
 		}
 		var nodes []topology.NodeID
 		for _, site := range topology.Clusters {
@@ -145,9 +145,10 @@ func (c *scriptedControl) update(change func(*control.Configuration)) {
 
 func (c *scriptedControl) setBucket(bucket *control.Bucket) {
 	c.update(func(next *control.Configuration) {
-		next.Buckets = map[string]*control.Bucket{}
+		next.Catalog = control.NewCatalog()
 		if next.CatalogRevision++; bucket != nil {
-			next.Buckets[bucket.Name], bucket.DeletionRevision = bucket, next.CatalogRevision
+			bucket.DeletionRevision = next.CatalogRevision
+			next.Catalog = control.NewCatalog(*bucket)
 		}
 	})
 }

@@ -46,12 +46,7 @@ func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) err
 // isBucketDeleted is false for a bucket that is newer than the node's catalog. An ID is the revision of the bucket's creation.
 func (w *worker) isBucketDeleted(id object.BucketID) bool {
 	configuration := w.options.GetConfiguration()
-	for _, bucket := range configuration.Buckets {
-		if bucket.ID == id {
-			return false
-		}
-	}
-	return uint64(id) <= configuration.CatalogRevision
+	return configuration.FindBucketByID(id) == nil && uint64(id) <= configuration.CatalogRevision
 }
 
 // convertLocalUploads makes the uploads of the first storage format replicate.

@@ -64,6 +64,9 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	options.applyDefaults()
+	if err := options.loadSecretsKey(); err != nil {
+		return nil, err
+	}
 	n, err := startComponents(options, self)
 	if !needsQuarantine(err) {
 		return n, err
@@ -134,7 +137,7 @@ func (n *Node) openStorage() error {
 // openRaftHost loads the last known configuration and reopens the replicas on the disk.
 func (n *Node) openRaftHost() error {
 	options := n.options
-	initial, err := newInitialConfiguration(options.Config)
+	initial, err := options.newInitialConfiguration()
 	if err != nil {
 		return fmt.Errorf("%s: %w", options.Config.Path, err)
 	}
@@ -152,13 +155,14 @@ func (n *Node) openRaftHost() error {
 	n.closeLater(n.transport.Close)
 
 	n.control, err = control.OpenClient(control.ClientOptions{
-		Transport: n.transport,
-		FS:        options.FS,
-		Directory: n.directory,
-		Initial:   initial,
-		Now:       options.Now,
-		Logger:    options.Logger,
-		OnFatal:   options.OnFatal,
+		Transport:  n.transport,
+		FS:         options.FS,
+		Directory:  n.directory,
+		Initial:    initial,
+		SecretsKey: options.SecretsKey,
+		Now:        options.Now,
+		Logger:     options.Logger,
+		OnFatal:    options.OnFatal,
 	})
 	if err != nil {
 		return err
@@ -180,16 +184,6 @@ func (n *Node) openRaftHost() error {
 	}
 	n.stopLater(n.host.Close)
 	return nil
-}
-
-func newInitialConfiguration(file *config.File) (*control.Configuration, error) {
-	return control.NewInitialConfiguration(control.InitialOptions{
-		Nodes:                    file.GetInitialNodes(),
-		ShardCount:               file.ShardCount,
-		RootKey:                  control.AccessKey{ID: file.Root.AccessKey, Secret: control.Secret(file.Root.SecretKey)},
-		CreatedAt:                file.CreatedAt,
-		DisableAutomaticFailover: !file.AutomaticFailover,
-	})
 }
 
 func (n *Node) newStateMachine(id multiraft.GroupID) multiraft.StateMachine {

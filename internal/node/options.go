@@ -3,12 +3,15 @@ package node
 import (
 	"cmp"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,7 +30,8 @@ type Options struct {
 	Logger  *slog.Logger
 
 	FS           vfs.FS
-	TLS          *tls.Config // Defaults to the node's files in certificate_directory.
+	TLS          *tls.Config     // Defaults to the node's files in certificate_directory.
+	SecretsKey   *pki.SecretsKey // Defaults to the key in certificate_directory, except on a witness.
 	ListenPeer   transport.ListenFunc
 	DialPeer     transport.DialFunc
 	ListenClient transport.ListenFunc // For the S3 and admin addresses.
@@ -42,6 +46,25 @@ func (o *Options) getIdentity() identity {
 	return identity{diskFormatVersion, o.Config.DeploymentID, o.ID, o.Config.ShardCount}
 }
 
+// newInitialConfiguration derives the deployment's first Configuration from the file. A witness leaves out the root user.
+func (o *Options) newInitialConfiguration() (*control.Configuration, error) {
+	file := o.Config
+	initial := control.InitialOptions{
+		Nodes:                    file.GetInitialNodes(),
+		ShardCount:               file.ShardCount,
+		SecretsKey:               o.SecretsKey,
+		CreatedAt:                file.CreatedAt,
+		DisableAutomaticFailover: !file.AutomaticFailover,
+	}
+	if o.ID.GetSite() != topology.Witness {
+		if file.Root.SecretKey == "" {
+			return nil, fmt.Errorf("root.secret_key is missing, and node %s is not a witness", o.ID)
+		}
+		initial.RootKey = control.AccessKey{ID: file.Root.AccessKey, Secret: control.Secret(file.Root.SecretKey)}
+	}
+	return control.NewInitialConfiguration(initial)
+}
+
 func (o *Options) applyDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
@@ -53,4 +76,15 @@ func (o *Options) applyDefaults() {
 	if o.Now == nil {
 		o.Now = time.Now
 	}
+}
+
+func (o *Options) loadSecretsKey() (err error) {
+	if o.SecretsKey != nil || o.ID.GetSite() == topology.Witness {
+		return nil
+	}
+	if o.Config.SecretsKeyID == "" {
+		o.Logger.Warn(`secret keys are stored unencrypted until "epochstore encrypt-secrets" has run`)
+	}
+	o.SecretsKey, err = o.Config.LoadSecretsKey()
+	return err
 }

@@ -148,7 +148,7 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 	grantee := object.UserID(strings.TrimSpace(value))
 	switch strings.ToLower(kind) {
 	case "id":
-		if r.server.control.GetConfiguration().Users[grantee] == nil {
+		if r.server.control.GetConfiguration().GetUser(grantee) == nil {
 			return nil, s3error.New(s3error.InvalidArgument, "No user has the ID %q.", value)
 		}
 	case "uri":

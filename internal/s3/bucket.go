@@ -2,7 +2,6 @@ package s3
 
 import (
 	"errors"
-	"maps"
 	"math"
 	"net/netip"
 	"regexp"
@@ -125,22 +124,25 @@ func listBuckets(r *request) error {
 		return err
 	}
 	prefix, token, region := r.Query.Get("prefix"), r.Query.Get("continuation-token"), r.Query.Get("bucket-region")
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(configuration.Buckets)), func(name string) bool {
-		return configuration.Buckets[name].Owner != r.identity.User || name <= token || !strings.HasPrefix(name, prefix) ||
-			region != "" && region != r.server.options.Region
-	})
+	var buckets []*control.Bucket
+	for bucket := range configuration.IterateOwnedBuckets(r.identity.User, max(prefix, token+"\x00")) {
+		if len(buckets) > limit || !strings.HasPrefix(bucket.Name, prefix) || region != "" && region != r.server.options.Region {
+			break
+		}
+		buckets = append(buckets, bucket)
+	}
 	xml := r.startXML("ListAllMyBucketsResult")
 	r.addUser("Owner", r.identity.User)
 	xml.AddOptional("Prefix", strings.ToValidUTF8(prefix, ""))
-	if len(names) > limit {
-		names = names[:limit]
-		xml.AddString("ContinuationToken", names[limit-1])
+	if len(buckets) > limit {
+		buckets = buckets[:limit]
+		xml.AddString("ContinuationToken", buckets[limit-1].Name)
 	}
 	xml.OpenElement("Buckets")
-	for _, name := range names {
+	for _, bucket := range buckets {
 		xml.OpenElement("Bucket")
-		xml.AddString("Name", name)
-		xml.AddTime("CreationDate", configuration.Buckets[name].CreatedAt.UnixMilli())
+		xml.AddString("Name", bucket.Name)
+		xml.AddTime("CreationDate", bucket.CreatedAt.UnixMilli())
 		xml.AddString("BucketRegion", r.server.options.Region)
 		xml.CloseElement()
 	}

@@ -132,7 +132,7 @@ func answerPreflight(r *request) error {
 func (r *request) addCORSHeaders() {
 	bucket, origin := r.bucket.Bucket, r.Headers.Get("origin")
 	if bucket == nil && origin != "" {
-		bucket = r.server.control.GetConfiguration().Buckets[r.bucketName]
+		bucket = r.server.control.GetConfiguration().GetBucket(r.bucketName)
 	}
 	if bucket == nil || len(bucket.CORS) == 0 {
 		return

@@ -71,7 +71,8 @@ func (r *request) addCommonHeaders() {
 	r.addHeader("x-epochstore-cluster", role.Cluster.String())
 	r.addHeaderBytes("x-epochstore-epoch", strconv.AppendUint(r.scratch[:0], uint64(role.Epoch), 10))
 	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained))
-	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable {
+	// A fenced node knows of no later epoch, but cannot tell whether its own has ended.
+	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable && role.Role != control.RoleFenced {
 		r.addHeader("x-epochstore-primary", role.Primary.String())
 	}
 }
@@ -108,7 +109,7 @@ func (r *request) sendNoContent() error {
 func (r *request) addUser(element string, id object.UserID, attributes ...string) {
 	r.xml.OpenElement(element, attributes...)
 	r.xml.AddString("ID", string(id))
-	if user := r.server.control.GetConfiguration().Users[id]; user != nil {
+	if user := r.server.control.GetConfiguration().GetUser(id); user != nil {
 		r.xml.AddString("DisplayName", user.Name)
 	}
 	r.xml.CloseElement()

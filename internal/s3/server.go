@@ -154,15 +154,16 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // so that a new key works on every node at once.
 func (s *Server) findCredential(accessKeyID string) (_ auth.Credential, err error) {
 	configuration := s.control.GetConfiguration()
-	if configuration.AccessKeys[accessKeyID] == nil && !configuration.IsRetired(s.options.Node) {
+	if configuration.GetAccessKey(accessKeyID) == nil && !configuration.IsRetired(s.options.Node) {
 		if configuration, err = s.control.Refresh(s.ctx); err != nil {
 			return auth.Credential{}, err
 		}
 	}
-	switch key := configuration.AccessKeys[accessKeyID]; {
+	switch key := configuration.GetAccessKey(accessKeyID); {
 	case key != nil:
-		return auth.Credential{User: key.User, Secret: string(key.Secret)}, nil
-	case configuration.IsRetired(s.options.Node): // Its configuration is redacted, so the key may be valid.
+		secret, err := s.control.DecryptSecret(key)
+		return auth.Credential{User: key.User, Secret: secret}, err
+	case configuration.IsRetired(s.options.Node): // Its catalog is stale, so the key may be valid.
 		return auth.Credential{}, s3error.New(s3error.ServiceUnavailable, "Node %s was removed from the deployment.", s.options.Node)
 	default: // The ID is not quoted, because it may be a misplaced secret.
 		return auth.Credential{}, s3error.New(s3error.InvalidAccessKeyID, "The access key ID does not exist or has been revoked.")

@@ -24,7 +24,7 @@ func (f *fixture) mergeRecord(site topology.Site, name string, record object.Rec
 	client, err := operator.Dial(f.GetConfig())
 	f.RequireNoError(err)
 	defer client.Close()
-	configuration, err := client.Refresh(f.NewContext())
+	configuration, err := client.DownloadCatalog(f.NewContext())
 	f.RequireNoError(err)
 
 	self := topology.NewNodeID(topology.Witness, 0)
@@ -34,7 +34,7 @@ func (f *fixture) mergeRecord(site topology.Site, name string, record object.Rec
 	f.RequireNoError(err)
 	defer peer.Close()
 
-	key := object.Key{Bucket: configuration.Buckets[bucket].ID, Name: name}
+	key := object.Key{Bucket: configuration.GetBucket(bucket).ID, Name: name}
 	address := shardrpc.Address{Cluster: site, Shard: topology.FindShard(key, configuration.ShardCount)}
 	router := shardrpc.NewRouter(peer, func() *control.Configuration { return configuration })
 	f.RequireNoError(router.Propose(f.NewContext(), address, &shard.Merge{SenderIncarnation: 1, RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))

@@ -46,14 +46,14 @@ func TestInitServerAndWitnessFormDeployment(t *testing.T) {
 	}
 	var processes []*exec.Cmd
 	for _, node := range file.Nodes {
-		command := "server"
+		command, configuration, keys := "server", config.FileName, "s3.* secrets.key"
 		if node.S3Address == "" {
-			command = "witness"
+			command, configuration, keys = "witness", config.WitnessFileName, ""
 		}
 		processes = append(processes, s.startLine(fmt.Sprintf(`cd "$D"; mkdir -p %[1]s/certificates
-			cp operator/epochstore.toml %[1]s
-			(cd operator/certificates; cp ca.crt %[1]s.* s3.* ../../%[1]s/certificates)
-			exec epochstore %[2]s --config %[1]s/epochstore.toml --node %[1]s`, node.Name, command), "node started"))
+			cp operator/%[3]s %[1]s/epochstore.toml
+			(cd operator/certificates; cp ca.crt %[1]s.* %[4]s ../../%[1]s/certificates)
+			exec epochstore %[2]s --config %[1]s/epochstore.toml --node %[1]s`, node.Name, command, configuration, keys), "node started"))
 	}
 	s.requireFailure(`cd "$D"; epochstore server --config a0/epochstore.toml --node a0`, "another process")
 

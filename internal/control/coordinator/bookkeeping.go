@@ -32,12 +32,12 @@ func planBookkeeping(v *view) control.Command {
 			}
 		}
 	}
-	for _, bucket := range c.Buckets {
-		if bucket.Deleting && v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {
+	for bucket := range c.IterateDeletingBuckets() {
+		if v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {
 			return control.UnmarkBucket{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
 		}
 	}
-	return nil
+	return planClusterVersion(v)
 }
 
 // isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.

@@ -39,10 +39,10 @@ func (o observation) advance(configuration *control.Configuration, now time.Time
 		o.retiredSince = now
 	}
 	deletingSince := map[uint64]time.Time{}
-	for _, bucket := range configuration.Buckets {
+	for bucket := range configuration.IterateDeletingBuckets() {
 		if since, found := o.deletingSince[bucket.DeletionRevision]; found {
 			deletingSince[bucket.DeletionRevision] = since
-		} else if bucket.Deleting {
+		} else {
 			deletingSince[bucket.DeletionRevision] = now
 		}
 	}

@@ -67,6 +67,11 @@ func (c *Cluster) openDeployment() (listener net.Listener, err error) {
 		return nil, fmt.Errorf("%s holds a cluster with other settings (nodes %d, shards %d, base port %d, %s, automatic failover %t)",
 			c.options.Directory, nodeCount, c.file.ShardCount, c.basePort, c.file.GetS3Scheme(), c.file.AutomaticFailover)
 	}
+	if c.file.SecretsKeyID == "" {
+		if err := c.file.CreateSecretsKey(); err != nil {
+			return nil, err
+		}
+	}
 	return reservePorts(c.basePort, nodeCount)
 }
 

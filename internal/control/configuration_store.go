@@ -1,0 +1,157 @@
+package control
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+)
+
+// catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
+const catalogFileSlack = 1 << 20
+
+// catalogFile describes the committed prefix of a file with one catalogRow per line.
+// A later row replaces an earlier one.
+type catalogFile struct {
+	Slot   int    `json:"slot"` // Rewrites alternate between 0 and 1.
+	Length int64  `json:"length"`
+	CRC    uint32 `json:"crc"`
+	// EstimatedSize sums estimateSize over all lines.
+	EstimatedSize int `json:"estimated_size"`
+}
+
+func (f *catalogFile) getName() string { return fmt.Sprintf("catalog-%d.jsonl", f.Slot) }
+
+// Write extends Length and CRC by data.
+func (f *catalogFile) Write(data []byte) (int, error) {
+	f.Length += int64(len(data))
+	f.CRC = crc32.Update(f.CRC, crc32.IEEETable, data)
+	return len(data), nil
+}
+
+// storedConfiguration is the content of configurationFileName. In format 1, the file is a bare Configuration.
+type storedConfiguration struct {
+	Configuration *Configuration `json:"configuration"`
+	CatalogFile   catalogFile    `json:"catalog_file"`
+}
+
+// configurationStore keeps a node's last known Configuration. A save appends the changed
+// rows to the catalog file, and commits them by replacing configurationFileName.
+type configurationStore struct {
+	fileStore
+	saved storedConfiguration // Its Configuration is nil while there is no catalog file.
+}
+
+// loadConfiguration returns nil if none has been saved.
+func (s *configurationStore) loadConfiguration() (*Configuration, error) {
+	if found, err := s.load(configurationFileName, &s.saved); !found {
+		return nil, err
+	}
+	configuration := s.saved.Configuration
+	if configuration == nil {
+		configuration = new(Configuration)
+		_, err := s.load(configurationFileName, configuration)
+		return configuration, errors.Join(err, configuration.checkFormat())
+	}
+	if err := configuration.checkFormat(); err != nil {
+		return nil, err
+	}
+	configuration.Catalog = NewCatalog()
+	configuration.historyStart = configuration.CatalogRevision
+	path := s.getPath(s.saved.CatalogFile.getName())
+	if err := s.readRows(path, configuration.Catalog); err != nil {
+		return nil, newCorruptFileError(path, err)
+	}
+	return configuration, nil
+}
+
+func (s *configurationStore) readRows(path string, catalog *Catalog) error {
+	file, err := s.fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var actual catalogFile
+	expected := s.saved.CatalogFile
+	decoder := json.NewDecoder(bufio.NewReaderSize(io.TeeReader(io.LimitReader(file, expected.Length), &actual), catalogPageSize))
+	for decoder.More() {
+		row := new(catalogRow)
+		if err := errors.Join(decoder.Decode(row), checkRowKinds(row)); err != nil {
+			return err
+		}
+		catalog.putRows(row)
+	}
+	if actual.Length != expected.Length || actual.CRC != expected.CRC {
+		return fmt.Errorf("read %d bytes with CRC %08x, expected %d bytes with CRC %08x", actual.Length, actual.CRC, expected.Length, expected.CRC)
+	}
+	return nil
+}
+
+// saveConfiguration is atomic and durable.
+func (s *configurationStore) saveConfiguration(next *Configuration) (err error) {
+	previous, stored := s.saved, storedConfiguration{next, s.saved.CatalogFile}
+	isRewrite := s.needsRewrite(next)
+	switch {
+	case isRewrite:
+		stored.CatalogFile = catalogFile{Slot: 1 - previous.CatalogFile.Slot}
+		err = s.rewriteRows(&stored.CatalogFile, next.Catalog)
+	case next.CatalogRevision != previous.Configuration.CatalogRevision:
+		err = s.appendRows(&stored.CatalogFile, next.Catalog, previous.Configuration.CatalogRevision+1)
+	}
+	if err == nil {
+		err = s.save(configurationFileName, stored)
+	}
+	if err != nil {
+		return err
+	}
+	if s.saved = stored; isRewrite && previous.Configuration != nil {
+		return s.remove(previous.CatalogFile.getName())
+	}
+	return nil
+}
+
+// needsRewrite reports whether the catalog file cannot be extended to next, is mostly
+// garbage, or holds secrets in plaintext that next has encrypted.
+func (s *configurationStore) needsRewrite(next *Configuration) bool {
+	saved := s.saved.Configuration
+	return saved == nil || saved.getLineage() != next.getLineage() || saved.CatalogRevision < next.historyStart ||
+		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack ||
+		saved.hasPlaintextSecrets() && !next.hasPlaintextSecrets()
+}
+
+func (s *configurationStore) rewriteRows(description *catalogFile, catalog *Catalog) error {
+	if err := s.remove(description.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.appendRows(description, catalog, 0); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(s.fileSystem, s.directory)
+}
+
+// appendRows durably writes the rows of firstRevision and later after the committed prefix, and extends description.
+func (s *configurationStore) appendRows(description *catalogFile, catalog *Catalog, firstRevision uint64) error {
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(description.getName()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(io.MultiWriter(description, io.NewOffsetWriter(file, description.Length)))
+	encoder := json.NewEncoder(output)
+	for row := range catalog.iterateChanges(rowPosition{Revision: firstRevision}) {
+		if firstRevision == 0 && row.isTombstone() {
+			continue
+		}
+		if err := encoder.Encode(row); err != nil {
+			return errors.Join(err, file.Close())
+		}
+		description.EstimatedSize += row.estimateSize()
+	}
+	return errors.Join(output.Flush(), file.Sync(), file.Close())
+}

@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func expectReadResult(t *testing.T, node *testNode, situation string, expected error) {
+	t.Helper()
+	if _, err := node.BeginRead(t.Context()); !errors.Is(err, expected) {
+		t.Errorf("BeginRead %s returned %v, expected %v", situation, err, expected)
+	}
+}
+
+func TestIsolatedNodeServesReadsForMaxCatalogAge(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+		id := topology.NewNodeID(a, 3)
+		node := d.getNode(a, 3)
+		d.cutSites(a, b, witness)
+		time.Sleep(control.MaxCatalogAge - time.Second)
+		expectReadResult(t, node, "before the limit", nil)
+		time.Sleep(3 * time.Second)
+		expectReadResult(t, node, "after the limit", control.ErrUnavailable)
+		expectReadResult(t, d.getNode(b, 3), "on the connected standby", nil)
+		node = d.restartNode(id)
+		expectReadResult(t, node, "after a restart", control.ErrUnavailable)
+
+		_, err := d.AllowClusterStaleReads(t.Context(), a)
+		requireNoError(t, err)
+		expectReadResult(t, node, "with the operator's exemption", nil)
+		expectRefusal(t, node)
+
+		d.network.Heal()
+		time.Sleep(10 * time.Second)
+		d.cutSites(a, b, witness)
+		time.Sleep(control.RevocationDelay)
+		expectReadResult(t, node, "in the next isolation", control.ErrUnavailable)
+	})
+}
+
+func TestRevokeOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		key, err := d.CreateUser(t.Context(), "ann", nil)
+		requireNoError(t, err)
+		id := topology.NewNodeID(a, 3)
+		for _, other := range append(d.initial.ListNodeIDs(a, b, witness), 0) {
+			d.network.Cut(id, other)
+			d.network.Cut(other, id)
+		}
+		revocation, err := d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
+		requireNoError(t, err)
+		node := d.getNode(a, 3)
+		if role := node.GetRole().Role; role != control.RoleFenced || !slices.Equal(revocation.UnreachableNodes, []topology.NodeID{id}) {
+			t.Errorf("Revoke returned %+v while node %s is %s, expected it to be unreachable and fenced", revocation, id, role)
+		}
+		time.Sleep(time.Until(revocation.ReadsEndAt))
+		expectReadResult(t, node, "at ReadsEndAt", control.ErrUnavailable)
+	})
+}
+
+// The catalog spans several pages, and only one node that is no voter has all of it.
+func TestForcedFailoverKeepsALargeCatalog(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		const bucketCount = 12
+		lagging, writer := listNodes(b, testNodeCount-1), d.getNode(a, 0)
+		d.stopNodes(lagging...)
+		for index := range bucketCount {
+			name := fmt.Sprint("bucket", index)
+			requireNoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil))
+			requireNoError(t, writer.SetBucketCORS(t.Context(), writer.GetConfiguration().GetBucket(name), []control.CORSRule{{ID: strings.Repeat("x", 60<<10)}}))
+		}
+		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))...)
+		d.startNodes(lagging...)
+		_, err := d.ForceFailover(t.Context(), b)
+		requireNoError(t, err)
+		for _, id := range listNodes(b, testNodeCount) {
+			buckets := slices.Collect(d.restartNode(id).GetConfiguration().IterateBuckets())
+			if len(buckets) != bucketCount || slices.ContainsFunc(buckets, func(bucket *control.Bucket) bool { return len(bucket.CORS) == 0 }) {
+				t.Errorf("node %s has %d buckets, expected %d with CORS rules", id, len(buckets), bucketCount)
+			}
+		}
+	})
+}

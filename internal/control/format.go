@@ -1,0 +1,85 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/release"
+)
+
+// FormatVersion identifies the encoding of a Configuration on disk and on the wire.
+const FormatVersion = 2
+
+// errUnsupportedFormat stops a node, because it could misread what the others write.
+var errUnsupportedFormat = errors.New("the control configuration needs another release")
+
+func (c *Configuration) checkFormat() error {
+	switch {
+	case c.FormatVersion != FormatVersion:
+		return fmt.Errorf("%w: it has format_version %d, expected %d", errUnsupportedFormat, c.FormatVersion, FormatVersion)
+	case c.ClusterVersion > release.MaxClusterVersion:
+		return fmt.Errorf("%w: the cluster version is %d, but release %s supports at most %d",
+			errUnsupportedFormat, c.ClusterVersion, release.GetName(), release.MaxClusterVersion)
+	}
+	return nil
+}
+
+// UnmarshalJSON also reads format 1, which includes the catalog. Otherwise it leaves Catalog alone.
+func (c *Configuration) UnmarshalJSON(encoded []byte) error {
+	type fields Configuration
+	decoded := struct {
+		*fields
+		Buckets    map[string]Bucket    `json:"buckets"`
+		Users      map[string]User      `json:"users"`
+		AccessKeys map[string]AccessKey `json:"access_keys"`
+	}{fields: (*fields)(c)}
+	if err := json.Unmarshal(encoded, &decoded); err != nil || c.FormatVersion != 1 {
+		return err
+	}
+	c.FormatVersion, c.ClusterVersion, c.Catalog = FormatVersion, release.VersionInitial, NewCatalog()
+	c.historyStart = c.CatalogRevision
+	for _, bucket := range decoded.Buckets {
+		c.putRows(new(newBucketRow(bucket)))
+	}
+	for _, user := range decoded.Users {
+		c.putRows(new(newUserRow(user)))
+	}
+	for _, key := range decoded.AccessKeys {
+		c.putRows(new(newAccessKeyRow(key)))
+	}
+	return nil
+}
+
+// RaiseClusterVersion states that every member supports Version. It cannot be undone.
+type RaiseClusterVersion struct {
+	Revision uint64
+	Version  release.ClusterVersion
+}
+
+func (r RaiseClusterVersion) apply(c *Configuration, _ time.Time) error {
+	err := c.checkRevision(r.Revision)
+	c.ClusterVersion = max(c.ClusterVersion, r.Version)
+	return err
+}
+
+// versionedCommand is a Command that older supported releases cannot apply.
+type versionedCommand interface {
+	getClusterVersion() release.ClusterVersion
+}
+
+// validateSubmission returns ErrInvalid unless every replica can apply request and read its result.
+func (c *Configuration) validateSubmission(request *submission) error {
+	command, err := request.decodeCommand()
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
+	if versioned, ok := command.(versionedCommand); ok && versioned.getClusterVersion() > c.ClusterVersion {
+		return newInvalidError("control command %q needs cluster version %d, but it is %d; upgrade every node first", request.Name, versioned.getClusterVersion(), c.ClusterVersion)
+	}
+	if raise, ok := command.(*RaiseClusterVersion); ok && raise.Version > release.MaxClusterVersion {
+		return newInvalidError("cluster version %d exceeds the leader's maximum of %d", raise.Version, release.MaxClusterVersion)
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// MaxCatalogAge is how long a node serves after it last confirmed that it knows every revoked
+	// key and grant. It runs on the monotonic clock, so a restarted node confirms before it serves.
+	MaxCatalogAge = time.Minute
+	// RevocationDelay is how long after a change no node serves without it,
+	// if the rates of the monotonic clocks differ by less than 10%.
+	RevocationDelay = MaxCatalogAge + MaxCatalogAge/10
+)
+
+var errStaleCatalog = fmt.Errorf("%w, so this node cannot tell which keys and grants are revoked", ErrUnavailable)
+
+// hasUsableCatalog reports whether the node may authorize reads at now.
+func (s *leaseState) hasUsableCatalog(now time.Time) bool {
+	return s.allowsStaleReads || now.Before(s.catalogExpiresAt)
+}
+
+// IsRefusingReads reports whether the node's catalog is older than MaxCatalogAge, with no operator's exemption.
+func (c *Client) IsRefusingReads() bool { return !c.lease.Load().hasUsableCatalog(time.Now()) }
+
+// AllowStaleReads lifts MaxCatalogAge on node until it restarts or reaches the control group.
+func (r *Remote) AllowStaleReads(ctx context.Context, node topology.NodeID) error {
+	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodAllowStaleReads, struct{}{})
+	return err
+}
+
+func (c *Client) handleAllowStaleReads(context.Context, topology.NodeID, struct{}) (struct{}, error) {
+	c.updateLease(func(state *leaseState) { state.allowsStaleReads = true })
+	c.options.Logger.Warn("an operator allowed reads without the control group")
+	return struct{}{}, nil
+}

@@ -1,0 +1,33 @@
+// Package release identifies this build and the formats that it supports.
+package release
+
+import "runtime/debug"
+
+// name is set by the linker in release builds.
+var name string
+
+// GetName returns the release's version, or else the module version that the Go toolchain recorded.
+func GetName() string {
+	if information, ok := debug.ReadBuildInfo(); ok && name == "" {
+		return information.Main.Version
+	}
+	return name
+}
+
+// ClusterVersion selects the commands and fields that the nodes of a deployment
+// may write. The control group raises it once every member supports a higher one.
+type ClusterVersion uint32
+
+// The cluster versions. A release that adds a stored or sent format adds one.
+const (
+	// VersionInitial is the state that release 1.0.0 left. Only its log is replayed under it.
+	VersionInitial ClusterVersion = iota + 1
+	// VersionExtensible is the first from which nodes can be upgraded one at a time.
+	VersionExtensible
+)
+
+// The range of cluster versions under which this build proposes commands.
+const (
+	MinClusterVersion = VersionExtensible
+	MaxClusterVersion = VersionExtensible
+)

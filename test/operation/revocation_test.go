@@ -1,0 +1,60 @@
+//go:build long
+
+package operation
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	client, transport := cluster.NewClient(cluster.GetEndpoints(a)[0]), cluster.NewTransport()
+	transport.DisableKeepAlives = true
+	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
+	_, err := client.PutObject(t.Context(), "photos", "key", strings.NewReader("body"), 4, minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-acl": "public-read"}})
+	cluster.RequireNoError(err)
+	expectStatus := func(situation, path string, expected int) {
+		t.Helper()
+		response, err := (&http.Client{Transport: transport}).Get(cluster.GetEndpoints(a)[0] + path)
+		cluster.RequireNoError(err)
+		defer response.Body.Close()
+		if primary := response.Header.Get("x-epochstore-primary"); response.StatusCode != expected || primary != "" {
+			t.Errorf("GET %s %s returned status %d and x-epochstore-primary %q, expected %d and none", path, situation, response.StatusCode, primary, expected)
+		}
+	}
+
+	cluster.IsolateCluster(a)
+	isolatedAt := time.Now()
+	cluster.FailOver(b)
+	cluster.RequireNoError(cluster.NewClient(cluster.GetEndpoints(b)[0]).RemoveObject(t.Context(), "photos", "key", minio.RemoveObjectOptions{}))
+	paused, restarted := topology.NewNodeID(a, 1), topology.NewNodeID(a, 0)
+	cluster.RequireNoError(cluster.PauseNode(paused))
+	revocation := runJSONCommand[operator.Revocation](cluster, "user", "revoke", cluster.GetConfig().Root.AccessKey)
+	if !slices.Contains(revocation.UnreachableNodes, paused) || revocation.ReadsEndAt.Before(isolatedAt.Add(control.MaxCatalogAge)) {
+		t.Errorf("user revoke printed %+v, expected node %s and the end of its reads", revocation, paused)
+	}
+	cluster.RequireNoError(cluster.ResumeNode(paused))
+	expectStatus("before the limit", "/photos/key", http.StatusOK)
+	expectStatus("before the limit", "/_epochstore/health/primary", http.StatusServiceUnavailable)
+
+	time.Sleep(time.Until(isolatedAt.Add(control.MaxCatalogAge)))
+	expectStatus("after the limit", "/photos/key", http.StatusServiceUnavailable)
+	cluster.KillNode(restarted)
+	cluster.BootCluster(a)
+	expectStatus("after a restart", "/photos/key", http.StatusServiceUnavailable)
+	cluster.RunCommand("allow-stale-reads", "a")
+	expectStatus("with the operator's exemption", "/photos/key", http.StatusOK)
+}

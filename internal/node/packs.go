@@ -4,6 +4,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 // startPackStore opens the pack disks and serves them to the cluster. No disk can prevent the start.
@@ -29,6 +30,7 @@ func (n *Node) startPackStore() error {
 }
 
 // getPackReserveBytes exceeds the reserve of the log, so that fragments never stop a log on the same file system.
-func (n *Node) getPackReserveBytes(totalBytes uint64) uint64 {
-	return n.options.Config.ReserveBytes + min(totalBytes/10, 4<<30+totalBytes/50)
+func (n *Node) getPackReserveBytes(totalBytes uint64) (reserveBytes, floorBytes uint64) {
+	logReserve := segmentlog.GetReserveBytes(n.options.Config.ReserveBytes, totalBytes)
+	return logReserve + min(totalBytes/20, 2<<30+totalBytes/50), logReserve / 2
 }

@@ -25,7 +25,7 @@ const testScrubDeadline = 20 * time.Minute
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		FS: fileSystem, Node: topology.NewNodeID(topology.ClusterA, 0), DeploymentID: "test", ShardCount: 2,
-		ScrubDeadline: testScrubDeadline, Now: time.Now, GetReserveBytes: func(uint64) uint64 { return 1000 },
+		ScrubDeadline: testScrubDeadline, Now: time.Now, GetReserveBytes: func(uint64) (uint64, uint64) { return 1000, 0 },
 		Scheduler: scheduler.New(), Logger: slog.New(slog.DiscardHandler),
 	}
 }

@@ -67,6 +67,8 @@ type Status struct {
 	// IsInventoried is set once the shards know of every fragment that the disk has found absent or damaged.
 	IsInventoried bool       `json:"is_inventoried"`
 	Scrub         ScrubState `json:"scrub"`
+
+	usableBytes uint64
 }
 
 // health is the mutable state of a Disk.
@@ -76,6 +78,7 @@ type health struct {
 	isInventoried              bool
 	isRetiring                 bool
 	totalBytes, availableBytes uint64
+	usableBytes                uint64 // The free space above the floor of the reserve.
 	damageCount                uint64
 	scrub                      ScrubState
 	checkStartedAt             time.Time // Zero between checks.
@@ -110,7 +113,7 @@ func (d *Disk) GetStatus() Status {
 		ID: h.id, Directory: d.directory, State: StateHealthy,
 		TotalBytes: h.totalBytes, AvailableBytes: h.availableBytes, SyncSeconds: max(h.syncDuration, stallDuration).Seconds(),
 		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount, Scrub: h.scrub,
-		IsInventoried: h.isInventoried && len(d.damaged) == 0,
+		IsInventoried: h.isInventoried && len(d.damaged) == 0, usableBytes: h.usableBytes,
 	}
 	switch {
 	case errors.Is(failure, errNoStamp) || errors.Is(failure, fs.ErrNotExist):
@@ -198,9 +201,11 @@ func (d *Disk) runMonitor(ctx context.Context) {
 		}
 		d.updateHealth(func(h *health) { h.checkStartedAt = time.Now() })
 		usage, err := d.checkDirectory(request.mayFormat, needsProbe)
+		reserveBytes, floorBytes := d.options.GetReserveBytes(usage.TotalBytes)
 		d.updateHealth(func(h *health) {
 			h.failure, h.checkStartedAt, h.isInventoried = err, time.Time{}, h.isInventoried && err == nil
-			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, d.options.GetReserveBytes(usage.TotalBytes))
+			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, reserveBytes)
+			h.usableBytes = usage.AvailBytes - min(usage.AvailBytes, floorBytes)
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
 		})
 		if err != nil && failure == nil {

@@ -41,8 +41,9 @@ type Options struct {
 	// ScrubDeadline is the longest time for which a fragment goes unverified.
 	ScrubDeadline time.Duration
 	Now           func() time.Time // The wall clock.
-	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes.
-	GetReserveBytes func(totalBytes uint64) uint64
+	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes,
+	// and the part of it that remains even for an Allocation that may use the reserve.
+	GetReserveBytes func(totalBytes uint64) (reserveBytes, floorBytes uint64)
 	Scheduler       *scheduler.Scheduler
 	Logger          *slog.Logger
 }
@@ -172,21 +173,28 @@ func (s *Set) ListStatuses() (statuses []Status) {
 	return statuses
 }
 
-// Allocate chooses the disk for a new fragment of size bytes: required, or if that is zero
-// a random one, weighted by free space and against slow syncs. The caller must call
-// release when its Write has returned.
-func (s *Set) Allocate(size int64, required topology.DiskID) (chosen *Disk, release func(), err error) {
+// Allocation describes a new fragment.
+type Allocation struct {
+	Size uint64
+	Disk topology.DiskID // Zero permits any disk.
+	// MayUseReserve is set for a write that frees more space than it takes.
+	MayUseReserve bool
+}
+
+// Allocate chooses a disk at random, weighted by free space and against slow syncs. The
+// caller must call release when its Write has returned.
+func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err error) {
 	err = ErrNoDisk
 	lowestKey := math.Inf(1)
 	for _, d := range s.List() {
 		status := d.GetStatus()
 		switch {
-		case required != 0 && status.ID != required:
-		case status.State == StateFull:
+		case request.Disk != 0 && status.ID != request.Disk:
+		case status.State == StateFull && (!request.MayUseReserve || status.usableBytes < request.Size):
 			err = ErrFull
-		case status.State.IsWritable():
+		case status.State == StateFull || status.State.IsWritable():
 			slowness := max(status.SyncSeconds/normalSyncDuration.Seconds(), 1)
-			if key := rand.ExpFloat64() * slowness * slowness / float64(status.AvailableBytes); key < lowestKey {
+			if key := rand.ExpFloat64() * slowness * slowness / float64(status.AvailableBytes+1); key < lowestKey {
 				chosen, lowestKey = d, key
 			}
 		}
@@ -200,6 +208,7 @@ func (s *Set) Allocate(size int64, required topology.DiskID) (chosen *Disk, rele
 		return nil, nil, ErrNoDisk
 	}
 	chosen.health.writerCount++
-	chosen.health.availableBytes -= min(chosen.health.availableBytes, uint64(size))
+	chosen.health.availableBytes -= min(chosen.health.availableBytes, request.Size)
+	chosen.health.usableBytes -= min(chosen.health.usableBytes, request.Size)
 	return chosen, func() { chosen.updateHealth(func(h *health) { h.writerCount-- }) }, nil
 }

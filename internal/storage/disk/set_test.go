@@ -35,7 +35,7 @@ func TestDiskAdmitsOnlyItsOwner(t *testing.T) {
 		if _, err := set.Open("/disk", true); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Open = %v, expected an error with %q", err, expected)
 		}
-		if _, _, err := set.Allocate(1, 0); !errors.Is(err, ErrNoDisk) {
+		if _, _, err := set.Allocate(Allocation{Size: 1}); !errors.Is(err, ErrNoDisk) {
 			t.Errorf("Allocate = %v, expected ErrNoDisk", err)
 		}
 	}
@@ -89,7 +89,7 @@ func TestFailedStalledAndFullDisksReceiveNoFragments(t *testing.T) {
 			t.Helper()
 			requireState(t, bad, StateFailed)
 			for range 30 {
-				d, release, err := set.Allocate(1, 0)
+				d, release, err := set.Allocate(Allocation{Size: 1})
 				if err != nil || d == bad {
 					t.Fatalf("Allocate chose the failed disk or returned %v", err)
 				}
@@ -111,7 +111,7 @@ func TestFailedStalledAndFullDisksReceiveNoFragments(t *testing.T) {
 
 		memory.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 999})
 		requireState(t, bad, StateFull)
-		if _, _, err := set.Allocate(1, 0); !errors.Is(err, ErrFull) {
+		if _, _, err := set.Allocate(Allocation{Size: 1}); !errors.Is(err, ErrFull) {
 			t.Fatalf("Allocate within the reserve = %v, expected ErrFull", err)
 		}
 	})

@@ -13,6 +13,11 @@ const (
 	maxDefaultReserveBytes = 2 << 30
 )
 
+// GetReserveBytes returns the reserve on a file system of totalBytes. A configured value of zero selects the default.
+func GetReserveBytes(configured, totalBytes uint64) uint64 {
+	return cmp.Or(configured, min(totalBytes/20, maxDefaultReserveBytes))
+}
+
 // spaceMonitor caches the free space of the log's file system. It measures on
 // demand, so an idle log costs nothing.
 type spaceMonitor struct {
@@ -42,7 +47,7 @@ func (m *spaceMonitor) refresh() {
 		return
 	}
 	m.availableBytes.Store(usage.AvailBytes)
-	reserveBytes := cmp.Or(m.reserveBytes, min(usage.TotalBytes/20, maxDefaultReserveBytes))
+	reserveBytes := GetReserveBytes(m.reserveBytes, usage.TotalBytes)
 	m.freeBytes.Store(usage.AvailBytes - min(usage.AvailBytes, reserveBytes))
 	m.isFull.Store(usage.AvailBytes < reserveBytes)
 }

@@ -62,7 +62,7 @@ func (c *testCluster) startNode(n *testNode) {
 	disks := disk.NewSet(disk.Options{
 		FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.interceptOperation)), Node: n.id, DeploymentID: "test",
 		ShardCount: 1, ScrubDeadline: 1000 * time.Hour, Now: time.Now,
-		GetReserveBytes: func(uint64) uint64 { return 1 }, Scheduler: nodeScheduler, Logger: logger,
+		GetReserveBytes: func(uint64) (uint64, uint64) { return 2 << 30, 1 }, Scheduler: nodeScheduler, Logger: logger,
 	})
 	if _, err := disks.Open("/packs", true); err != nil {
 		c.t.Fatal(err)

@@ -377,8 +377,8 @@ func (z *readRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Stream)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Fragment.MarshalMsg(o)
@@ -388,6 +388,7 @@ func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
+	o = msgp.AppendBool(o, z.MayUseReserve)
 	return
 }
 
@@ -448,6 +449,14 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayUseReserve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayUseReserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -462,6 +471,6 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -33,6 +33,8 @@ type writeRequest struct {
 	Fragment pack.FragmentID
 	Size     int64
 	Disk     topology.DiskID // Zero lets the node choose.
+
+	MayUseReserve bool
 }
 
 type pieceHeader struct {

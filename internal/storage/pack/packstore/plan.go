@@ -96,10 +96,8 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 		}
 		return count
 	}
-	if countPlaceable(func(n *nodeView) bool { return n.hasRoom() && !n.isLost }) < len(indexes) {
-		if _, found := chooseCode(v.listCandidates((*nodeView).isWritable), 1); found {
-			return Plan{}, true
-		}
+	if countPlaceable(func(n *nodeView) bool { return n.hasRoom() && !n.isLost }) < len(indexes) && v.canHoldCode((*nodeView).isWritable) {
+		return Plan{}, true
 	}
 	slowCandidates := v.listCandidates(func(n *nodeView) bool { return n.isWritable() && n.isSlow })
 	candidates := append(v.listCandidates((*nodeView).isPreferred), slowCandidates...)

@@ -18,7 +18,7 @@ func (s *Store) Repair(ctx context.Context, layout *pack.Layout, plan Plan, rese
 		if err := s.Read(ctx, layout, 0, data); err != nil {
 			return pack.Layout{}, err
 		}
-		return s.writeRevision(ctx, layout.ID, reservation, data, pack.FullStrength)
+		return s.writePack(ctx, layout.ID, data, writeOptions{reservation: reservation})
 	}
 	cells, targets := make([][]byte, len(layout.Fragments)), make([]cellTarget, 0, len(plan.indexes))
 	for _, index := range plan.indexes {

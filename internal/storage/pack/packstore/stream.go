@@ -37,7 +37,10 @@ var (
 func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte) (topology.DiskID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	write := writeRequest{Stream: rand.Uint64(), Class: scheduler.GetClass(ctx), Fragment: id, Size: int64(len(cell)), Disk: target.disk}
+	write := writeRequest{
+		Stream: rand.Uint64(), Class: scheduler.GetClass(ctx), Fragment: id,
+		Size: int64(len(cell)), Disk: target.disk, MayUseReserve: target.mayUseReserve,
+	}
 	lane, replies := selectLane(write.Class, len(cell)), make(chan []byte, 1)
 	s.options.Transport.CallAsync(target.node, lane, methodWrite, maxStreamDuration, func(reply []byte, err error) {
 		if err != nil {
@@ -103,7 +106,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		endStream := func() { s.incoming.endStream(write.Stream, errStreamEnded) }
 		defer endStream()
 		defer context.AfterFunc(request.GetContext(), endStream)()
-		d, release, err := s.options.Disks.Allocate(write.Size, write.Disk)
+		d, release, err := s.options.Disks.Allocate(disk.Allocation{Size: uint64(write.Size), Disk: write.Disk, MayUseReserve: write.MayUseReserve})
 		if err != nil {
 			return translateDiskError(err)
 		}

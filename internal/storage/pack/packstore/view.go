@@ -14,6 +14,7 @@ type View struct {
 	nodes         []nodeView
 	retiringDisks []topology.DiskID
 	minCellSize   int
+	mayUseReserve bool
 }
 
 type nodeView struct {
@@ -28,11 +29,16 @@ type nodeView struct {
 }
 
 // GetView returns the store's current view.
-func (s *Store) GetView() *View {
+func (s *Store) GetView() *View { return s.newView(false) }
+
+func (s *Store) newView(mayUseReserve bool) *View {
 	t := &s.peers
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	v := &View{nodes: make([]nodeView, len(t.members.Nodes)), retiringDisks: t.members.RetiringDisks, minCellSize: s.options.MinCellSize}
+	v := &View{
+		nodes: make([]nodeView, len(t.members.Nodes)), retiringDisks: t.members.RetiringDisks,
+		minCellSize: s.options.MinCellSize, mayUseReserve: mayUseReserve,
+	}
 	for index, member := range t.members.Nodes {
 		p := t.peers[member.ID]
 		node := nodeView{
@@ -49,6 +55,9 @@ func (s *Store) GetView() *View {
 					node.isFull = node.availableBytes == 0
 				}
 			}
+		}
+		if node.isFull && mayUseReserve {
+			node.isFull, node.availableBytes = false, 1
 		}
 		v.nodes[index] = node
 	}
@@ -93,6 +102,8 @@ type candidate struct {
 	domain  string
 	disk    topology.DiskID // Zero lets the node choose.
 	sortKey float64
+
+	mayUseReserve bool
 }
 
 // listCandidates returns the nodes that isSelected accepts, in a random order that is weighted by free space.
@@ -100,7 +111,8 @@ func (v *View) listCandidates(isSelected func(*nodeView) bool) []candidate {
 	candidates := make([]candidate, 0, len(v.nodes))
 	for index := range v.nodes {
 		if n := &v.nodes[index]; isSelected(n) {
-			candidates = append(candidates, candidate{node: n.id, domain: n.domain, sortKey: rand.ExpFloat64() / float64(n.availableBytes+1)})
+			sortKey := rand.ExpFloat64() / float64(n.availableBytes+1)
+			candidates = append(candidates, candidate{node: n.id, domain: n.domain, sortKey: sortKey, mayUseReserve: v.mayUseReserve})
 		}
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Compare(x.sortKey, y.sortKey) })

@@ -22,10 +22,30 @@ const encodeSliceSize = 2 << 20
 // the fragments are durable with the given strength. The caller may then reuse data. Fragments
 // of a write that fails, or that its shard never commits, are collected as orphans.
 func (s *Store) Write(ctx context.Context, id pack.ID, data []byte, strength pack.Strength) (pack.Layout, error) {
-	return s.writeRevision(ctx, id, id.Number, data, strength)
+	return s.writePack(ctx, id, data, writeOptions{reservation: id.Number, strength: strength})
 }
 
-func (s *Store) writeRevision(ctx context.Context, id pack.ID, reservation uint64, data []byte, strength pack.Strength) (pack.Layout, error) {
+// WriteIntoReserve is Write at full strength for a pack that replaces larger ones. It may use
+// part of the reserve of full disks, so that deletes can free space in a full cluster.
+func (s *Store) WriteIntoReserve(ctx context.Context, id pack.ID, data []byte) (pack.Layout, error) {
+	return s.writePack(ctx, id, data, writeOptions{reservation: id.Number, mayUseReserve: !s.CanWriteFullStrength()})
+}
+
+// CanWriteFullStrength reports, without any I/O, whether enough nodes appear to be up and to have room.
+func (s *Store) CanWriteFullStrength() bool { return s.GetView().canHoldCode((*nodeView).isWritable) }
+
+func (v *View) canHoldCode(isSelected func(*nodeView) bool) bool {
+	_, found := chooseCode(v.listCandidates(isSelected), 1)
+	return found
+}
+
+type writeOptions struct {
+	reservation   uint64
+	strength      pack.Strength
+	mayUseReserve bool
+}
+
+func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options writeOptions) (pack.Layout, error) {
 	if len(data) == 0 {
 		return pack.Layout{}, fmt.Errorf("pack %s is empty", id)
 	}
@@ -33,9 +53,9 @@ func (s *Store) writeRevision(ctx context.Context, id pack.ID, reservation uint6
 	defer cellBuffers.Put(buffer)
 	size, failures := int64(len(data)), map[topology.NodeID]error{}
 	for { // Each round excludes the nodes that failed in the last, and may choose a narrower code.
-		view, failureCount := s.GetView(), len(failures)
+		view, failureCount := s.newView(options.mayUseReserve), len(failures)
 		placed, isComplete := view.placePack(size, failures)
-		if !isComplete && (strength == pack.FullStrength || view.isFull(failures)) {
+		if !isComplete && (options.strength == pack.FullStrength || view.isFull(failures)) {
 			return pack.Layout{}, view.explainWriteFailure(id, failures)
 		}
 		cells, err := s.encodePack(ctx, placed.code, data, buffer)
@@ -43,10 +63,10 @@ func (s *Store) writeRevision(ctx context.Context, id pack.ID, reservation uint6
 			return pack.Layout{}, err
 		}
 		layout := pack.Layout{
-			ID: id, Size: size, Revision: reservation, Encoding: rand.Uint32(),
+			ID: id, Size: size, Revision: options.reservation, Encoding: rand.Uint32(),
 			DataCount: uint8(placed.code.dataCount), CellSize: int64(len(cells[0])), Fragments: make([]pack.Fragment, len(cells)),
 		}
-		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: strength, failures: failures}
+		d := distribution{store: s, layout: &layout, cells: cells, placement: placed, strength: options.strength, failures: failures}
 		d.sendFragments(ctx, listIndexes(len(cells)))
 		if d.isSufficient() {
 			s.counters.writtenPacks.Add(1)
@@ -90,8 +110,7 @@ func (v *View) placePack(size int64, failures map[topology.NodeID]error) (placed
 
 // isFull reports whether the nodes that are not full could hold no code even if they all worked.
 func (v *View) isFull(failures map[topology.NodeID]error) bool {
-	_, found := chooseCode(v.listCandidates(func(n *nodeView) bool { return !n.isLeaving && !n.isFull && !errors.Is(failures[n.id], ErrFull) }), 1)
-	return !found
+	return !v.canHoldCode(func(n *nodeView) bool { return !n.isLeaving && !n.isFull && !errors.Is(failures[n.id], ErrFull) })
 }
 
 func (v *View) explainWriteFailure(id pack.ID, failures map[topology.NodeID]error) error {

@@ -124,11 +124,16 @@ func TestWritesSucceedWhileEnoughNodesHaveRoom(t *testing.T) {
 			waitForReports()
 			c.requireCode(c.writePack(data, pack.QuorumStrength), expected, 0)
 		}
-		c.nodes[2].setUsedPercent(100)
+		c.nodes[2].setUsedPercent(99)
 		waitForReports()
 		if _, err := c.nodes[0].Write(t.Context(), c.reserveID(), data, pack.QuorumStrength); !errors.Is(err, ErrFull) {
 			t.Fatalf("Write = %v, expected ErrFull", err)
 		}
+		layout, err := c.nodes[0].WriteIntoReserve(t.Context(), c.reserveID(), data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.requireCode(&layout, replicationCode, 0)
 	})
 }
 

@@ -143,17 +143,22 @@ func (d *Driver) Execute(request Request) history.Operation {
 	if request.ScheduledTime != 0 {
 		operation.DelayMicroseconds = uint32(max(0, operation.Start-request.ScheduledTime).Microseconds())
 	}
-	switch {
-	case err == nil:
-		current.decodeReply(&operation)
-	case errors.Is(err, s3client.ErrNotSent):
-		operation.Outcome = history.Refused
-	default:
-		operation.Outcome = history.Unknown
-	}
+	current.decodeResult(&operation, err)
 	if max(cap(current.body), cap(current.response.Body)) <= maxPooledBufferSize {
 		d.exchanges.Put(current)
 	}
 	d.history.Append(operation)
 	return operation
+}
+
+// decodeResult fills operation from the response, or from err if there is none.
+func (e *exchange) decodeResult(operation *history.Operation, err error) {
+	switch {
+	case err == nil:
+		e.decodeReply(operation)
+	case errors.Is(err, s3client.ErrNotSent):
+		operation.Outcome = history.Refused
+	default:
+		operation.Outcome = history.Unknown
+	}
 }

@@ -32,7 +32,7 @@ func (s *Shard) ReadObject(ctx context.Context, key object.Key, needsBody func(*
 func (s *Shard) LocateObject(key object.Key, buffer []byte, needsBody func(record *object.Record, isPacked bool) bool) (*object.Record, []byte, *pack.Address, error) {
 	row := new(recordRow)
 	for {
-		if err := row.load(s.getView(), key); err != nil || row.Record.Content.Version == (object.Version{}) {
+		if err := row.load(s.getView(), key); err != nil || row.Record.GetLatestVersion() == (object.Version{}) {
 			return nil, nil, nil, err
 		}
 		if row.body == (rowstore.Body{}) || row.Record.Content.Deleted || !needsBody(&row.Record, row.body.IsPacked()) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -15,9 +16,6 @@ const (
 	// a fresh configuration, for up to maxCommitAttempts*commitRetryDelay.
 	maxCommitAttempts = 40
 	commitRetryDelay  = 25 * time.Millisecond
-
-	// The latency of a larger write reflects its size more than the load.
-	maxObservedBodySize = 64 << 10
 )
 
 // Causes of a failed attempt that commit handles. None had an effect.
@@ -105,6 +103,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, write *shar
 
 // sendWrite sends write under one lease and one request ID.
 func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+	start := time.Now()
 	epoch, err := g.control.AcquireWrite(ctx)
 	if err != nil {
 		return WriteResult{}, convertError(err)
@@ -136,9 +135,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 	sentAt := time.Now()
 	reply, err := g.router.Write(ctx, address, write, inline)
 	sequencer.endRequest(write.Request)
-	if g.observeWriteLatency != nil && len(inline) <= maxObservedBodySize {
-		g.observeWriteLatency(time.Since(sentAt))
-	}
+	shardTime := time.Since(sentAt)
 	if err != nil {
 		return WriteResult{}, convertError(err)
 	}
@@ -157,5 +154,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 	if reply.Versions != nil {
 		result.Versions = *reply.Versions
 	}
+	g.stages.Observe(stage.Gateway, time.Since(start)-shardTime)
+	g.stages.Observe(stage.Send, shardTime-reply.LeaderTime)
 	return result, convertStatus(reply.Status)
 }

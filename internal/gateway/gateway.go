@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
@@ -40,10 +41,9 @@ type Options struct {
 	Control Control
 	Router  *shardrpc.Router
 	Packs   *packstore.Store
-	Server  *shardrpc.Server // Supplies bodies from this node's replicas; nil if it has none.
-	Now     func() time.Time // The wall clock, for Last-Modified.
-	// ObserveWriteLatency, if not nil, receives the shard round trip of each small write.
-	ObserveWriteLatency func(time.Duration)
+	Server  *shardrpc.Server  // Supplies bodies from this node's replicas; nil if it has none.
+	Now     func() time.Time  // The wall clock, for Last-Modified.
+	Stages  *stage.Histograms // May be nil.
 }
 
 // Statistics holds the counters of a Gateway.
@@ -69,7 +69,7 @@ type Gateway struct {
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
 
-	observeWriteLatency func(time.Duration)
+	stages              *stage.Histograms
 	unknownOutcomeCount atomic.Uint64
 }
 
@@ -84,8 +84,7 @@ func New(options Options) *Gateway {
 		now:        options.Now,
 		shardCount: options.Control.GetConfiguration().ShardCount,
 		admission:  newAdmission(),
-
-		observeWriteLatency: options.ObserveWriteLatency,
+		stages:     options.Stages,
 	}
 	g.sequencers = make([]sequencer, g.shardCount)
 	session := shard.RequestID{Node: options.Node, Session: rand.Uint64()}

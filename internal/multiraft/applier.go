@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
@@ -253,6 +254,7 @@ func (a *applier) completeProposals(entries []committedEntry) {
 		for !commands[0].IsLocal {
 			commands = commands[1:]
 		}
+		a.replica.group.endStage(proposals, stage.Apply)
 		a.replica.group.releaseProposals(proposals)
 		for offset := range proposals {
 			proposals[offset].done(commands[offset].Result, nil)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -31,10 +33,11 @@ const (
 )
 
 type proposal struct {
-	data  []byte
-	done  func(result any, err error)
-	class scheduler.Class
-	term  uint64 // The only term in which it may enter the log, or zero for any.
+	data       []byte
+	done       func(result any, err error)
+	class      scheduler.Class
+	term       uint64        // The only term in which it may enter the log, or zero for any.
+	stageStart time.Duration // The host's uptime when its current stage began.
 }
 
 // Group is the local replica of one Raft group. It is safe for concurrent use.
@@ -107,6 +110,7 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 }
 
 func (g *Group) submitProposal(next proposal) {
+	next.stageStart = g.host.getUptime()
 	shouldWake, err := g.enqueueProposal(next)
 	if err != nil {
 		next.done(nil, err)
@@ -233,6 +237,23 @@ func (g *Group) releaseProposals(proposals []proposal) {
 	}
 	g.outstandingBytes.Add(-int64(size))
 	g.outstandingProposals.Add(-int64(len(proposals)))
+}
+
+// endStage records that the proposals of one entry have passed ended, if they are users' writes.
+func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
+	if !isUserEntry(proposals) || g.id.IsControl() {
+		return
+	}
+	now := g.host.getUptime()
+	for index := range proposals {
+		g.host.GetStages().Observe(ended, now-proposals[index].stageStart)
+		proposals[index].stageStart = now
+	}
+}
+
+// isUserEntry reports whether users await the entry of proposals. No entry mixes their commands with others.
+func isUserEntry(proposals []proposal) bool {
+	return len(proposals) > 0 && proposals[0].class == scheduler.ClassUser
 }
 
 func (g *Group) failProposals(proposals []proposal, err error) {

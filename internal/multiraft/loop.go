@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -80,7 +81,7 @@ type loop struct {
 	requestedSyncs uint64
 	completedSyncs atomic.Uint64
 	needsSync      bool
-	onSynced       func()
+	stages         *stage.Histograms
 
 	followerCursor   int
 	nextFollowerWake time.Duration
@@ -94,7 +95,7 @@ type loop struct {
 }
 
 func newLoop(host *Host, replayStart uint32) *loop {
-	l := &loop{
+	return &loop{
 		host:         host,
 		inbox:        inbox{signal: make(chan struct{}, 1)},
 		outbox:       outbox{host: host, frames: map[destination]*partWriter{}},
@@ -102,12 +103,8 @@ func newLoop(host *Host, replayStart uint32) *loop {
 		backfiller:   backfiller{host: host, queue: make(chan backfill, backfillQueueLength)},
 		checkpointer: checkpointer{replayStarts: []uint32{replayStart}},
 		replicasByID: map[GroupID]*replica{},
+		stages:       stage.NewHistograms(),
 	}
-	l.onSynced = func() {
-		l.completedSyncs.Add(1)
-		l.inbox.wake()
-	}
-	return l
 }
 
 func (l *loop) run() {
@@ -144,13 +141,22 @@ func (l *loop) runRound(isTick bool) {
 	// The frames leave first, so that a leader's sync overlaps its followers'.
 	l.outbox.flush()
 	if l.needsSync {
-		l.needsSync = false
-		l.requestedSyncs++
-		l.host.options.Log.Sync(l.onSynced)
+		l.startSync()
 	}
 	l.wakeNextFollower()
 	l.reportRefusedFrames()
 	l.startCheckpointIfDue()
+}
+
+func (l *loop) startSync() {
+	l.needsSync = false
+	l.requestedSyncs++
+	start := l.host.getUptime()
+	l.host.options.Log.Sync(func() {
+		l.completedSyncs.Add(1)
+		l.inbox.wake()
+		l.stages.Observe(stage.Sync, l.host.getUptime()-start)
+	})
 }
 
 // wakeNextFollower starts the followers' batches in turn. Started together, they

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 )
 
 // maxEntryBytes bounds an entry of several commands.
@@ -70,6 +72,7 @@ func (r *replica) propose(proposals []proposal) {
 		r.leader.lastIndex++
 		id := EntryID{Term: r.leader.term, Index: r.leader.lastIndex}
 		r.proposed = append(r.proposed, proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick})
+		r.group.endStage(proposals[:count], stage.Queue)
 		proposals = proposals[count:]
 		host.counters.proposedEntries.Add(1)
 		host.counters.proposedCommands.Add(uint64(count))
@@ -113,6 +116,7 @@ func (r *replica) takeProposals(id EntryID) []proposal {
 		}
 		return true
 	})
+	r.group.endStage(taken, stage.Replication)
 	return taken
 }
 

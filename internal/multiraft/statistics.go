@@ -1,6 +1,10 @@
 package multiraft
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
+)
 
 // Statistics holds the counters of a Host, cumulative since Open, and its gauges.
 type Statistics struct {
@@ -65,3 +69,6 @@ func (h *Host) GetStatistics() Statistics {
 	}
 	return statistics
 }
+
+// GetStages returns the node's histograms of write stages, of which the host fills its own.
+func (h *Host) GetStages() *stage.Histograms { return h.loop.stages }

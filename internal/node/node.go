@@ -239,12 +239,12 @@ func (n *Node) startDataPath() error {
 	n.stopLater(n.maintenance.Load().Close)
 
 	n.gateway = gateway.New(gateway.Options{
-		Node:                n.options.ID,
-		Control:             n.control,
-		Router:              router,
-		Server:              server,
-		Now:                 n.options.Now,
-		ObserveWriteLatency: service.ObserveWriteLatency,
+		Node:    n.options.ID,
+		Control: n.control,
+		Router:  router,
+		Server:  server,
+		Now:     n.options.Now,
+		Stages:  n.host.GetStages(),
 	})
 	return nil
 }

@@ -47,6 +47,7 @@ func NewHandler(sources Sources) http.Handler {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collector{sources},
+		sources.Host.GetStages(),
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -18,8 +18,14 @@ import (
 // A larger one would delay the small requests behind it.
 const maxRequestLaneBody = 64 << 10
 
+// WriteReply is the result of Router.Write.
+type WriteReply struct {
+	shard.WriteResult
+	LeaderTime time.Duration // From the arrival of the last attempt at the leader to its reply.
+}
+
 // Write commits write at most once. body is the inline body of a put.
-func (r *Router) Write(ctx context.Context, address Address, write *shard.Write, body []byte) (result shard.WriteResult, err error) {
+func (r *Router) Write(ctx context.Context, address Address, write *shard.Write, body []byte) (result WriteReply, err error) {
 	method, lane := methodPropose, transport.LaneRequest
 	if write.Operation == shard.OperationPut && write.Record.Content.IsInline() || write.Operation == shard.OperationCreateUpload {
 		method = methodProposeUpload
@@ -32,7 +38,10 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	if err != nil {
 		return result, err
 	}
-	if _, err := result.UnmarshalMsg(reply); err != nil {
+	if reply, err = result.UnmarshalMsg(reply); err == nil {
+		result.LeaderTime, _, err = msgp.ReadDurationBytes(reply)
+	}
+	if err != nil {
 		return result, fmt.Errorf("%w: decode the result from %s: %w", ErrOutcomeUnknown, address, err)
 	}
 	return result, nil

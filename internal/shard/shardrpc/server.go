@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -83,6 +86,7 @@ type Request struct {
 	readTerm uint64
 	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
 	areMarksChecked bool
+	receivedAt      time.Time
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -100,7 +104,7 @@ func (r Request) replyToWrite(result *shard.WriteResult) {
 		r.ReplyError(ErrOutcomeUnknown)
 		return
 	}
-	r.Reply(EncodeMessage(result))
+	r.Reply(msgp.AppendDuration(EncodeMessage(result), time.Since(r.receivedAt)))
 }
 
 // hasOutlivedTerm reports whether a read may have seen entries of a later leader.
@@ -155,7 +159,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, incarnation: reference.Incarnation, areMarksChecked: s.host.AreMarksChecked(),
+			call: call, incarnation: reference.Incarnation, areMarksChecked: s.host.AreMarksChecked(), receivedAt: time.Now(),
 		})
 	})
 }

@@ -58,6 +58,7 @@ func newDevUpCommand(directory *string) *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", 0, fmt.Sprintf("nodes per cluster (default %d)", devcluster.DefaultNodeCount))
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard count (default: twice --nodes)")
+	flags.IntVar(&options.DiskCount, "disks", 0, "pack disks per node (default: one, inside the data directory)")
 	flags.IntVar(&options.BasePort, "base-port", 0, "`port` of the single endpoint; the nodes use the next 6 x nodes + 9 (default: free ports)")
 	flags.BoolVar(&options.HTTPS, "https", false, "serve S3 over HTTPS")
 	flags.BoolVar(&options.ManualFailover, "manual-failover", false, "disable automatic failover")
@@ -133,7 +134,7 @@ func quoteForShell(text string) string {
 }
 
 func newDevFaultCommand(directory *string) *cobra.Command {
-	command := newGroupCommand("fault", "Inject a fault. SITE is a, b or witness, and INDEX starts at 0")
+	command := newGroupCommand("fault", "Inject a fault. SITE is a, b or witness, and INDEX and DISK start at 0")
 	for _, fault := range devcluster.ListFaultCommands() {
 		subcommand := &cobra.Command{
 			Use:   strings.Join(append([]string{fault.Name}, fault.Parameters...), " "),

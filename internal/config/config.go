@@ -23,11 +23,13 @@ type File struct {
 	CreatedAt            time.Time `toml:"created_at"`
 	ShardCount           int       `toml:"shard_count" comment:"Fixed at the first start."`
 	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
+	PackDirectories      []string  `toml:"pack_directories" comment:"One mount point per pack disk, with a subdirectory for each node. If empty, packs stay in data_directory."`
 	CertificateDirectory string    `toml:"certificate_directory"`
 	SecretsKeyID         string    `toml:"secrets_key_id,omitempty" comment:"Identifies secrets.key in certificate_directory."`
 	AutomaticFailover    bool      `toml:"automatic_failover"`
 	SegmentSize          int       `toml:"segment_size,omitempty"`       // In bytes; zero selects the log's default.
 	IndexMemoryBytes     int       `toml:"index_memory_bytes,omitempty"` // Zero selects the row store's default.
+	ScrubDays            int       `toml:"scrub_days,omitempty"`         // Zero selects the default.
 	ReserveBytes         uint64    `toml:"reserve_bytes,omitempty"`      // Zero selects the log's default.
 
 	Root    Credentials `toml:"root" comment:"The first S3 user. Read at the first start only."`
@@ -72,6 +74,8 @@ type Node struct {
 	AdminAddress  string          `toml:"admin_address"`
 	// Listen is the HOST[:PORT] to listen on, if it differs from the addresses that others dial.
 	Listen string `toml:"listen,omitempty"`
+	// PackDirectories, unless it is empty, replaces File.PackDirectories.
+	PackDirectories []string `toml:"pack_directories,omitempty"`
 	// Added marks a node that was not a member at the first start of the deployment.
 	Added bool `toml:"added,omitempty"`
 	// Predecessor names the node whose addresses this one takes over.

@@ -24,14 +24,15 @@ const shardsPerNode = 2
 
 // CreateOptions describes a new deployment. Directory and Nodes are required.
 type CreateOptions struct {
-	Directory     string // Receives the file and the certificates.
-	Nodes         []Node
-	ShardCount    int // The default follows the node count of the larger cluster.
-	SegmentSize   int
-	DataDirectory string
-	Region        string
-	Domain        string
-	HTTPS         bool // Serve S3 with a certificate from the deployment's authority.
+	Directory       string // Receives the file and the certificates.
+	Nodes           []Node
+	ShardCount      int // The default follows the node count of the larger cluster.
+	SegmentSize     int
+	DataDirectory   string
+	PackDirectories []string
+	Region          string
+	Domain          string
+	HTTPS           bool // Serve S3 with a certificate from the deployment's authority.
 	// ManualFailover sets automatic_failover to false.
 	ManualFailover bool
 
@@ -54,6 +55,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.ShardCount = cmp.Or(options.ShardCount, chooseShardCount(options.Nodes))
 	file.SegmentSize = options.SegmentSize
 	file.DataDirectory = cmp.Or(options.DataDirectory, file.DataDirectory)
+	file.PackDirectories = options.PackDirectories
 	file.Root = Credentials{AccessKey: rand.Text()[:20], SecretKey: (rand.Text() + rand.Text())[:40]}
 	file.Console.Password = rand.Text()
 	file.S3.Region = cmp.Or(options.Region, file.S3.Region)

@@ -72,6 +72,9 @@ func (f *File) validateNodes() error {
 		case node.Listen != "" && !isHost(node.Listen) && !isHostPort(node.Listen):
 			return fmt.Errorf("listen of node %s is %q, expected host or host:port", node.Name, node.Listen)
 		}
+		if err := f.validateDisks(node); err != nil {
+			return err
+		}
 		names[node.Name] = true
 		if f.HasSuccessor(node.Name) {
 			continue

@@ -40,6 +40,7 @@ type Options struct {
 	// SegmentSize and MemoryBytes override the defaults of segmentlog.Options and rowstore.Options.
 	SegmentSize int
 	MemoryBytes int
+	MinCellSize int // Overrides the default of packstore.Options.
 }
 
 func (o *Options) getIdentity() identity {

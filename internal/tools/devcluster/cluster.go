@@ -34,6 +34,7 @@ type Options struct {
 	Directory  string
 	NodeCount  int  // Per cluster.
 	ShardCount int  // The default follows NodeCount.
+	DiskCount  int  // Pack disks per node. Zero keeps the packs in the data directory.
 	BasePort   int  // The port of the single endpoint; nodes use the next ones. Zero selects free ports.
 	HTTPS      bool // Serve S3 over HTTPS. GetAuthorityPath names the certificate to trust.
 	// SegmentSize sets segment_size. A small one makes checkpoints and compaction frequent.

@@ -60,12 +60,12 @@ func (c *Cluster) openDeployment() (listener net.Listener, err error) {
 	if c.file, c.basePort, err = loadDirectory(c.options.Directory); err != nil {
 		return nil, err
 	}
-	nodeCount := len(c.file.GetInitialNodes()) / 2
+	nodeCount, diskCount := len(c.file.GetInitialNodes())/2, max(1, len(c.file.PackDirectories))
 	if cmp.Or(c.options.NodeCount, nodeCount) != nodeCount || cmp.Or(c.options.BasePort, c.basePort) != c.basePort ||
-		cmp.Or(c.options.ShardCount, c.file.ShardCount) != c.file.ShardCount ||
+		cmp.Or(c.options.ShardCount, c.file.ShardCount) != c.file.ShardCount || cmp.Or(c.options.DiskCount, diskCount) != diskCount ||
 		c.options.HTTPS && c.file.GetS3Scheme() != "https" || c.options.ManualFailover && c.file.AutomaticFailover {
-		return nil, fmt.Errorf("%s holds a cluster with other settings (nodes %d, shards %d, base port %d, %s, automatic failover %t)",
-			c.options.Directory, nodeCount, c.file.ShardCount, c.basePort, c.file.GetS3Scheme(), c.file.AutomaticFailover)
+		return nil, fmt.Errorf("%s holds a cluster with other settings (nodes %d, shards %d, disks %d, base port %d, %s, automatic failover %t)",
+			c.options.Directory, nodeCount, c.file.ShardCount, diskCount, c.basePort, c.file.GetS3Scheme(), c.file.AutomaticFailover)
 	}
 	if c.file.SecretsKeyID == "" {
 		if err := c.file.CreateSecretsKey(); err != nil {
@@ -102,15 +102,20 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 			nodes = append(nodes, c.describeNode(topology.NewNodeID(cluster, index)))
 		}
 	}
+	mountPoints, err := c.createMountPoints()
+	if err != nil {
+		return err
+	}
 	c.file, err = config.Create(config.CreateOptions{
-		Directory:      c.options.Directory,
-		Nodes:          append(nodes, c.describeNode(topology.NewNodeID(topology.Witness, 0))),
-		ShardCount:     c.options.ShardCount,
-		SegmentSize:    c.options.SegmentSize,
-		DataDirectory:  dataDirectory,
-		Domain:         "localhost",
-		HTTPS:          c.options.HTTPS,
-		ManualFailover: c.options.ManualFailover,
+		Directory:       c.options.Directory,
+		Nodes:           append(nodes, c.describeNode(topology.NewNodeID(topology.Witness, 0))),
+		ShardCount:      c.options.ShardCount,
+		SegmentSize:     c.options.SegmentSize,
+		DataDirectory:   dataDirectory,
+		PackDirectories: mountPoints,
+		Domain:          "localhost",
+		HTTPS:           c.options.HTTPS,
+		ManualFailover:  c.options.ManualFailover,
 	})
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ type applyFunc func(ctx context.Context, c *Cluster, arguments []string) error
 // ListFaultCommands returns the faults that SendFault accepts.
 func ListFaultCommands() []FaultCommand {
 	site, node, sitePair := []string{"SITE"}, []string{"SITE", "INDEX"}, []string{"SITE", "SITE"}
+	disk := []string{"SITE", "INDEX", "DISK"}
 	return []FaultCommand{
 		{"cut-link", nil, "Cut a from b; both still reach the witness", withNoArgument((*Cluster).CutLink)},
 		{"heal-link", nil, "End every cut", withNoArgument((*Cluster).HealLink)},
@@ -46,12 +47,16 @@ func ListFaultCommands() []FaultCommand {
 		{"start-node", node, "Start a stopped node on its disk", applyStartNode},
 		{"pause-node", node, "Freeze a node with SIGSTOP", withNode((*Cluster).PauseNode)},
 		{"resume-node", node, "Continue a paused node", withNode((*Cluster).ResumeNode)},
-		{"wipe-node", node, "Kill a node and delete its disk", withNode((*Cluster).WipeNode)},
+		{"wipe-node", node, "Kill a node and delete its disks", withNode((*Cluster).WipeNode)},
 		{"copy-disk", node, "Kill a node and save a copy of its disk", withNode((*Cluster).CopyDisk)},
 		{"roll-back-disk", node, "Kill a node and restore the saved copy of its disk", withNode((*Cluster).RollBackDisk)},
 		{"corrupt-disk", node, "Kill a node and invert one random byte of its log", withNode(func(c *Cluster, id topology.NodeID) error {
 			return c.CorruptDisk(id, uint64(time.Now().UnixNano()))
 		})},
+		{"fail-disk", disk, "Destroy one pack disk of a running node", withDisk(func(c *Cluster, _ context.Context, id topology.NodeID, diskIndex int) error {
+			return c.FailDisk(id, diskIndex)
+		})},
+		{"replace-disk", disk, "Replace one pack disk of a running node with an empty one", withDisk((*Cluster).ReplaceDisk)},
 		{"set-clock-offset", []string{"SITE", "SECONDS"}, "Shift the wall clock of a site", applyClockOffset},
 	}
 }

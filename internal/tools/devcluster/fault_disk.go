@@ -13,9 +13,14 @@ import (
 
 // Each disk fault first kills the node, and leaves it stopped.
 
-// WipeNode deletes the data directory of node id.
+// WipeNode deletes the data directory and the pack disks of node id.
 func (c *Cluster) WipeNode(id topology.NodeID) error {
 	c.KillNode(id)
+	for _, directory := range c.ListPackDirectories(id) {
+		if err := os.RemoveAll(directory); err != nil {
+			return err
+		}
+	}
 	return os.RemoveAll(c.GetConfig().GetDataDirectory(id))
 }
 

@@ -23,7 +23,7 @@ type File struct {
 	CreatedAt            time.Time `toml:"created_at"`
 	ShardCount           int       `toml:"shard_count" comment:"Fixed at the first start."`
 	DataDirectory        string    `toml:"data_directory" comment:"Each node stores its data in a subdirectory with its name."`
-	PackDirectories      []string  `toml:"pack_directories" comment:"One mount point per pack disk, with a subdirectory for each node. If empty, packs stay in data_directory."`
+	PackDirectories      []string  `toml:"pack_directories,omitempty" comment:"One mount point per pack disk, with a subdirectory for each node. If empty, packs stay in data_directory."`
 	CertificateDirectory string    `toml:"certificate_directory"`
 	SecretsKeyID         string    `toml:"secrets_key_id,omitempty" comment:"Identifies secrets.key in certificate_directory."`
 	AutomaticFailover    bool      `toml:"automatic_failover"`

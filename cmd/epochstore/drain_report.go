@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -10,20 +12,22 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// listedSupersededKeyCount bounds the keys in the text form; --json prints all that are kept.
+// listedSupersededKeyCount bounds the keys in the text form of the summary.
 const listedSupersededKeyCount = 50
 
 func newDrainReportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "drain-report [EPOCH]",
-		Short: "Show which changes of an epoch were applied and which were superseded",
-		Long:  "Show which changes of an epoch the other cluster applied, and which lost to later writes.\nEPOCH defaults to the one before the current epoch.",
-		Args:  cobra.MaximumNArgs(1),
+		Use:     "drain-report [EPOCH]",
+		Short:   "Show which changes of an epoch were applied and which were superseded",
+		Long:    "Show which changes of an epoch the other cluster applied, and which lost to later writes.\nEPOCH defaults to the one before the current epoch.",
+		Example: "  epochstore drain-report 1 --list --prefix photos/alice/",
+		Args:    cobra.MaximumNArgs(1),
 	}
-	asJSON := command.Flags().Bool("json", false, "print JSON, with every superseded key that is kept")
+	asJSON := command.Flags().Bool("json", false, "print JSON; with --list, one object per line")
+	asList := command.Flags().Bool("list", false, "print every key that the drain applied or superseded, one per line")
+	prefix := command.Flags().String("prefix", "", "with --list, print only the keys under `BUCKET/PREFIX`")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) (err error) {
 		var epoch uint64
 		if len(arguments) == 1 {
@@ -31,7 +35,18 @@ func newDrainReportCommand() *cobra.Command {
 				return fmt.Errorf("EPOCH %q is not a positive integer", arguments[0])
 			}
 		}
-		report, err := client.GetDrainReport(command.Context(), object.Epoch(epoch))
+		query := admin.DrainQuery{Epoch: object.Epoch(epoch)}
+		query.Bucket, query.Prefix, _ = strings.Cut(*prefix, "/")
+		maxKeyCount := listedSupersededKeyCount
+		switch {
+		case *prefix != "" && (!*asList || query.Bucket == ""):
+			return errors.New("--prefix needs --list and the form BUCKET/PREFIX")
+		case *asList:
+			return printDrainedKeys(command, client, query, *asJSON)
+		case *asJSON:
+			maxKeyCount = math.MaxInt
+		}
+		report, err := client.GetDrainReport(command.Context(), query.Epoch, maxKeyCount)
 		if err != nil {
 			return err
 		}
@@ -53,14 +68,11 @@ func formatDrainReport(report *admin.DrainReport) string {
 	if len(keys) > 0 {
 		text.WriteString("\nSUPERSEDED PARTS\tOBJECT\n")
 	}
-	for _, key := range keys[:min(len(keys), listedSupersededKeyCount)] {
+	for _, key := range keys {
 		fmt.Fprintf(&text, "%s\t%s\n", strings.Join(key.Registers, ","), quoteIfNeeded(key.Bucket+"/"+key.Key))
 	}
-	if len(keys) > listedSupersededKeyCount {
-		fmt.Fprintf(&text, "and %s more; --json lists them.\n", humanize.Comma(int64(len(keys)-listedSupersededKeyCount)))
-	}
 	if report.AreKeysIncomplete {
-		fmt.Fprintf(&text, "The list is incomplete: each shard keeps its first %d keys.\n", shard.MaxSupersededKeys)
+		text.WriteString("This is not every superseded key. --list prints all until their retention period ends.\n")
 	}
 	return text.String()
 }

@@ -48,6 +48,9 @@ func formatInspection(inspection *admin.Inspection) string {
 		}
 		values := [object.RegisterCount]string{content, formatPairs(record.Headers), formatPairs(record.Tags), strings.Join(record.Grants, " ")}
 		for index, name := range object.RegisterNames {
+			if slices.Contains(record.Bound, name) {
+				values[index] = strings.TrimSpace(values[index] + " (bound to this content)")
+			}
 			fmt.Fprintf(&text, "  %s\t%s\t%s\n", name, record.Versions[name], values[index])
 		}
 	}

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
 	root.AddCommand(newNodeCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand())
-	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand())
+	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// countersByEpoch holds the sums of a cluster's shard countersByEpoch, by epoch.
+// countersByEpoch holds the sums of a cluster's shard counters, by epoch.
 type countersByEpoch map[object.Epoch]shard.EpochCounters
 
 func sumCounters(shards map[topology.ShardID]shardState) countersByEpoch {

@@ -57,6 +57,9 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) v
 		if p[1].Versions[index].After(p[0].Versions[index]) {
 			newer = 1
 		}
+		if p[newer].Bound.Has(1<<index) && p[1-newer].Versions[0].After(p[newer].Versions[0]) {
+			newer = 1 - newer // The newer content cancels the bound edit.
+		}
 		higher := p[newer].Versions[index]
 		issuer := bounds[topology.GetOwner(higher.Epoch)]
 		switch {

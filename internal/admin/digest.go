@@ -51,6 +51,7 @@ type listRequest struct {
 type recordSummary struct {
 	Key       object.Key
 	IsVisible bool
+	Bound     object.Registers // Those that hold a bound edit.
 	Versions  [object.RegisterCount]object.Version
 	Hashes    [object.RegisterCount]uint64 // Of each register's version and value.
 }
@@ -118,10 +119,10 @@ func listRange(ctx context.Context, source recordScanner, request listRequest) (
 type recordHasher struct{ buffer []byte }
 
 func (h *recordHasher) summarizeRecord(key object.Key, record *object.Record) recordSummary {
-	return recordSummary{Key: key, IsVisible: record.IsVisible(), Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record)}
+	return recordSummary{Key: key, IsVisible: record.IsVisible(), Bound: record.GetBoundRegisters(), Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record)}
 }
 
-// hashRegisters hashes each register together with the key and the register's index.
+// hashRegisters hashes each register, as a read shows it, together with the key and the register's index.
 func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (hashes [object.RegisterCount]uint64) {
 	h.buffer = binary.BigEndian.AppendUint64(h.buffer[:0], uint64(key.Bucket))
 	h.buffer = append(h.buffer, key.Name...)

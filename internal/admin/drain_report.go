@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+var errKeyLimit = errors.New("the report has its maximum number of keys")
 
 // DrainReport says what became of the changes of one epoch in the other
 // cluster. It counts backlog entries: changes to one object that were unshipped
@@ -24,9 +27,8 @@ type DrainReport struct {
 	SupersededObjects int64            `json:"superseded_objects"`
 	Applied           map[string]int64 `json:"applied"` // By register name.
 	Superseded        map[string]int64 `json:"superseded"`
-	// SupersededKeys holds the first shard.MaxSupersededKeys of each shard.
-	SupersededKeys    []SupersededKey `json:"superseded_keys"`
-	AreKeysIncomplete bool            `json:"are_keys_incomplete"`
+	SupersededKeys    []SupersededKey  `json:"superseded_keys"`
+	AreKeysIncomplete bool             `json:"are_keys_incomplete"`
 }
 
 // SupersededKey names an object whose changes lost to later writes.
@@ -36,26 +38,33 @@ type SupersededKey struct {
 	Registers []string `json:"registers"`
 }
 
-// GetDrainReport returns the report of epoch. Epoch 0 selects the one before
-// the current epoch, if there is one. Every shard of the epoch's owner must answer.
-func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*DrainReport, error) {
+// findEpoch takes a snapshot in which every shard of the epoch's owner has answered.
+// Epoch 0 selects the one before the current epoch, if there is one.
+func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, *control.EpochRecord, error) {
 	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	records := taken.deployment.Epochs
 	epoch = cmp.Or(epoch, records[max(0, len(records)-2)].Epoch)
 	index := slices.IndexFunc(records, func(record control.EpochRecord) bool { return record.Epoch == epoch })
 	if index < 0 {
-		return nil, fmt.Errorf("epoch %d was never activated; the current epoch is %d", epoch, taken.deployment.Epoch)
+		return nil, nil, fmt.Errorf("epoch %d was never activated; the current epoch is %d", epoch, taken.deployment.Epoch)
 	}
 	owner := topology.GetOwner(epoch)
 	if records[index].State == control.EpochAbandoned {
-		return nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
+		return nil, nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
 	}
-	if err := taken.requireAllShards(owner); err != nil {
+	return taken, &records[index], taken.requireAllShards(owner)
+}
+
+// GetDrainReport returns the report of epoch, as findEpoch selects it, with at most maxKeyCount superseded keys.
+func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyCount int) (*DrainReport, error) {
+	taken, record, err := c.findEpoch(ctx, epoch)
+	if err != nil {
 		return nil, err
 	}
+	epoch, owner := record.Epoch, topology.GetOwner(record.Epoch)
 	for id, state := range taken.shards[owner] {
 		if kept := state.Status.Counters; len(kept) >= shard.MaxCountedEpochs && kept[0].Epoch > epoch {
 			return nil, fmt.Errorf("shard %d no longer keeps the counts of epoch %d", id, epoch)
@@ -64,7 +73,7 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*Drain
 
 	counters := sumCounters(taken.shards[owner])[epoch]
 	report := &DrainReport{
-		EpochRecord:       records[index],
+		EpochRecord:       *record,
 		Owner:             owner,
 		BacklogObjects:    counters.BacklogObjects,
 		SettledObjects:    counters.SettledObjects,
@@ -77,26 +86,20 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch) (*Drain
 	for index, name := range object.RegisterNames {
 		report.Applied[name], report.Superseded[name] = counters.Applied[index], counters.Superseded[index]
 	}
-	registersByKey, entryCount := map[object.Key]object.Registers{}, int64(0)
-	for id := range taken.shards[owner] {
-		entries, err := callShard[[]shard.SupersededKey](ctx, c, shardAddress{owner, id}, methodListSupersededKeys, epoch)
-		if err != nil {
-			return nil, err
+	summary, err := c.ListDrainedKeys(ctx, DrainQuery{Epoch: epoch, OnlySuperseded: true}, func(key DrainedKey) error {
+		if len(report.SupersededKeys) == maxKeyCount {
+			return errKeyLimit
 		}
-		for _, entry := range entries {
-			registersByKey[entry.Key] |= entry.Registers
-			entryCount++
-		}
-	}
-	for key, registers := range registersByKey {
-		report.SupersededKeys = append(report.SupersededKeys, SupersededKey{
-			Bucket: taken.deployment.getBucketName(key.Bucket), Key: key.Name, Registers: listRegisterNames(registers),
-		})
+		report.SupersededKeys = append(report.SupersededKeys, SupersededKey{Bucket: key.Bucket, Key: key.Key, Registers: key.Superseded})
+		return nil
+	})
+	if err != nil && !errors.Is(err, errKeyLimit) {
+		return nil, err
 	}
 	slices.SortFunc(report.SupersededKeys, func(x, y SupersededKey) int {
 		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
 	})
-	report.AreKeysIncomplete = entryCount < report.SupersededObjects
+	report.AreKeysIncomplete = err != nil || summary.HasExpired
 	return report, nil
 }
 

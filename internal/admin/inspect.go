@@ -33,7 +33,9 @@ type InspectedRecord struct {
 	State RecordState `json:"state"`
 	Error string      `json:"error,omitempty"`
 	// Versions maps each of object.RegisterNames to "epoch.sequence".
-	Versions     map[string]string `json:"versions,omitempty"`
+	Versions map[string]string `json:"versions,omitempty"`
+	// Bound names the registers whose edit applies only to this content.
+	Bound        []string          `json:"bound,omitempty"`
 	Size         int64             `json:"size"`
 	ETag         string            `json:"etag,omitempty"`
 	Owner        object.UserID     `json:"owner,omitempty"`
@@ -80,6 +82,7 @@ func describeRecord(record *object.Record) *InspectedRecord {
 	}
 	described := &InspectedRecord{
 		State:    RecordDeleted,
+		Bound:    listRegisterNames(record.GetBoundRegisters()),
 		Versions: map[string]string{},
 		Headers:  convertPairs(record.Headers.Values),
 		Tags:     convertPairs(record.Tags.Values),
@@ -97,7 +100,7 @@ func describeRecord(record *object.Record) *InspectedRecord {
 	if record.IsVisible() {
 		content := &record.Content
 		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.Size, content.GetETag(), content.Owner
-		described.LastModified = time.UnixMilli(record.Headers.ModifiedAt).UTC()
+		described.LastModified = time.UnixMilli(record.GetLastModified()).UTC()
 	}
 	return described
 }

@@ -19,10 +19,12 @@ import (
 const (
 	methodGetReport transport.Method = 500 + iota
 	methodGetRecord
-	methodListSupersededKeys
+	methodReadDrainLog
 	methodDigestRange
 	methodListRange
 	methodRepairKey
+	methodListRetained
+	methodRestoreObject
 )
 
 var errNotLeader = transport.NewError(500, "node does not lead the shard")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
@@ -32,9 +33,10 @@ type ServerOptions struct {
 	// GetS3Statistics and Repair are nil on a witness.
 	GetS3Statistics func() s3.Statistics
 	// Repair ships the record of key to the other cluster.
-	Repair     func(ctx context.Context, id topology.ShardID, key object.Key) error
-	IsDiskFull func() bool
-	Now        func() time.Time
+	Repair        func(ctx context.Context, id topology.ShardID, key object.Key) error
+	RestoreObject func(context.Context, gateway.Restoration) (gateway.WriteResult, error) // Nil on a witness.
+	IsDiskFull    func() bool
+	Now           func() time.Time
 }
 
 // Server answers the requests of Clients. Its handlers read the row store and
@@ -51,9 +53,8 @@ func NewServer(options ServerOptions) *Server {
 	handleShard(s, methodGetRecord, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
 		return led.GetRecord(key)
 	})
-	handleShard(s, methodListSupersededKeys, func(_ context.Context, led ledShard, epoch object.Epoch) ([]shard.SupersededKey, error) {
-		return led.ListSupersededKeys(epoch)
-	})
+	s.handleDrainList()
+	transport.HandleJSON(options.Transport, methodRestoreObject, transport.AccessOperator, s.restoreObject)
 	handleShard(s, methodDigestRange, func(ctx context.Context, led ledShard, keys keyRange) (*rangeDigest, error) {
 		return digestRange(ctx, led, keys)
 	})

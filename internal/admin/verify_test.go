@@ -55,6 +55,10 @@ func TestClassifyDifference(t *testing.T) {
 			[2]*object.Record{newRecord(newVersion(1, 2)), withTags(newRecord(old), newVersion(2, 1), "b")},
 			verdict{DifferenceDiverged, object.AllRegisters, [2]bool{true, true}},
 		},
+		"bound edit awaits newer content": {
+			[2]*object.Record{newRecord(newVersion(1, 11)), new(object.BindEdit(*newRecord(old), *withTags(new(object.Record), newVersion(2, 1), "b")))},
+			verdict{kind: DifferenceUnshipped, registers: object.AllRegisters},
+		},
 		"one version with two values": {
 			[2]*object.Record{withTags(newRecord(old), old, "a"), withTags(newRecord(old), old, "b")},
 			verdict{kind: DifferenceConflicting, registers: object.TagsRegister},

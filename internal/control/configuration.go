@@ -120,7 +120,15 @@ type Settings struct {
 	MinDrainRate int `json:"min_drain_rate"`
 	// MaxFailoverLag is zero until an operator sets it. Read it with GetMaxFailoverLag.
 	MaxFailoverLag time.Duration `json:"max_failover_lag,omitempty"`
+	// Retention is zero until an operator sets it. Read it with GetRetention.
+	Retention time.Duration `json:"retention,omitempty"`
 }
+
+// DefaultRetention is the default of Settings.GetRetention.
+const DefaultRetention = 7 * 24 * time.Hour
+
+// GetRetention returns how long superseded changes and the list of drained keys are kept.
+func (s Settings) GetRetention() time.Duration { return cmp.Or(s.Retention, DefaultRetention) }
 
 // DefaultMaxFailoverLag is the default of Settings.GetMaxFailoverLag.
 const DefaultMaxFailoverLag = 15 * time.Minute

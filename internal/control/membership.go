@@ -199,6 +199,7 @@ type ChangeSettings struct {
 	AutomaticFailover *bool
 	RepairDelay       *time.Duration
 	MinDrainRate      *int
+	Retention         *time.Duration
 	MaxFailoverLag    *time.Duration
 }
 
@@ -217,6 +218,12 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 			return newInvalidError("minimum drain rate %d is below %d", *s.MinDrainRate, DefaultMinDrainRate)
 		}
 		c.Settings.MinDrainRate = *s.MinDrainRate
+	}
+	if s.Retention != nil {
+		if *s.Retention < time.Second {
+			return newInvalidError("retention %v is below %v", *s.Retention, time.Second)
+		}
+		c.Settings.Retention = *s.Retention
 	}
 	if s.MaxFailoverLag != nil {
 		if *s.MaxFailoverLag < minFailoverLagLimit {

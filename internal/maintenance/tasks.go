@@ -6,6 +6,7 @@ func (w *worker) listTasks() []Task {
 		{"drop unreferenced blobs", blobInterval, (&blobCollector{worker: w}).dropIdleBlobs},
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
+		{"expire superseded changes", retentionInterval, w.expireRetained},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
 		{"convert local uploads", uploadInterval, w.convertLocalUploads},
 		{"remove the parts of ended uploads", uploadInterval, w.removeObsoleteParts},

@@ -22,10 +22,11 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 		return err
 	}
 	for {
-		if found, err := w.Shard.HasCollectableTombstones(stable); err != nil || !found {
+		command := &shard.CollectTombstones{Stable: stable, Time: w.options.Now().UnixMilli()}
+		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
 		}
-		if err := w.Commit(ctx, &shard.CollectTombstones{Stable: stable}); err != nil {
+		if err := w.Commit(ctx, command); err != nil {
 			return err
 		}
 	}
@@ -35,7 +36,7 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 func (w *worker) sweepPrefixes(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	for from := (object.Key{}); ; {
-		var command shard.SweepPrefixes
+		command := shard.SweepPrefixes{Time: w.options.Now().UnixMilli()}
 		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
 			command.Steps, err = w.Shard.PlanSweep(from)
 			return err

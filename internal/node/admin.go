@@ -12,6 +12,7 @@ import (
 func (n *Node) serveAdmin() error {
 	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, IsDiskFull: n.log.IsFull, Now: n.options.Now}
 	if n.s3 != nil {
+		options.RestoreObject = n.gateway.RestoreObject
 		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics
 	}
 	server := admin.NewServer(options)

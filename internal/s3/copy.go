@@ -206,7 +206,7 @@ func parseCopySource(headers auth.Fields) (copySource, error) {
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)
 	}
-	return source, cmp.Or(validateKey(source.key), validateVersionID(versionID), verifyEmptyBody(selectContentMD5(headers)))
+	return source, cmp.Or(ValidateKey(source.key), validateVersionID(versionID), verifyEmptyBody(selectContentMD5(headers)))
 }
 
 func (r *request) parseCopyOptions() (options copyOptions, err error) {

@@ -111,5 +111,5 @@ func parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
 			}
 		}
 	}
-	return deletion, validateKey(deletion.Name)
+	return deletion, ValidateKey(deletion.Name)
 }

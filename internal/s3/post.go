@@ -31,7 +31,7 @@ func postObject(r *request) error {
 		return err
 	}
 	r.key = form.Get("key")
-	if err := validateKey(r.key); err != nil {
+	if err := ValidateKey(r.key); err != nil {
 		return err
 	}
 	permit, err := r.server.verifier.AuthenticateForm(form, r.bucketName)

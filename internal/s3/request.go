@@ -96,7 +96,7 @@ func (r *request) parseHead() error {
 	if r.bucketName == "" {
 		return s3error.New(s3error.InvalidBucketName, "The path has a key but no bucket name.")
 	}
-	return validateKey(r.key)
+	return ValidateKey(r.key)
 }
 
 // appendHeaders appends "\nname:value" for each header in block, which fasthttp
@@ -151,7 +151,8 @@ func findHostBucket(host string, domains []string) string {
 	return bucket
 }
 
-func validateKey(key string) error {
+// ValidateKey returns an error unless key can name an object.
+func ValidateKey(key string) error {
 	switch {
 	case key == "":
 		return s3error.New(s3error.InvalidArgument, "The key is empty.")

@@ -13,6 +13,10 @@ type EntryResult struct {
 	Applied, Superseded object.Registers
 }
 
+// ResultOverwritten means that the peer's later writes arrived first and replaced every change. Only
+// a retained copy still shows which registers had changed.
+var ResultOverwritten = EntryResult{Superseded: object.ContentRegister}
+
 func (r EntryResult) encode() byte { return byte(r.Applied | r.Superseded<<object.RegisterCount) }
 
 func decodeEntryResult(encoded byte) EntryResult {
@@ -45,9 +49,7 @@ func (e *DirtyEntry) ComputeResult(record *object.Record, outcome Outcome) Entry
 	}
 	changed := e.FindChanges(record)
 	if changed == 0 {
-		// The peer's later writes arrived here first and replaced every change.
-		// Only a retained copy still shows which registers had changed.
-		return EntryResult{Superseded: object.ContentRegister}
+		return ResultOverwritten
 	}
 	applied := changed &^ outcome.GetSuperseded()
 	if changed.Has(object.ContentRegister) {

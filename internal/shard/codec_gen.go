@@ -448,13 +448,14 @@ func (z *CoalescedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -466,14 +467,30 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	bts, err = z.Stable.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stable")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Stable.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -481,7 +498,7 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectTombstones) Msgsize() (s int) {
-	s = 1 + z.Stable.Msgsize()
+	s = 1 + z.Stable.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -3517,8 +3534,8 @@ func (z *Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SweepPrefixes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
@@ -3532,6 +3549,7 @@ func (z *SweepPrefixes) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -3577,6 +3595,14 @@ func (z *SweepPrefixes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3595,6 +3621,7 @@ func (z *SweepPrefixes) Msgsize() (s int) {
 	for za0001 := range z.Steps {
 		s += z.Steps[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -109,8 +109,9 @@ func (tx *transaction) deleteOldestLogRow(retention *epochRetention) error {
 
 // KeyFilter selects the keys of one bucket that start with a prefix. The zero KeyFilter selects all.
 type KeyFilter struct {
-	Bucket object.BucketID
-	Prefix string
+	Bucket         object.BucketID
+	Prefix         string
+	OnlySuperseded bool
 }
 
 // matchesKey accepts objects under the prefix, and prefix tombstones that cover any such object.
@@ -160,6 +161,8 @@ func (s *Shard) ReadDrainLog(epoch object.Epoch, filter KeyFilter, from uint64) 
 		}
 		page.Keys = append(page.Keys, row.Keys...)
 	}
-	page.Keys = slices.DeleteFunc(page.Keys, func(key DrainedKey) bool { return !filter.matchesKey(key.Key) })
+	page.Keys = slices.DeleteFunc(page.Keys, func(key DrainedKey) bool {
+		return !filter.matchesKey(key.Key) || filter.OnlySuperseded && key.Result.Superseded == 0
+	})
 	return page, nil
 }

@@ -129,7 +129,7 @@ func (e *testEndpoint) collectTombstones() {
 	for found := true; found; {
 		e.run(&CollectTombstones{Stable: e.getStable()})
 		var err error
-		found, err = e.HasCollectableTombstones(e.getStable())
+		found, err = e.HasCollectableTombstones(&CollectTombstones{Stable: e.getStable()})
 		requireNoError(e.t, err)
 	}
 }

@@ -17,37 +17,37 @@ var (
 	historyPrefixes = []string{"p", "p/", "p/q/", "p/q/1"}
 )
 
-// prefixHistory runs steps on a testLink, and checks the guarantees after each.
-type prefixHistory struct {
+// testPrefixHistory runs steps on a testLink, and checks the guarantees after each.
+type testPrefixHistory struct {
 	*testLink
 	epoch        object.Epoch
 	offers       []*testOffer
-	writes       []historyWrite
+	writes       []testHistoryWrite
 	plannedSweep map[*testEndpoint]*SweepPrefixes
 	highestReads map[*testEndpoint]map[string]*object.Record
 }
 
-type historyWrite struct {
+type testHistoryWrite struct {
 	version   object.Version
 	operation Operation
 	name      string
 	issuer    *testEndpoint
 }
 
-func (w historyWrite) affectsName(name string) bool {
+func (w testHistoryWrite) affectsName(name string) bool {
 	return name == w.name || w.operation == OperationDeletePrefix && strings.HasPrefix(name, w.name)
 }
 
-func newPrefixHistory(t testingT) *prefixHistory {
+func newPrefixHistory(t testingT) *testPrefixHistory {
 	link := newTestLink(t)
-	return &prefixHistory{
+	return &testPrefixHistory{
 		testLink: link, epoch: 1, plannedSweep: map[*testEndpoint]*SweepPrefixes{},
 		highestReads: map[*testEndpoint]map[string]*object.Record{link.a: {}, link.b: {}},
 	}
 }
 
 // runStep runs a step such as "a put p/k", or "deliver 0" for the first offer sent.
-func (h *prefixHistory) runStep(step string) {
+func (h *testPrefixHistory) runStep(step string) {
 	h.t.Helper()
 	words := append(strings.Fields(step), "")
 	switch index, _ := strconv.Atoi(words[1]); words[0] {
@@ -69,7 +69,7 @@ func (h *prefixHistory) runStep(step string) {
 	}
 }
 
-func (h *prefixHistory) runClusterStep(endpoint *testEndpoint, action, name string) {
+func (h *testPrefixHistory) runClusterStep(endpoint *testEndpoint, action, name string) {
 	switch action {
 	case "put":
 		h.runWrite(endpoint, OperationPut, name)
@@ -118,7 +118,7 @@ func truncateSteps(command *SweepPrefixes) *SweepPrefixes {
 	return command
 }
 
-func (h *prefixHistory) runWrite(endpoint *testEndpoint, operation Operation, name string) {
+func (h *testPrefixHistory) runWrite(endpoint *testEndpoint, operation Operation, name string) {
 	if !endpoint.HoldsEpoch() {
 		return
 	}
@@ -127,13 +127,13 @@ func (h *prefixHistory) runWrite(endpoint *testEndpoint, operation Operation, na
 		write.EditFlags = EditAllowsAbsentKey
 	}
 	if result := endpoint.write(write, []byte(name)); result.Status == StatusApplied {
-		h.writes = append(h.writes, historyWrite{result.Version, operation, name, endpoint})
+		h.writes = append(h.writes, testHistoryWrite{result.Version, operation, name, endpoint})
 	}
 }
 
 // checkReads compares the reads of every key with the earlier ones, with the writes
 // that the peer counts as shipped, and with a listing and a scan.
-func (h *prefixHistory) checkReads(endpoint *testEndpoint) {
+func (h *testPrefixHistory) checkReads(endpoint *testEndpoint) {
 	h.t.Helper()
 	var visible, scanned []object.Key
 	for _, name := range historyNames {
@@ -164,7 +164,7 @@ func (h *prefixHistory) checkReads(endpoint *testEndpoint) {
 	}
 }
 
-func (h *prefixHistory) checkProgress(endpoint *testEndpoint, name string, record *object.Record) {
+func (h *testPrefixHistory) checkProgress(endpoint *testEndpoint, name string, record *object.Record) {
 	h.t.Helper()
 	highest := h.highestReads[endpoint][name]
 	if highest == nil {
@@ -187,14 +187,14 @@ func (h *prefixHistory) checkProgress(endpoint *testEndpoint, name string, recor
 
 // checkConvergence requires both clusters to end with exactly the objects of a single store that ran
 // the writes in version order, and with no other record, even if every offer then arrives again.
-func (h *prefixHistory) checkConvergence() {
+func (h *testPrefixHistory) checkConvergence() {
 	h.t.Helper()
 	h.runStep("a log-epoch")
 	h.finishMaintenance()
 	for index := range h.offers {
 		h.runStep("deliver " + strconv.Itoa(index))
 	}
-	slices.SortFunc(h.writes, func(x, y historyWrite) int { return x.version.Compare(y.version) })
+	slices.SortFunc(h.writes, func(x, y testHistoryWrite) int { return x.version.Compare(y.version) })
 	for _, endpoint := range h.listEndpoints() {
 		var expectedKeys []object.Key
 		for _, name := range historyNames {
@@ -213,7 +213,7 @@ func (h *prefixHistory) checkConvergence() {
 	}
 }
 
-func (h *prefixHistory) replayWrites(name string) (record *object.Record) {
+func (h *testPrefixHistory) replayWrites(name string) (record *object.Record) {
 	for _, write := range h.writes {
 		switch {
 		case !write.affectsName(name):

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -76,16 +77,16 @@ func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []by
 	}
 }
 
-// ReadRetained is ReadObjectInto for the newest retained copy of key with a superseded change of epoch.
-func (s *Shard) ReadRetained(key object.Key, epoch object.Epoch, buffer []byte) (*object.Record, []byte, error) {
+// LocateRetained is LocateObject for the newest retained copy of key with a superseded change of epoch.
+func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte) (*object.Record, []byte, *pack.Address, error) {
 	rowKey, err := s.findRetainedKey(key, epoch)
 	if err != nil || rowKey == nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	for table, live := s.table.Load(), new(recordRow); ; {
 		// The body moves from the object's row to the retained one, so they are read in that order.
 		if err := live.loadStored(table, key); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		var content retainedContent
 		row, found, err := table.Get(rowKey)
@@ -94,13 +95,16 @@ func (s *Shard) ReadRetained(key object.Key, epoch object.Epoch, buffer []byte) 
 		}
 		retained, ownerKey := content.findCopy(epoch), rowKey
 		if err != nil || retained == nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		if !content.OwnsBody {
 			ownerKey, row.Body = live.rowKey, live.body
 		}
-		if body, err := table.ReadBody(ownerKey, row.Body, buffer); !errors.Is(err, rowstore.ErrBodyReplaced) {
-			return &retained.Record, body, err
+		if row.Body == (rowstore.Body{}) {
+			return &retained.Record, nil, nil, nil
+		}
+		if body, address, err := s.locateBody(ownerKey, row.Body, buffer); !errors.Is(err, rowstore.ErrBodyReplaced) {
+			return &retained.Record, body, address, err
 		}
 	}
 }

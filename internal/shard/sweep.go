@@ -34,6 +34,7 @@ func (tx *transaction) restartSweep(row *recordRow, version object.Version) {
 type SweepPrefixes struct {
 	Stable object.Version // As in CollectTombstones.
 	Steps  []SweepStep
+	Time   int64 // As in CollectTombstones.
 }
 
 // SweepStep advances the sweep of one prefix tombstone.
@@ -49,7 +50,7 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		for _, rowKey := range step.RowKeys {
-			if err := tx.sweepRow(rowKey); err != nil {
+			if err := tx.sweepRow(rowKey, s.Time); err != nil {
 				return nil, err
 			}
 		}
@@ -62,7 +63,7 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 
 // sweepRow stores what reads of a record already return. A tombstone that could be collected
 // is not stored: at or below the stable version it is not dirty, and the peer has the delete.
-func (tx *transaction) sweepRow(rowKey []byte) error {
+func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	if rowKey[0] == prefixRetained {
 		return tx.sweepRetained(rowKey)
 	}
@@ -70,7 +71,7 @@ func (tx *transaction) sweepRow(rowKey []byte) error {
 	switch {
 	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
 		return err
-	case row.Record.GetLatestVersion().After(tx.state.Stable):
+	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.IsDateAhead(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
 	return tx.removeRecord(row)

@@ -6,7 +6,8 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple tombstoneEntry CollectTombstones
+//msgp:tuple tombstoneEntry
+//msgp:vartuple CollectTombstones
 
 // MaxTombstonesPerCommand limits how long one collection delays a user's write.
 const MaxTombstonesPerCommand = 256
@@ -26,6 +27,9 @@ func (tx *transaction) scheduleCollection(key object.Key, version object.Version
 // the tombstones whose four registers are all at or below it. It has no result.
 type CollectTombstones struct {
 	Stable object.Version // At most the shipped version of either cluster.
+	// Time, unless zero, is the leader's wall clock in Unix milliseconds. A tombstone stays until that
+	// has passed its date, so that a new object of the key cannot get a date of the deleted one.
+	Time int64
 }
 
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
@@ -41,7 +45,14 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if entry.Version.After(state.Stable) {
 			break
 		}
-		if err := tx.collectTombstone(entry.Key); err != nil {
+		row := &tx.buffers.row
+		if err := row.loadStored(tx.batch, entry.Key); err != nil {
+			return nil, err
+		}
+		if c.mustWaitFor(&row.Record) {
+			break
+		}
+		if err := tx.collectTombstone(row); err != nil {
 			return nil, err
 		}
 		head++
@@ -50,11 +61,15 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-// collectTombstone removes the record of key if it is a tombstone at or below the stable version.
-func (tx *transaction) collectTombstone(key object.Key) error {
-	row := &tx.buffers.row
-	if err := row.loadStored(tx.batch, key); err != nil || !row.Record.Content.Deleted || row.Record.GetLatestVersion().After(tx.state.Stable) {
-		return err
+func (c *CollectTombstones) mustWaitFor(record *object.Record) bool {
+	return record.Content.Deleted && c.Time != 0 && record.IsDateAhead(c.Time)
+}
+
+// collectTombstone removes row if it is a tombstone at or below the stable version.
+func (tx *transaction) collectTombstone(row *recordRow) error {
+	key := row.key
+	if !row.Record.Content.Deleted || row.Record.GetLatestVersion().After(tx.state.Stable) {
+		return nil
 	}
 	if key.GetNamespace() == object.NamespacePrefixes {
 		if _, isUnswept, err := tx.batch.Get(makeSweepKey(key)); err != nil || isUnswept {
@@ -71,9 +86,8 @@ func (s *Shard) GetTombstoneCount() uint64 {
 	return tombstones.Tail - tombstones.Head
 }
 
-// HasCollectableTombstones reports whether CollectTombstones would make
-// progress with the given stable version.
-func (s *Shard) HasCollectableTombstones(stable object.Version) (bool, error) {
+// HasCollectableTombstones reports whether command would make progress.
+func (s *Shard) HasCollectableTombstones(command *CollectTombstones) (bool, error) {
 	state := s.published.Load()
 	if state.Tombstones.isEmpty() {
 		return false, nil
@@ -82,5 +96,10 @@ func (s *Shard) HasCollectableTombstones(stable object.Version) (bool, error) {
 	if errors.Is(err, errQueueEntryMissing) { // A collection is committed and not yet published.
 		return false, nil
 	}
-	return err == nil && !entries[0].Version.After(object.MaxVersion(stable, state.Stable)), err
+	if err != nil || entries[0].Version.After(object.MaxVersion(command.Stable, state.Stable)) {
+		return false, err
+	}
+	var row recordRow
+	err = row.loadStored(s.table.Load(), entries[0].Key)
+	return err == nil && !command.mustWaitFor(&row.Record), err
 }

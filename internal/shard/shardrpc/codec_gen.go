@@ -910,14 +910,15 @@ func (z *listRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
 		return
 	}
 	o = msgp.AppendInt64(o, z.MaxBodySize)
+	o = msgp.AppendUint32(o, uint32(z.RetainedEpoch))
 	return
 }
 
@@ -929,8 +930,8 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Key.UnmarshalMsg(bts)
@@ -943,13 +944,22 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MaxBodySize")
 		return
 	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainedEpoch")
+			return
+		}
+		z.RetainedEpoch = object.Epoch(zb0002)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *objectRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

@@ -46,6 +46,9 @@ func (s *Server) handleReadObject(request Request) error {
 	}
 	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
 	defer chunkBuffers.Put(buffer)
+	if input.RetainedEpoch != 0 {
+		return replyWithRetained(request, &input, buffer[:])
+	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
 		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
 	})

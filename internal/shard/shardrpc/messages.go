@@ -16,13 +16,15 @@ import (
 //msgp:replace topology.ShardID with:uint32
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace object.BucketID with:uint64
+//msgp:replace object.Epoch with:uint32
 //msgp:replace object.UserID with:string
 //msgp:tuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
 //msgp:tuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
 
 type objectRequest struct {
-	Key         object.Key
-	MaxBodySize int64 // A larger inline body is left out of the reply. Zero also leaves out the address of a packed one.
+	Key           object.Key
+	MaxBodySize   int64        // A larger inline body is left out of the reply. Zero also leaves out the address of a packed one.
+	RetainedEpoch object.Epoch // Unless zero, it selects a retained copy, with its whole body.
 }
 
 // ObjectReply is the result of Router.ReadObject.

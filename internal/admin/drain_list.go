@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// drainListConcurrency is the number of shards whose keys a client holds in memory.
+const drainListConcurrency = 4
+
+// DrainResult says whether all changes of a key took effect in the other cluster.
+type DrainResult string
+
+// The results of a drained key.
+const (
+	DrainApplied    DrainResult = "applied"
+	DrainSuperseded DrainResult = "superseded" // At least one register lost to a later write.
+)
+
+// DrainedKey says what became of one epoch's changes to an object.
+type DrainedKey struct {
+	Result     DrainResult `json:"result"`
+	Bucket     string      `json:"bucket"`
+	Key        string      `json:"key"`
+	IsPrefix   bool        `json:"is_prefix,omitempty"` // The change is a prefix delete.
+	Applied    []string    `json:"applied,omitempty"`   // Register names.
+	Superseded []string    `json:"superseded,omitempty"`
+	IsRetained bool        `json:"is_retained"` // RestoreObject can restore it.
+}
+
+// DrainQuery selects keys of one epoch's drain.
+type DrainQuery struct {
+	Epoch          object.Epoch // As in GetDrainReport.
+	Bucket, Prefix string       // An empty Bucket selects all.
+	OnlySuperseded bool
+}
+
+// pageRequest is the input of methodReadDrainLog and methodListRetained.
+type pageRequest[Position any] struct {
+	Epoch  object.Epoch
+	Filter shard.KeyFilter
+	From   Position
+}
+
+func (s *Server) handleDrainList() {
+	handleShard(s, methodReadDrainLog, func(_ context.Context, led ledShard, request pageRequest[uint64]) (shard.DrainLogPage, error) {
+		return led.ReadDrainLog(request.Epoch, request.Filter, request.From)
+	})
+	handleShard(s, methodListRetained, func(_ context.Context, led ledShard, request pageRequest[[]byte]) (shard.RetainedPage, error) {
+		return led.ListRetained(request.Epoch, request.Filter, request.From)
+	})
+}
+
+// DrainListSummary says why a list may lack keys.
+type DrainListSummary struct {
+	Epoch          object.Epoch
+	BacklogObjects int64 // Not yet shipped when the listing began.
+	HasExpired     bool  // The retention period has ended on some shard.
+}
+
+// ListDrainedKeys calls visit, one call at a time, once for every key that query selects.
+// Every shard of the epoch's owner must answer.
+func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit func(DrainedKey) error) (DrainListSummary, error) {
+	taken, record, err := c.findEpoch(ctx, query.Epoch)
+	if err != nil {
+		return DrainListSummary{}, err
+	}
+	owner, filter := topology.GetOwner(record.Epoch), shard.KeyFilter{Prefix: query.Prefix, OnlySuperseded: query.OnlySuperseded}
+	if filter.Bucket = taken.deployment.Buckets[query.Bucket]; filter.Bucket == 0 && query.Bucket != "" {
+		return DrainListSummary{}, fmt.Errorf("bucket %q does not exist", query.Bucket)
+	}
+	summary := DrainListSummary{Epoch: record.Epoch, BacklogObjects: sumCounters(taken.shards[owner])[record.Epoch].BacklogObjects}
+	bucketNames := map[object.BucketID]string{}
+	for name, id := range taken.deployment.Buckets {
+		bucketNames[id] = name
+	}
+
+	var mutex sync.Mutex
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(drainListConcurrency)
+	for id := range taken.shards[owner] {
+		readers.Go(func() error {
+			results, hasExpired, err := c.readDrainResults(ctx, shardAddress{owner, id}, record.Epoch, filter)
+			if err != nil {
+				return err
+			}
+			keys := slices.SortedFunc(maps.Keys(results), func(x, y object.Key) int { return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Name, y.Name)) })
+			mutex.Lock()
+			defer mutex.Unlock()
+			summary.HasExpired = summary.HasExpired || hasExpired
+			for _, key := range keys {
+				bucket := key.GetObjectKey().Bucket
+				if bucketNames[bucket] == "" {
+					bucketNames[bucket] = taken.deployment.getBucketName(bucket)
+				}
+				if err := visit(results[key].describeKey(bucketNames[bucket], key)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err = readers.Wait()
+	return summary, err
+}
+
+// keyResult combines the dirty entries and the retained copies of one key.
+type keyResult struct {
+	shard.EntryResult
+	since      object.Version // Of the oldest entry.
+	isRetained bool
+}
+
+func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
+	described := DrainedKey{
+		Result: DrainApplied, Bucket: bucket, Key: key.Name, IsPrefix: !key.IsObject(), IsRetained: r.isRetained,
+		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded),
+	}
+	if r.Superseded != 0 {
+		described.Result = DrainSuperseded
+	}
+	return described
+}
+
+func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epoch object.Epoch, filter shard.KeyFilter) (results map[object.Key]keyResult, hasExpired bool, err error) {
+	results = map[object.Key]keyResult{}
+	for from, hasMore := uint64(0), true; hasMore; {
+		page, err := callShard[shard.DrainLogPage](ctx, c, address, methodReadDrainLog, pageRequest[uint64]{epoch, filter, from})
+		if err != nil {
+			return nil, false, err
+		}
+		for _, entry := range page.Keys {
+			result, found := results[entry.Key]
+			if !found || result.since.After(entry.Since) {
+				result.since = entry.Since
+			}
+			result.Applied |= entry.Result.Applied
+			result.Superseded |= entry.Result.Superseded
+			results[entry.Key] = result
+		}
+		from, hasMore, hasExpired = page.Next, page.Next != 0, hasExpired || page.HasExpired
+	}
+	for from, hasMore := []byte(nil), true; hasMore; {
+		page, err := callShard[shard.RetainedPage](ctx, c, address, methodListRetained, pageRequest[[]byte]{epoch, filter, from})
+		if err != nil {
+			return nil, false, err
+		}
+		for _, retained := range page.Keys {
+			results[retained.Key] = results[retained.Key].addRetained(retained)
+		}
+		from, hasMore = page.Next, page.Next != nil
+	}
+	return results, hasExpired, nil
+}
+
+// addRetained adds the changes that the peer's writes replaced before they could be offered.
+func (r keyResult) addRetained(retained shard.RetainedKey) keyResult {
+	var superseded object.Registers
+	for index, version := range retained.Versions {
+		if retained.Superseded.Has(1<<index) && !r.since.After(version) {
+			superseded |= 1 << index
+		}
+	}
+	if r.EntryResult == shard.ResultOverwritten && superseded != 0 {
+		r.Superseded = 0
+	}
+	r.Superseded, r.isRetained = r.Superseded|superseded, true
+	return r
+}

@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func (s *Server) restoreObject(ctx context.Context, _ topology.NodeID, request gateway.Restoration) (gateway.WriteResult, error) {
+	if s.options.RestoreObject == nil {
+		return gateway.WriteResult{}, errors.New("a witness stores no objects")
+	}
+	return s.options.RestoreObject(ctx, request)
+}
+
+// RestoreObject has a node of the primary write a retained copy as a new object.
+func (c *Client) RestoreObject(ctx context.Context, request gateway.Restoration) (gateway.WriteResult, error) {
+	taken, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return gateway.WriteResult{}, err
+	}
+	primary := topology.GetOwner(taken.deployment.Epoch)
+	for _, state := range taken.shards[primary] { // Any leader is a reachable node.
+		return transport.CallJSON[gateway.WriteResult](ctx, c.transport, state.leader, transport.LaneRequest, methodRestoreObject, request)
+	}
+	return gateway.WriteResult{}, fmt.Errorf("no node of the primary, cluster %s, is reachable", primary)
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Restoration names a retained copy and the object that it becomes.
+type Restoration struct {
+	Bucket, Key string
+	Epoch       object.Epoch // Of the superseded change.
+	NewKey      string
+	Overwrite   bool // NewKey may exist.
+}
+
+// RestoreObject writes a retained copy as a new object with the same body, owner, headers and
+// tags. The object is private, because its grants may have been revoked since.
+func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (WriteResult, error) {
+	bucket, err := g.ResolveBucket(ctx, request.Bucket)
+	if err != nil {
+		return WriteResult{}, fmt.Errorf("bucket %q: %w", request.Bucket, err)
+	}
+	retained, err := g.readRetained(ctx, bucket.makeKey(request.Key), request.Epoch)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	record := &retained.Record
+	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values}
+	var result WriteResult
+	if condition := (Condition{IfAbsent: !request.Overwrite}); record.Content.Upload != nil {
+		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)
+	} else {
+		err = retained.copyRange(ctx, 0, record.Content.Size, record.Content.Checksum, func(body Body) (err error) {
+			result, err = g.PutObject(ctx, bucket, request.NewKey, body, metadata, condition)
+			return err
+		})
+	}
+	if errors.Is(err, ErrPreconditionFailed) {
+		err = fmt.Errorf("key %q exists; choose another key or pass --overwrite", request.NewKey)
+	}
+	return result, err
+}
+
+// readRetained reads a retained copy from the cluster that owns epoch.
+func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object.Epoch) (*Object, error) {
+	address := g.findAddress(topology.GetOwner(epoch), key)
+	var record *object.Record
+	body, err := pack.FetchBody(ctx, g.packs, nil, func() ([]byte, *pack.Address, error) {
+		reply, err := g.router.ReadRetained(ctx, address, key, epoch)
+		record = reply.Record
+		return reply.Body, reply.Packed, err
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read the retained copy from %s: %w", address, err)
+	case record == nil:
+		return nil, fmt.Errorf("cluster %s retains no copy of key %q from epoch %d; \"drain-report %[3]d --list\" shows the retained keys", address.Cluster, key.Name, epoch)
+	case record.Content.IsInline() && object.ComputeCRC(body) != record.Content.InlineCRC:
+		return nil, fmt.Errorf("the retained body from %s does not match its CRC", address)
+	}
+	return &Object{Record: *record, gateway: g, address: address, inline: body}, nil
+}
+
+// restoreParts repeats a multipart upload, which keeps the ETag and allows any size.
+func (g *Gateway) restoreParts(ctx context.Context, bucket Bucket, name string, retained *Object, metadata Metadata, condition Condition) (result WriteResult, err error) {
+	content := &retained.Record.Content
+	id, err := g.CreateUpload(ctx, bucket, name, metadata, object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite})
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if err != nil {
+			_ = g.AbortUpload(ctx, bucket, name, id) // Otherwise it expires.
+		}
+	}()
+	completion := Completion{Condition: condition, ComputeChecksum: func(*Upload, []UploadedPart) (object.Checksum, error) { return content.Checksum, nil }}
+	var offset int64
+	for _, part := range content.Parts {
+		err := retained.copyRange(ctx, offset, part.Size, object.Checksum{Algorithm: content.Checksum.Algorithm, Digest: part.Checksum}, func(body Body) error {
+			uploaded, err := g.UploadPart(ctx, bucket, name, id, part.Number, body)
+			completion.Parts = append(completion.Parts, PartReference{Number: uploaded.Number, MD5: uploaded.MD5})
+			return err
+		})
+		if err != nil {
+			return result, err
+		}
+		offset += part.Size
+	}
+	return g.CompleteUpload(ctx, bucket, name, id, completion)
+}
+
+// copyRange passes a range of the body, whose checksum is known, to write.
+func (o *Object) copyRange(ctx context.Context, offset, length int64, checksum object.Checksum, write func(Body) error) error {
+	source, err := o.OpenRange(ctx, offset, length)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	digest := md5.New()
+	return write(Body{Size: length, Reader: &copyReader{Reader: io.TeeReader(source, digest), md5: digest, checksum: checksum}})
+}
+
+// copyReader is the BodyReader of bytes that their CRCs have verified.
+type copyReader struct {
+	io.Reader
+	md5      hash.Hash
+	checksum object.Checksum
+}
+
+// Finish implements BodyReader.
+func (r *copyReader) Finish() (Digests, error) {
+	return Digests{MD5: [md5.Size]byte(r.md5.Sum(nil)), Checksum: r.checksum}, nil
+}

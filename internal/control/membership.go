@@ -92,14 +92,14 @@ func (n ChangeNodes) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-// RetireNode removes a leaving node that has no replica left.
+// RetireNode removes a leaving node that has no replica and no fragment left.
 type RetireNode struct {
 	ID topology.NodeID
 }
 
 func (r RetireNode) apply(c *Configuration, _ time.Time) error {
-	if !slices.Contains(c.Leaving, r.ID) || len(c.ListAssignments(r.ID)) > 0 {
-		return fmt.Errorf("%w: node %s is not leaving or still has replicas", ErrConflict, r.ID)
+	if !slices.Contains(c.Leaving, r.ID) || !c.IsEvacuated(r.ID) {
+		return fmt.Errorf("%w: node %s is not leaving or still has replicas or fragments", ErrConflict, r.ID)
 	}
 	c.retire(r.ID)
 	return nil
@@ -108,6 +108,7 @@ func (r RetireNode) apply(c *Configuration, _ time.Time) error {
 func (c *Configuration) retire(id topology.NodeID) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
 	c.Leaving = subtractNodes(c.Leaving, []topology.NodeID{id})
+	c.Disks = slices.DeleteFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == id })
 	c.Retired = append(c.Retired, id)
 }
 

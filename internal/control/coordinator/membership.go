@@ -23,7 +23,7 @@ func planMembership(v *view) control.Command {
 		return command
 	}
 	for _, node := range c.Leaving {
-		if len(c.ListAssignments(node)) == 0 {
+		if c.IsEvacuated(node) {
 			return control.RetireNode{ID: node}
 		}
 	}

@@ -31,12 +31,18 @@ func (r *Record) AdvanceLastModified(previous *Record) {
 // MergeLastModified sets the date of r, which is Merge(local, remote). It is in a
 // later second than that of a replaced content, unless one epoch wrote both that
 // date and the content of r, in which case AdvanceLastModified has ordered them.
-func (r *Record) MergeLastModified(local, remote *Record) {
+//
+// While content of an epoch before currentEpoch drains, an earlier merge may have raised the date of
+// the replaced content. The other cluster cannot derive the result then, and mustShip is set.
+func (r *Record) MergeLastModified(local, remote *Record, currentEpoch Epoch) (mustShip bool) {
 	var latest int64
 	for _, source := range [...]*Record{local, remote} {
 		date := source.GetLastModified()
-		if date != 0 && source.Content.Version != r.Content.Version && source.Headers.Version.Epoch != r.Content.Version.Epoch {
-			date = getNextSecond(date)
+		if date != 0 && source.Content.Version != r.Content.Version {
+			wasRaised := source.MinModifiedAt != 0
+			if source.Headers.Version.Epoch != r.Content.Version.Epoch || wasRaised && r.Content.Version.Epoch < currentEpoch {
+				date, mustShip = getNextSecond(date), wasRaised
+			}
 		}
 		latest = max(latest, date)
 	}
@@ -50,6 +56,7 @@ func (r *Record) MergeLastModified(local, remote *Record) {
 		latest = max(latest, remote.MinModifiedAt)
 	}
 	r.setMinModifiedAt(latest)
+	return mustShip && latest > max(local.GetLastModified(), remote.GetLastModified())
 }
 
 func (r *Record) setMinModifiedAt(date int64) {

@@ -45,8 +45,9 @@ func (o Outcome) GetSuperseded() object.Registers { return object.Registers(o) &
 //
 //msgp:ignore OfferEffect
 type OfferEffect struct {
-	Outcome Outcome
-	Changed object.Registers // If empty, the offer needs no log write.
+	Outcome      Outcome
+	Changed      object.Registers // If empty, the offer needs no log write.
+	mustShipDate bool
 }
 
 // evaluateOffer loads row, and decides the effect of offer. It also returns the merged record.
@@ -65,7 +66,8 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 	}
 	if !m.IsLegacy && offer.Key.IsObject() {
 		// Even superseded content can raise the date, but only if the clocks are further apart than the writes.
-		if merged.MergeLastModified(local, &offer.Record); row.exists && merged.GetLastModified() > local.GetLastModified() {
+		effect.mustShipDate = merged.MergeLastModified(local, &offer.Record, source.state.Version.Epoch)
+		if row.exists && merged.GetLastModified() > local.GetLastModified() {
 			effect.Changed |= object.HeadersRegister
 		}
 	}
@@ -132,6 +134,11 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	}
 	if !m.IsLegacy {
 		if err := tx.retainOverwritten(row, &merged); err != nil {
+			return 0, err
+		}
+	}
+	if effect.mustShipDate { // Like an entry of MarkForCopy, this one stands for no version.
+		if err := tx.enqueueDirty(DirtyEntry{Key: offer.Key, OldestChange: ChangeStamp{Time: merged.GetLastModified()}}); err != nil {
 			return 0, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -48,12 +49,13 @@ func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write,
 		return WriteResult{}, err
 	}
 	defer g.admission.endRequest()
+	id := topology.FindShard(write.Key, g.shardCount)
 	if body == nil || len(body.inline) <= maxSmallBody {
-		return g.sendUntilFinal(ctx, bucket, write, body)
+		return g.sendUntilFinal(ctx, bucket, id, write, body)
 	}
 	var result WriteResult
 	err := g.sendLargeBody(ctx, body.size, func() (err error) {
-		result, err = g.sendUntilFinal(ctx, bucket, write, body)
+		result, err = g.sendUntilFinal(ctx, bucket, id, write, body)
 		return err
 	})
 	return result, err
@@ -74,9 +76,9 @@ func (g *Gateway) sendLargeBody(ctx context.Context, size int64, send func() err
 }
 
 // sendUntilFinal repeats write after each failure that a fresh configuration can remove.
-func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := g.sendWrite(ctx, bucket, write, body)
+		result, err := g.sendWrite(ctx, bucket, id, write, body)
 		switch {
 		case err == nil:
 			return result, nil
@@ -101,8 +103,8 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, write *shar
 	}
 }
 
-// sendWrite sends write under one lease and one request ID.
-func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+// sendWrite sends write to shard id under one lease and one request ID.
+func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
 	start := time.Now()
 	epoch, err := g.control.AcquireWrite(ctx)
 	if err != nil {
@@ -119,7 +121,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, write *shard.Wri
 	case current.Deleting:
 		return WriteResult{}, errBucketDeleting
 	}
-	address := g.findAddress(topology.GetOwner(epoch), write.Key)
+	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {

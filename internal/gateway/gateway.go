@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -65,6 +66,7 @@ type Gateway struct {
 	shardCount int
 	sequencers []sequencer // By shard.
 	admission  *admission
+	purges     *semaphore.Weighted
 
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
@@ -84,6 +86,7 @@ func New(options Options) *Gateway {
 		now:        options.Now,
 		shardCount: options.Control.GetConfiguration().ShardCount,
 		admission:  newAdmission(),
+		purges:     semaphore.NewWeighted(maxConcurrentPurges),
 		stages:     options.Stages,
 	}
 	g.sequencers = make([]sequencer, g.shardCount)

@@ -78,6 +78,7 @@ var operations = []operation{
 	{"HeadObject", "HEAD", onObject, "", checkedByHandler, headObject, readParameters},
 	{"DeleteObjectTagging", "DELETE", onObject, "tagging", checkedByHandler, deleteObjectTagging, versionParameters},
 	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", needsUserWithWrite, abortUpload, nil},
+	{"PurgePrefix", "DELETE", onObject, "purge", needsUserWithWrite, purgePrefix, nil},
 	{"DeleteObject", "DELETE", onObject, "", needsBucketWrite, deleteObject, versionParameters},
 	{"CreateMultipartUpload", "POST", onObject, "uploads", needsUserWithWrite, createUpload, nil},
 	{"CompleteMultipartUpload", "POST", onObject, "uploadId", needsUserWithWrite, completeUpload, nil},

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	maxKeyLength = 1024
+	// MaxKeyLength is the limit on the bytes of a key.
+	MaxKeyLength = 1024
 	// maxHeaderCount bounds the quadratic work of merging and verifying headers.
 	maxHeaderCount = 512
 )
@@ -156,8 +157,8 @@ func ValidateKey(key string) error {
 	switch {
 	case key == "":
 		return s3error.New(s3error.InvalidArgument, "The key is empty.")
-	case len(key) > maxKeyLength:
-		return s3error.New(s3error.KeyTooLong, "The key has %d bytes; the limit is %d.", len(key), maxKeyLength)
+	case len(key) > MaxKeyLength:
+		return s3error.New(s3error.KeyTooLong, "The key has %d bytes; the limit is %d.", len(key), MaxKeyLength)
 	case !utf8.ValidString(key):
 		return s3error.New(s3error.InvalidURI, "The key is not valid UTF-8.")
 	}

@@ -72,7 +72,7 @@ func TestUnsupportedRequestsNeverReachAnotherOperation(t *testing.T) {
 		{"PUT /photos/a?tagging=%ZZ", "", s3error.InvalidURI},
 		{"PUT /photos/a#?tagging", "", s3error.InvalidURI},
 		{"PUT /photos/%FF", "", s3error.InvalidURI},
-		{"PUT /photos/" + strings.Repeat("k", maxKeyLength+1), "", s3error.KeyTooLong},
+		{"PUT /photos/" + strings.Repeat("k", MaxKeyLength+1), "", s3error.KeyTooLong},
 		{"PUT /photos/a", "x-amz-server-side-encryption: AES256", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-object-lock-mode: COMPLIANCE", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-storage-class: GLACIER", s3error.NotImplemented},
@@ -101,7 +101,7 @@ func FuzzRouteRequest(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if (r.operation.resource == onObject) != (r.key != "") || len(r.key) > maxKeyLength || !utf8.ValidString(r.key) {
+		if (r.operation.resource == onObject) != (r.key != "") || len(r.key) > MaxKeyLength || !utf8.ValidString(r.key) {
 			t.Fatalf("%s has the key %q", r.operation.name, r.key)
 		}
 		if selected, _, err := parseRange(r.Headers.Get("range"), 10); err == nil && (selected.offset < 0 || selected.length < 1 || selected.offset+selected.length > 10) {

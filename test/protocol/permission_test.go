@@ -106,8 +106,6 @@ func (p permissionCase) isExpectedStatus(status int, cluster topology.Site, isAl
 		return status == 503 || status == 403 && !isAllowed
 	case isAllowed:
 		return status < 300 || status == 404 || status == 409
-	case isStandby && strings.Contains(p.target, "uploadId"): // Uploads exist only on the primary.
-		return status == 403 || status == 404
 	default:
 		return status == 403
 	}

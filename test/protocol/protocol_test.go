@@ -23,6 +23,8 @@ func TestProtocol(t *testing.T) {
 		{"SelfCopy", checkSelfCopy},
 		{"Tagging", checkTagging},
 		{"DeleteObjects", checkDeleteObjects},
+		{"Purge", checkPurge},
+		{"PurgePermissions", checkPurgePermissions},
 		{"UnusualKeys", checkUnusualKeys},
 		{"Listing", checkListing},
 		{"Multipart", checkMultipart},

@@ -101,7 +101,7 @@ func formatSubresourcesV2(query Fields) string {
 func isSubresourceV2(name string) bool {
 	switch name {
 	case "accelerate", "acl", "analytics", "cors", "delete", "inventory", "lifecycle", "location", "logging",
-		"metrics", "notification", "object-lock", "partNumber", "policy", "replication", "requestPayment", "restore",
+		"metrics", "notification", "object-lock", "partNumber", "policy", "purge", "replication", "requestPayment", "restore",
 		"select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website":
 		return true
 	}

@@ -190,7 +190,7 @@ func (n *Node) newStateMachine(id multiraft.GroupID) multiraft.StateMachine {
 	if id.IsControl() {
 		return n.control.NewStateMachine()
 	}
-	return shard.New(n.options.ID.GetSite())
+	return shard.New(n.options.ID.GetSite()).WithPackReader(packReader{n})
 }
 
 func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
@@ -239,6 +239,7 @@ func (n *Node) startDataPath() error {
 	n.stopLater(n.maintenance.Load().Close)
 
 	n.gateway = gateway.New(gateway.Options{
+		Packs:   n.packs,
 		Node:    n.options.ID,
 		Control: n.control,
 		Router:  router,

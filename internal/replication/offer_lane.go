@@ -113,7 +113,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 		credit = maxOffersInFlight
 	}
 	for reader := w.Shard.NewDirtyReader(from, to); from < to; {
-		batch, err := w.readBatch(reader)
+		batch, err := w.readBatch(ctx, reader)
 		if err != nil {
 			return err
 		}
@@ -138,9 +138,9 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 
 // readBatch reads the next objects of reader, which must have some. An object that
 // cannot be read is deferred, so that it blocks no other.
-func (w *worker) readBatch(reader *shard.DirtyReader) (*offerBatch, error) {
+func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*offerBatch, error) {
 	epoch := w.Shard.GetEpoch()
-	objects, err := reader.Read(batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
+	objects, err := reader.Read(ctx, batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
 		return record.Content.Size <= maxAttachedBodySize && entry.FindChanges(record).Has(object.ContentRegister)
 	})
 	if err != nil {

@@ -290,7 +290,7 @@ func BenchmarkReadBacklog(b *testing.B) {
 			from, _, tail := shard.GetDirtyRange()
 			for reader := shard.NewDirtyReader(from, tail); from < tail; {
 				batchStart := time.Now()
-				objects, err := reader.Read(batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })
+				objects, err := reader.Read(b.Context(), batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })
 				requireNoError(b, err)
 				latencies, objectCount, from = append(latencies, time.Since(batchStart)), objectCount+len(objects), from+uint64(len(objects))
 				waitForSchedule(start, objectCount)

@@ -4,6 +4,7 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -2026,19 +2027,11 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.RestoreMissing)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0001 := range z.Offers {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Offers[za0001].Key.MarshalMsg(o)
+		o, err = z.Offers[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001, "Key")
+			err = msgp.WrapError(err, "Offers", za0001)
 			return
 		}
-		o, err = z.Offers[za0001].Record.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001, "Record")
-			return
-		}
-		o = msgp.AppendBool(o, z.Offers[za0001].HasBody)
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
 	return
@@ -2105,29 +2098,9 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Offers = make([]Offer, zb0003)
 		}
 		for za0001 := range z.Offers {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Offers[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Offers", za0001)
-				return
-			}
-			if zb0004 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-				return
-			}
-			bts, err = z.Offers[za0001].Key.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offers", za0001, "Key")
-				return
-			}
-			bts, err = z.Offers[za0001].Record.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offers", za0001, "Record")
-				return
-			}
-			z.Offers[za0001].HasBody, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offers", za0001, "HasBody")
 				return
 			}
 		}
@@ -2158,7 +2131,7 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Merge) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Offers {
-		s += 1 + z.Offers[za0001].Key.Msgsize() + z.Offers[za0001].Record.Msgsize() + msgp.BoolSize
+		s += z.Offers[za0001].Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -2167,8 +2140,8 @@ func (z *Merge) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2180,6 +2153,15 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasBody)
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
 	return
 }
 
@@ -2191,24 +2173,57 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	z.HasBody, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasBody")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasBody, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasBody")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Packed = nil
+		} else {
+			if z.Packed == nil {
+				z.Packed = new(pack.Extent)
+			}
+			bts, err = z.Packed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2217,6 +2232,11 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Record.Msgsize() + msgp.BoolSize
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
+	}
 	return
 }
 
@@ -2656,6 +2676,181 @@ func (z *ReleasePacks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReleasePacks) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RelocateBodies) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Pack)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Relocations)))
+	for za0001 := range z.Relocations {
+		o, err = z.Relocations[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Relocations", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RelocateBodies) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pack, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Relocations")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Relocations) >= int(zb0002) {
+			z.Relocations = (z.Relocations)[:zb0002]
+		} else {
+			z.Relocations = make([]Relocation, zb0002)
+		}
+		for za0001 := range z.Relocations {
+			bts, err = z.Relocations[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relocations", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RelocateBodies) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Relocations {
+		s += z.Relocations[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Relocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBytes(o, z.RowKey)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendUint64(o, z.FromPack)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Relocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKey")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.RowKey == nil || uint32(cap(z.RowKey)) < zb0002 {
+			z.RowKey = make([]byte, zb0002)
+		} else {
+			z.RowKey = z.RowKey[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.RowKey, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FromPack, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FromPack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Relocation) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.RowKey) + z.Version.Msgsize() + msgp.Uint64Size + z.To.Msgsize()
 	return
 }
 

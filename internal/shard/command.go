@@ -52,6 +52,13 @@ const (
 	kindExpireRetention
 	kindApplyCollectedDeletes
 	kindFinishRestore
+	kindReservePacks
+	kindCommitPack
+	kindReplaceLayout
+	kindReleasePacks
+	kindForgetPacks
+	kindStagePackedChunks
+	kindRelocateBodies
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -72,6 +79,13 @@ func (*StartRetention) getKind() commandKind        { return kindStartRetention 
 func (*ExpireRetention) getKind() commandKind       { return kindExpireRetention }
 func (*ApplyCollectedDeletes) getKind() commandKind { return kindApplyCollectedDeletes }
 func (*FinishRestore) getKind() commandKind         { return kindFinishRestore }
+func (*ReservePacks) getKind() commandKind          { return kindReservePacks }
+func (*CommitPack) getKind() commandKind            { return kindCommitPack }
+func (*ReplaceLayout) getKind() commandKind         { return kindReplaceLayout }
+func (*ReleasePacks) getKind() commandKind          { return kindReleasePacks }
+func (*ForgetPacks) getKind() commandKind           { return kindForgetPacks }
+func (*StagePackedChunks) getKind() commandKind     { return kindStagePackedChunks }
+func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -92,6 +106,13 @@ var commandConstructors = [...]func() Command{
 	kindExpireRetention:       func() Command { return new(ExpireRetention) },
 	kindApplyCollectedDeletes: func() Command { return new(ApplyCollectedDeletes) },
 	kindFinishRestore:         func() Command { return new(FinishRestore) },
+	kindReservePacks:          func() Command { return new(ReservePacks) },
+	kindCommitPack:            func() Command { return new(CommitPack) },
+	kindReplaceLayout:         func() Command { return new(ReplaceLayout) },
+	kindReleasePacks:          func() Command { return new(ReleasePacks) },
+	kindForgetPacks:           func() Command { return new(ForgetPacks) },
+	kindStagePackedChunks:     func() Command { return new(StagePackedChunks) },
+	kindRelocateBodies:        func() Command { return new(RelocateBodies) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

@@ -59,8 +59,7 @@ func (s *Shard) NewDirtyReader(from, to uint64) *DirtyReader {
 
 // Read returns up to maxCount further objects, and stops once their bodies reach
 // maxBodyBytes. It returns at least one, unless the range has ended.
-func (r *DirtyReader) Read(maxCount, maxBodyBytes int, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
-	ctx := context.TODO()
+func (r *DirtyReader) Read(ctx context.Context, maxCount, maxBodyBytes int, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
 			return nil, err

@@ -51,7 +51,7 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 
 	reader := replica.NewDirtyReader(uint64(head), uint64(len(entries)+1))
 	for position := head; position <= len(entries); {
-		objects, err := reader.Read(100, 300, func(entry *DirtyEntry, _ *object.Record) bool { return entry.Position%4 > 0 })
+		objects, err := reader.Read(t.Context(), 100, 300, func(entry *DirtyEntry, _ *object.Record) bool { return entry.Position%4 > 0 })
 		if err != nil || len(objects) == 0 {
 			t.Fatalf("Read at position %d returned %d objects and error %v", position, len(objects), err)
 		}

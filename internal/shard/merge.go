@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple Offer
-//msgp:vartuple Merge
+//msgp:vartuple Merge Offer
 
 // Merge merges records from the other cluster, each in one atomic step. Merged
 // changes are not marked dirty. Its result is one Outcome per offer.
@@ -28,6 +28,8 @@ type Offer struct {
 	Key     object.Key
 	Record  object.Record
 	HasBody bool // The inline body follows the command, in the order of the offers.
+	// Packed, in place of HasBody, locates the inline body in a pack. It counts only while that pack is open.
+	Packed *pack.Extent
 }
 
 // Outcome is the answer to an offer: OutcomeNeedContent, or else the offer is
@@ -73,7 +75,7 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 	}
 
 	if content := &offer.Record.Content; effect.Changed.Has(object.ContentRegister) && !content.Deleted {
-		hasBytes := offer.HasBody || content.Size == 0
+		hasBytes := offer.HasBody || offer.Packed != nil || content.Size == 0
 		if !content.IsInline() {
 			hasBytes, err = areBlobsComplete(source.rows, content.Parts)
 		}
@@ -109,18 +111,29 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 	return outcomes, nil
 }
 
+// takeOfferedBody returns the inline body of offer, if it has one. It clears a Packed that does not count.
+func (m *Merge) takeOfferedBody(tx *transaction, offer *Offer) (body rowstore.Body, err error) {
+	if offer.HasBody {
+		return tx.takeBody(offer.Record.Content.Size, offer.Record.Content.InlineCRC)
+	}
+	if offer.Packed != nil && !m.IsLegacy { // A legacy offer has kept the field of the previous command.
+		body, err = tx.findPackedBody(*offer.Packed)
+	}
+	if body.IsEmpty() {
+		offer.Packed = nil
+	}
+	return body, err
+}
+
 func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	// The sender reads its epoch and its records at different times, so a record
 	// can be newer than Merge.Epoch. Versions issued here must exceed it.
 	tx.state.observe(offer.Record.GetLatestVersion().Epoch, 0)
 
 	content := &offer.Record.Content
-	var body rowstore.Body
-	if offer.HasBody {
-		var err error
-		if body, err = tx.takeBody(content.Size, content.InlineCRC); err != nil {
-			return 0, err
-		}
+	body, err := m.takeOfferedBody(tx, offer)
+	if err != nil {
+		return 0, err
 	}
 	row := &tx.buffers.row
 	effect, merged, err := m.evaluateOffer(tx.getView(), row, offer)
@@ -129,6 +142,9 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	}
 	if effect.Changed.Has(object.ContentRegister) {
 		if _, err := tx.referenceBlobs(content.Parts); err != nil {
+			return 0, err
+		}
+		if err := tx.referenceBody(body); err != nil {
 			return 0, err
 		}
 	}

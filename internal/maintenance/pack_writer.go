@@ -1,0 +1,25 @@
+package maintenance
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+)
+
+// NewPackWriter returns a writer of the shard's packs for this term. Its commands run in the scheduler
+// class of their context. incarnation is that of the shard in the node's configuration, which may lag.
+func (l *Leader) NewPackWriter(store packwriter.Store, incarnation uint32) *packwriter.Writer {
+	incarnation = max(incarnation, l.Group.GetStatus().GetIncarnation())
+	reserve := func(ctx context.Context, count uint8) (shard.PackResult, error) {
+		return l.CommitPackCommand(ctx, &shard.ReservePacks{Incarnation: incarnation, Count: count})
+	}
+	return packwriter.New(packwriter.Options{Shard: l.ID, Store: store, Commit: l.CommitPackCommand, Reserve: reserve})
+}
+
+// CommitPackCommand commits a command of the pack table. The result is zero for a command that has none.
+func (l *Leader) CommitPackCommand(ctx context.Context, command shard.Command) (shard.PackResult, error) {
+	result, err := l.Propose(ctx, shard.EncodeCommand(command))
+	packResult, _ := result.(shard.PackResult)
+	return packResult, err
+}

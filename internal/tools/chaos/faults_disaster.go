@@ -43,19 +43,43 @@ func (i *injection) forceFailoverFrom(primary topology.Site) {
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
-// rebuildStandby starts empty nodes on the standby's ports. It writes nothing
-// off, so every acknowledged write must survive.
-func (i *injection) rebuildStandby() {
+// waitForDrainedStandby returns the standby once the primary has all of its writes.
+func (i *injection) waitForDrainedStandby() topology.Site {
 	i.recordError(i.waitForStatus(i.ctx, func(status *admin.Status) error {
 		if status.Pending != nil || len(status.UndrainedEpochs) > 0 {
 			return errors.New("an epoch is pending or undrained")
 		}
 		return CheckReplicated(status)
 	}))
+	return i.findPrimary().GetPeer()
+}
+
+// restoreStandbyShards leaves each shard at most one replica, which lacks the end of the log. It writes nothing off.
+func (i *injection) restoreStandbyShards() {
+	standby := i.waitForDrainedStandby()
 	if i.err != nil {
 		return
 	}
-	standby := i.findPrimary().GetPeer()
+	nodes := i.shuffleNodes(standby)
+	i.kill(nodes[0])
+	i.sleep(pastLease) // The others report their marks.
+	i.kill(nodes[1:]...)
+	i.logEvent("wipe %v", nodes[1:])
+	for _, node := range nodes[1:] {
+		i.recordError(i.cluster.WipeNode(node))
+	}
+	i.start(nodes...)
+	i.runUntilSuccess("shard", "restore", standby.String(), "--all")
+	i.recordError(i.waitUntilReplicated(i.ctx))
+}
+
+// rebuildStandby starts empty nodes on the standby's ports. It writes nothing
+// off, so every acknowledged write must survive.
+func (i *injection) rebuildStandby() {
+	standby := i.waitForDrainedStandby()
+	if i.err != nil {
+		return
+	}
 	lost := i.listMembers(standby)
 	i.killSite(standby)
 	i.recordError(i.runCommand(i.ctx, "node", "create", "--succeed", strings.Join(formatNodes(lost), ",")))

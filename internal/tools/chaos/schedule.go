@@ -61,6 +61,7 @@ func ListFaults() []Fault {
 		{"pause-primary", "SIGSTOP the primary, fail over and resume it", nodeProcesses | epochCommands, (*injection).pausePrimary},
 		{"late-commit", "let the old primary commit writes after a failover", nodeProcesses | network | epochCommands, (*injection).commitLate},
 		{"skipped-epochs", "force a failover to a cluster that missed the latest epoch", allButClocks, (*injection).forceFailoverPastUnknownEpochs},
+		{"restore-shards", "wipe all but one node of the drained standby and restore its shards", allButClocks, (*injection).restoreStandbyShards},
 	}
 }
 

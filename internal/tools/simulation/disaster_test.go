@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -50,6 +52,72 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 			t.Errorf("the epochs are %+v although cluster b has not shipped", configuration.Epochs)
 		}
 		healLink()
+		i.sleepRandomly()
+		stopClients()
+		i.checkHistory(driver)
+	})
+}
+
+// destroyQuorums gives two or more nodes of site an empty disk or their disk from backups.
+func (i *injector) destroyQuorums(site topology.Site, backups map[*machine]*vfs.MemFS) {
+	machines := i.listMachines(site)
+	i.random.Shuffle(len(machines), func(x, y int) { machines[x], machines[y] = machines[y], machines[x] })
+	machines = machines[:2+i.random.IntN(len(machines)-1)]
+	for _, m := range machines {
+		m.stop(0)
+		if m.disk = backups[m]; i.random.IntN(2) == 0 {
+			m.disk = vfs.NewCrashableMem()
+		}
+		i.logEvent("destroy the disk of %s; it has a backup: %t", m.id, m.disk == backups[m])
+	}
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+// restoreShards repeats the operator's command until every shard of site serves. A node crashes meanwhile.
+func (i *injector) restoreShards(site topology.Site, writeOff bool) {
+	const maxAttemptCount = 4
+	for attempt := range maxAttemptCount {
+		restored, err := i.operator.RestoreShards(newRecoveryContext(i.t), site, nil, writeOff)
+		requireNoError(i.t, err)
+		if attempt == 0 {
+			i.sleepUpTo(2 * time.Second >> i.random.IntN(8))
+			i.restart(i.drawMachines(2))
+		}
+		_, err = i.operator.WaitUntilRestored(newRecoveryContext(i.t), site)
+		i.logEvent("the restore of shards %v returned %v", restored, err)
+		if err == nil {
+			return
+		}
+	}
+	i.t.Fatalf("cluster %s is not restored after %d attempts", site, maxAttemptCount)
+}
+
+// TestSeededShardRestore destroys no unshipped write, so the history must show no loss.
+func TestSeededShardRestore(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/3), func(t *testing.T, shape layout, random *rand.Rand) {
+		i := &injector{deployment: startDeployment(t, shape), shape: shape, random: random}
+		driver := i.newDriver(drawBodySize)
+		stopClients := startClients(driver, random)
+		defer func() { stopClients() }()
+		site, backups := topology.Clusters[random.IntN(2)], map[*machine]*vfs.MemFS{}
+		for _, m := range i.listMachines(site) {
+			i.sleepUpTo(2 * time.Second)
+			backups[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
+		}
+		time.Sleep(pastLease) // The nodes report later marks, and tombstones are collected.
+
+		isPrimary := site == topology.ClusterA
+		if isPrimary {
+			stopClients()
+			time.Sleep(pastLease)
+		}
+		i.destroyQuorums(site, backups)
+		if isPrimary {
+			stopClients = startClients(driver, random)
+		}
+		i.restoreShards(site, isPrimary)
 		i.sleepRandomly()
 		stopClients()
 		i.checkHistory(driver)

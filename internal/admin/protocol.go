@@ -23,6 +23,7 @@ const (
 	methodDigestRange
 	methodListRange
 	methodRepairKey
+	methodPurgePrefix
 	methodListRetained
 	methodRestoreObject
 )

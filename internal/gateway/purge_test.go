@@ -63,10 +63,8 @@ func TestPartIsCopiedToNewPrimary(t *testing.T) {
 			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
 			return getError(h.control.Refresh(h.ctx))
 		})))
-		requireValue(h.CompleteUpload(h.ctx, h.bucket, key.Name, id, Completion{
-			Parts:           []PartReference{{Number: 1, MD5: part.MD5}},
-			ComputeChecksum: func(*Upload, []UploadedPart) (object.Checksum, error) { return object.Checksum{}, nil },
-		}))
-		h.requireRange(key.Name, data, 0, len(data))
+		if stored := requireValue(h.ListParts(h.ctx, h.bucket, key.Name, id, 0, 1)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
+			t.Fatalf("the new primary has the parts %+v, expected %+v", stored, part)
+		}
 	})
 }

@@ -14,6 +14,7 @@ func (n *Node) serveAdmin() error {
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject
 		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics
+		admin.ServePurges(n.transport, n.gateway)
 	}
 	server := admin.NewServer(options)
 

@@ -50,8 +50,8 @@ func (c *Configuration) getLineage() string {
 
 // sharesCatalog reports whether the Catalog of c is also that of next.
 func (c *Configuration) sharesCatalog(next *Configuration) bool {
-	if len(next.Forks) == len(c.Forks)+1 {
-		return next.Forks[len(c.Forks)] == c.CatalogRevision && next.CatalogRevision == c.CatalogRevision+forcedRevisionGap
+	if forkCount := len(next.Forks) - len(c.Forks); forkCount > 0 {
+		return next.Forks[len(c.Forks)] == c.CatalogRevision && next.CatalogRevision == c.CatalogRevision+uint64(forkCount)*forcedRevisionGap
 	}
 	return c.CatalogRevision == next.CatalogRevision && c.getLineage() == next.getLineage()
 }

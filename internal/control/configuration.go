@@ -59,8 +59,8 @@ type Configuration struct {
 	// Disks lists the pack disks of the members, by node and directory.
 	Disks []Disk `json:"disks,omitempty"`
 
-	// Forks holds, for each forced failover, the last CatalogRevision that it kept.
-	// Each one replaces the control group; their number is the group's generation.
+	// Forks holds, for each earlier generation of the control group, the last
+	// CatalogRevision that the forced failover which replaced or skipped it kept.
 	Forks []uint64 `json:"forks,omitempty"`
 	// RecoveredBuckets lists the buckets taken over from replaced control groups.
 	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`

@@ -30,11 +30,16 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 	if err != nil {
 		return nil, err
 	}
-	next.Forks = append(next.Forks, c.CatalogRevision)
-	next.Revision += forcedRevisionGap
+	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster), Reason: ReasonForced, State: EpochPending}
+	// Cluster b takes the odd generations and a the even ones. If each is forced
+	// without the other's knowledge, one of the two groups then replaces the other.
+	for len(next.Forks) == len(c.Forks) || (len(next.Forks)%2 == 1) != (cluster == topology.ClusterB) {
+		next.Forks = append(next.Forks, c.CatalogRevision)
+		next.Revision += forcedRevisionGap
+		next.CatalogRevision += forcedRevisionGap
+		next.Pending.Epoch += forcedEpochGap
+	}
 	next.TopologyRevision = next.Revision
-	next.CatalogRevision += forcedRevisionGap
-	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster) + forcedEpochGap, Reason: ReasonForced, State: EpochPending}
 	next.SkipsEpochs = true
 	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
 	next.InitialVoters, next.DepartingVoters = next.Voters, nil

@@ -17,7 +17,7 @@ const minRepairDelay = 5 * time.Second
 // minFailoverLagLimit keeps the lag of healthy replication from blocking an automatic failover.
 const minFailoverLagLimit = time.Second
 
-// GetGeneration returns how often a forced failover has replaced the control group.
+// GetGeneration returns a number that rises whenever a forced failover replaces the control group.
 func (c *Configuration) GetGeneration() uint32 { return uint32(len(c.Forks)) }
 
 // GetControlGroup returns the Raft group that replicates this Configuration.

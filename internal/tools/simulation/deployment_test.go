@@ -48,6 +48,8 @@ type deployment struct {
 	admin    *admin.Client
 	operator *operator.Operator
 
+	operatorTransport *transport.Transport
+
 	// artifactDirectory is kept if go test has the -artifacts flag.
 	artifactDirectory string
 	logger            *slog.Logger // Receives the faults and every node's log.
@@ -131,6 +133,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		Logger: d.logger,
 	})
 	requireNoError(t, err)
+	d.operatorTransport = operatorTransport
 	d.admin, d.operator = admin.NewClient(operatorTransport, d.config.GetNodes()), operator.New(operatorTransport, d.config.GetNodes())
 	t.Cleanup(func() {
 		requireNoError(t, operatorTransport.Close())

@@ -5,10 +5,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -56,6 +61,41 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		stopClients()
 		i.checkHistory(driver)
 	})
+}
+
+func TestForcedFailoversOfBothClustersEndInOneControlGroup(t *testing.T) {
+	for _, first := range topology.Clusters {
+		t.Run("first="+first.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+				driver := d.newDriver(drawBodySize)
+				for key, site := range []topology.Site{first, first.GetPeer()} {
+					for _, m := range d.machines {
+						m.stop(0)
+					}
+					for _, m := range d.listMachines(site) {
+						m.start()
+					}
+					// An operator that remembered the first configuration would pass it on.
+					_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(t), site)
+					requireNoError(t, err)
+					if operation := driver.Execute(workload.Request{Kind: history.Put, Key: uint32(1 + key), Cluster: site}); !operation.IsAcknowledgedWrite() {
+						t.Fatalf("the forced primary failed a write: %v", &operation)
+					}
+				}
+				for _, m := range slices.Concat(d.listMachines(first), d.listMachines(topology.Witness)) {
+					m.start()
+				}
+				requireNoError(t, d.readFinalState(driver))
+				for key, site := range []topology.Site{first.GetPeer(), first} {
+					if operation := driver.Execute(workload.Request{Kind: history.Get, Key: uint32(1 + key), Cluster: site}); operation.Outcome != history.Succeeded {
+						t.Errorf("an acknowledged write is missing: %v", &operation)
+					}
+				}
+			})
+		})
+	}
 }
 
 // destroyQuorums gives two or more nodes of site an empty disk or their disk from backups.

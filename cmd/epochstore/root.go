@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
-	root.AddCommand(newNodeCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
+	root.AddCommand(newNodeCommand(), newDiskCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
 	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 
 	// Measurement and testing.

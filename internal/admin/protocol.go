@@ -50,6 +50,7 @@ type deployment struct {
 	Nodes      []topology.Node
 	Voters     []topology.NodeID
 	Leaving    []topology.NodeID
+	Disks      []control.Disk
 	Clusters   map[topology.Site]*control.Cluster
 	Buckets    map[string]object.BucketID
 }
@@ -72,6 +73,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Nodes:      configuration.Nodes,
 		Voters:     configuration.Voters,
 		Leaving:    configuration.Leaving,
+		Disks:      configuration.Disks,
 		Clusters:   configuration.Clusters,
 		Buckets:    buckets,
 	}
@@ -108,6 +110,7 @@ type nodeReport struct {
 type ShardReport struct {
 	ID                topology.ShardID
 	Status            shard.Status
+	Packs             ShardPacks
 	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
 }
 

@@ -7,11 +7,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,6 +37,8 @@ type ServerOptions struct {
 	// Repair ships the record of key to the other cluster.
 	Repair        func(ctx context.Context, id topology.ShardID, key object.Key) error
 	RestoreObject func(context.Context, gateway.Restoration) (gateway.WriteResult, error) // Nil on a witness.
+	Disks         *disk.Set                                                               // Nil on a witness.
+	Fragments     *fragments.Service                                                      // Nil on a witness.
 	IsDiskFull    func() bool
 	Now           func() time.Time
 }
@@ -155,6 +159,9 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 // GetUsage describes this node's replicas and resources.
 func (s *Server) GetUsage() NodeUsage {
 	usage := NodeUsage{IsDiskFull: s.options.IsDiskFull()}
+	if s.options.Disks != nil {
+		usage.Disks = s.options.Disks.ListStatuses()
+	}
 	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
 	for _, group := range s.options.Host.ListGroups() {
 		status := group.GetStatus()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -48,6 +49,8 @@ type ClusterStatus struct {
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
 	RestoringShards []topology.ShardID `json:"restoring_shards"`
 	control.Health
+
+	Packs *PackStatus `json:"packs"`
 
 	// Traffic needs an earlier GetStatus on the same Client.
 	Traffic *Traffic `json:"traffic"`
@@ -104,6 +107,8 @@ type NodeUsage struct {
 	IsDiskFull         bool    `json:"is_disk_full"`
 	CPUSeconds         float64 `json:"cpu_seconds"`
 	PeakMemoryBytes    uint64  `json:"peak_memory_bytes"`
+	// Disks lists the pack disks. For an unreachable node it has their IDs and directories.
+	Disks []disk.Status `json:"disks,omitempty"`
 }
 
 // GetStatus asks every node and combines the answers. It fails only if no node answers.
@@ -151,6 +156,7 @@ func buildStatus(recent []*snapshot) *Status {
 	}
 	for _, cluster := range topology.Clusters {
 		status.Clusters[cluster] = buildClusterStatus(taken, cluster)
+		status.Clusters[cluster].Packs = buildPackStatus(taken, cluster)
 		fillBacklog(status.Clusters[cluster], recent, cluster)
 		status.Clusters[cluster].Traffic = measureTraffic(recent[0], taken, cluster)
 	}
@@ -166,10 +172,11 @@ func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
 	}
 	received := taken.answers[node.ID]
 	if received.err != nil {
-		status.Error = received.err.Error()
+		status.Error, status.Disks = received.err.Error(), taken.deployment.completeDisks(node.ID, nil)
 		return status
 	}
 	status.IsReachable, status.LedShards, status.NodeUsage = true, len(received.report.Shards), received.report.Usage
+	status.Disks = taken.deployment.completeDisks(node.ID, status.Disks)
 	if node.ID.GetSite() != topology.Witness {
 		status.Role = received.report.Role
 	}

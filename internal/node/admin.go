@@ -10,7 +10,7 @@ import (
 
 // serveAdmin answers the operator's commands, and serves the console and the metrics on admin_address.
 func (n *Node) serveAdmin() error {
-	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, IsDiskFull: n.log.IsFull, Now: n.options.Now}
+	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, Disks: n.disks, Fragments: n.fragments, IsDiskFull: n.log.IsFull, Now: n.options.Now}
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject
 		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics
@@ -34,6 +34,9 @@ func (n *Node) serveAdmin() error {
 			Log:         n.log,
 			Store:       n.store,
 			Transport:   n.transport,
+			Packs:       n.packs,
+			Fragments:   n.fragments,
+			Disks:       n.disks,
 			Gateway:     n.gateway,
 			Replication: n.replication.Load(),
 			S3:          n.s3,

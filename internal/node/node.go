@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -49,6 +50,7 @@ type Node struct {
 	maintenance atomic.Pointer[maintenance.Service]
 	disks       *disk.Set
 	packs       *packstore.Store
+	fragments   *fragments.Service
 	gateway     *gateway.Gateway
 	s3          *s3.Server
 
@@ -207,6 +209,7 @@ func (n *Node) startDataPath() error {
 	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, IsDiskFull: n.log.IsFull})
 	n.stopLater(server.Close)
+	n.startFragmentMaintenance(router, server)
 
 	service := replication.Start(replication.Options{
 		Transport:        n.transport,

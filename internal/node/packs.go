@@ -2,6 +2,8 @@ package node
 
 import (
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
@@ -25,4 +27,19 @@ func (n *Node) startPackStore() error {
 		})
 	})
 	return nil
+}
+
+func (n *Node) startFragmentMaintenance(router *shardrpc.Router, server *shardrpc.Server) {
+	n.fragments = fragments.Start(fragments.Options{
+		Transport: n.transport,
+		Router:    router,
+		Server:    server,
+		Host:      n.host,
+		Control:   n.control,
+		Packs:     n.packs,
+		Disks:     n.disks,
+		Scheduler: n.scheduler,
+		Logger:    n.options.Logger,
+	})
+	n.stopLater(n.fragments.Close)
 }

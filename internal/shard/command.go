@@ -59,6 +59,7 @@ const (
 	kindForgetPacks
 	kindStagePackedChunks
 	kindRelocateBodies
+	kindMarkDamaged
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -83,6 +84,7 @@ func (*ReservePacks) getKind() commandKind          { return kindReservePacks }
 func (*CommitPack) getKind() commandKind            { return kindCommitPack }
 func (*ReplaceLayout) getKind() commandKind         { return kindReplaceLayout }
 func (*ReleasePacks) getKind() commandKind          { return kindReleasePacks }
+func (*MarkDamaged) getKind() commandKind           { return kindMarkDamaged }
 func (*ForgetPacks) getKind() commandKind           { return kindForgetPacks }
 func (*StagePackedChunks) getKind() commandKind     { return kindStagePackedChunks }
 func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies }
@@ -110,6 +112,7 @@ var commandConstructors = [...]func() Command{
 	kindCommitPack:            func() Command { return new(CommitPack) },
 	kindReplaceLayout:         func() Command { return new(ReplaceLayout) },
 	kindReleasePacks:          func() Command { return new(ReleasePacks) },
+	kindMarkDamaged:           func() Command { return new(MarkDamaged) },
 	kindForgetPacks:           func() Command { return new(ForgetPacks) },
 	kindStagePackedChunks:     func() Command { return new(StagePackedChunks) },
 	kindRelocateBodies:        func() Command { return new(RelocateBodies) },

@@ -94,15 +94,21 @@ func (tx *transaction) usePack(commit *CommitPack, attach func() error) error {
 	return tx.releasePack(commit.Layout.ID.Number)
 }
 
-// addLayout stores layout and indexes it by disk. Missing fragments are indexed under the zero DiskID.
+// addLayout stores layout and indexes it by disk. An incomplete pack is also indexed under the zero DiskID.
 func (tx *transaction) addLayout(layout *pack.Layout) {
 	tx.setValue(makePackKey(prefixPackLayout, layout.ID.Number), layout)
 	for _, fragment := range layout.Fragments {
 		tx.batch.Set(makeDiskPackKey(fragment.Disk, layout.ID.Number), nil, rowstore.Body{})
 	}
+	if !layout.IsComplete() {
+		tx.batch.Set(makeDiskPackKey(0, layout.ID.Number), nil, rowstore.Body{})
+	}
 }
 
 func (tx *transaction) removeLayout(layout *pack.Layout) {
+	if !layout.IsComplete() {
+		tx.batch.Delete(makeDiskPackKey(0, layout.ID.Number))
+	}
 	tx.batch.Delete(makePackKey(prefixPackLayout, layout.ID.Number))
 	for _, fragment := range layout.Fragments {
 		tx.batch.Delete(makeDiskPackKey(fragment.Disk, layout.ID.Number))
@@ -127,6 +133,7 @@ func (c *ReplaceLayout) apply(tx *transaction) (any, error) {
 	if err != nil || stored == nil || stored.Revision != c.PreviousRevision {
 		return refusal, err
 	}
+	copyDamage(&c.Layout, stored)
 	tx.removeLayout(stored)
 	tx.addLayout(&c.Layout)
 	return PackResult{}, nil

@@ -14,10 +14,13 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
@@ -34,6 +37,9 @@ type Sources struct {
 	GetCertificateExpiries func() map[string]time.Time
 
 	// The remaining components are nil on a witness.
+	Disks       *disk.Set
+	Packs       *packstore.Store
+	Fragments   *fragments.Service
 	Gateway     *gateway.Gateway
 	Replication *replication.Service
 	S3          *s3.Server
@@ -70,6 +76,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if c.sources.S3 != nil {
 		collectS3(out, c.sources.S3.GetStatistics())
+		collectDisks(out, c.sources.Disks.ListStatuses())
+		collectPackStore(out, c.sources.Packs.GetStatistics())
+		collectPackMaintenance(out, c.sources.Fragments.GetStatistics())
 		collectGateway(out, c.sources.Gateway.GetStatistics())
 		collectReplication(out, c.sources.Replication.GetStatistics())
 	}

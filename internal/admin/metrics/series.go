@@ -45,6 +45,7 @@ func collectShards(out output, server *admin.Server) {
 		out.addGauge("shard_backlog_bytes", "Content bytes of the backlog.", float64(status.BacklogBytes))
 		out.addGauge("shard_backlog_age_seconds", "Age of the oldest unshipped change.", report.BacklogAgeSeconds)
 		out.addGauge("shard_deferred_objects", "Backlog objects that wait for their content to be shipped.", float64(status.DeferredObjects))
+		collectShardPacks(out, report.Packs)
 		out.addGauge("shard_tombstones", "An upper bound on the uncollected tombstones.", float64(status.Tombstones))
 	}
 }

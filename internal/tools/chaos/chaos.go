@@ -142,6 +142,10 @@ func checkConvergence(ctx context.Context, target *deployment, clients *load, re
 	if err := clients.checkListings(ctx, report); err != nil {
 		return err
 	}
+	purgeReport, err := clients.purges.Check(ctx)
+	if report.Add(purgeReport); err != nil {
+		return fmt.Errorf("read the final state of the purged bucket: %w", err)
+	}
 	if err := clients.checkRacedBuckets(ctx, report); err != nil {
 		return err
 	}
@@ -157,5 +161,5 @@ func writeHistory(path string, clients *load) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(clients.driver.GetHistory().WriteText(file), clients.conditional.writeText(file), file.Close())
+	return errors.Join(clients.driver.GetHistory().WriteText(file), clients.conditional.writeText(file), clients.purges.WriteText(file), file.Close())
 }

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -41,6 +42,7 @@ type load struct {
 	seed         uint64
 	driver       *workload.Driver
 	clients      map[topology.Site][]*s3client.Client
+	purges       *workload.PurgeLoad
 	conditional  *conditionalLoad
 	racedBuckets []string // Those that acknowledged an upload; owned by raceBucketDeletions.
 }
@@ -69,11 +71,16 @@ func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
 		return nil, err
 	}
 	l.conditional = &conditionalLoad{clock: l.driver.GetHistory()}
-	return l, l.driver.CreateBucket(topology.ClusterA)
+	options.Bucket += "-purges"
+	if l.purges, err = workload.NewPurgeLoad(options); err != nil {
+		return nil, err
+	}
+	return l, errors.Join(l.driver.CreateBucket(topology.ClusterA), l.purges.CreateBucket(topology.ClusterA))
 }
 
 func (l *load) close() {
 	l.driver.CloseIdleConnections()
+	l.purges.CloseIdleConnections()
 	for _, clients := range l.clients {
 		for _, client := range clients {
 			client.CloseIdleConnections()
@@ -120,6 +127,7 @@ func (l *load) run(ctx context.Context) {
 			startClient(func(random *rand.Rand) bool { return l.conditional.updateKey(client, random) })
 		}
 	}
+	clients.Go(func() { l.purges.Run(ctx, l.seed) })
 	l.raceBucketDeletions(ctx, seeds)
 	clients.Wait()
 }

@@ -33,8 +33,7 @@ const (
 	recentKeyCount = 80
 )
 
-// newDriver returns a driver whose bucket exists.
-func (d *deployment) newDriver(getBodySize func(history.Value) int) *workload.Driver {
+func (d *deployment) makeWorkloadOptions(bucket string, getBodySize func(history.Value) int) workload.Options {
 	options := workload.Options{
 		Endpoints: map[topology.Site][]string{},
 		Client: s3client.Options{
@@ -42,17 +41,26 @@ func (d *deployment) newDriver(getBodySize func(history.Value) int) *workload.Dr
 			Timeout:     clientTimeout,
 			Dial:        d.dialS3,
 		},
-		Bucket:      "simulation",
+		Bucket:      bucket,
 		GetBodySize: getBodySize,
 	}
 	for _, site := range topology.Clusters {
 		options.Endpoints[site] = d.config.GetEndpoints(site)
 	}
-	driver, err := workload.NewDriver(options)
+	return options
+}
+
+// newDriver returns a driver whose bucket exists.
+func (d *deployment) newDriver(getBodySize func(history.Value) int) *workload.Driver {
+	driver, err := workload.NewDriver(d.makeWorkloadOptions("simulation", getBodySize))
 	requireNoError(d.t, err)
+	d.createBucket(driver)
+	return driver
+}
+
+func (d *deployment) createBucket(driver *workload.Driver) {
 	d.t.Cleanup(driver.CloseIdleConnections)
 	requireNoError(d.t, d.waitForStatus(func(status *admin.Status) error { return driver.CreateBucket(status.Primary) }))
-	return driver
 }
 
 func (d *deployment) dialS3(ctx context.Context, address string) (net.Conn, error) {

@@ -59,10 +59,13 @@ func runFaults(t *testing.T, shape layout, random *rand.Rand) {
 	d := startDeployment(t, shape)
 	driver := d.newDriver(drawBodySize)
 	stopClients := startClients(driver, random)
+	purges, stopPurges := d.startPurgeLoad(shape.diskSeed)
 	injectFaults(d, shape, random, faultDuration)
 	time.Sleep(2 * time.Second)
+	stopPurges()
 	stopClients()
 	report := d.checkHistory(driver)
+	report.Add(d.checkPurgeLoad(purges))
 	t.Logf("%d operations, %d acknowledged writes, %d of unknown outcome, in %v",
 		report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, driver.GetHistory().GetTime().Round(time.Second))
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -125,4 +126,10 @@ func (l *PurgeLoad) Check(ctx context.Context) (history.Report, error) {
 	}
 	report.Add(l.uploads.report)
 	return report, err
+}
+
+// WriteText writes the name of the bucket, and then one line per operation on a key.
+func (l *PurgeLoad) WriteText(output io.Writer) error {
+	_, err := fmt.Fprintf(output, "bucket %s:\n", l.options.Bucket)
+	return errors.Join(err, l.history.WriteText(output))
 }

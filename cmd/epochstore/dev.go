@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/config"
@@ -176,6 +177,7 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 			return runNode(command.Context(), node.Options{
 				Config:     file,
 				ID:         id,
+				FS:         &faultinject.Disk{FS: vfs.Default, Faults: faults.GetDiskFaults(id), Directory: file.GetDataDirectory(id)},
 				ListenPeer: network.Listen,
 				DialPeer:   network.Dial,
 				Now:        func() time.Time { return faults.GetTime(id.GetSite()) },

@@ -8,10 +8,13 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 const (
 	replayStartKey = "multiraft/replay-start"
+	// maxReplayBytes bounds the replay of a node that has lost its checkpoint with its index.
+	maxReplayBytes = 2 << 30
 
 	// Besides Options.CheckpointBytes, these trigger a checkpoint.
 	checkpointEntries = 128 << 10
@@ -33,13 +36,18 @@ type checkpointer struct {
 	replayStarts []uint32
 }
 
-func loadReplayStart(store *rowstore.Store) (uint32, error) {
-	value, found := store.GetMetadata(replayStartKey)
-	if !found {
-		return 0, nil
+func loadReplayStart(log *segmentlog.Log, store *rowstore.Store) (uint32, error) {
+	if value, found := store.GetMetadata(replayStartKey); found {
+		input := decoder{remaining: value}
+		return uint32(input.readUvarint()), input.err
 	}
-	input := decoder{remaining: value}
-	return uint32(input.readUvarint()), input.err
+	byteCount := 0
+	for _, segment := range slices.Backward(log.ListSegments()) {
+		if byteCount += int(segment.Size); byteCount > maxReplayBytes {
+			return segment.ID, nil
+		}
+	}
+	return 0, nil
 }
 
 func (l *loop) isCheckpointDue() bool {
@@ -64,6 +72,11 @@ func (l *loop) startCheckpointIfDue() {
 		l.records.writeState(replica)
 		if unapplied := replica.log.getEntry(replica.applied.entry.Index + 1); unapplied != nil {
 			replayStart = min(replayStart, unapplied.location.Segment)
+		}
+		for index, detached := range replica.salvage.entries {
+			if index > replica.log.getLastIndex() {
+				replayStart = min(replayStart, detached.location.Segment)
+			}
 		}
 	}
 	l.records.writtenBytes, l.records.writtenEntries = 0, 0

@@ -39,6 +39,7 @@ type probeReply struct {
 	nonce        uint64
 	term         uint64
 	last         EntryID // The last entry, or the recovery target.
+	detachedLast EntryID // The latest detached entry, if any.
 	appliedIndex uint64
 	membership   membership
 	isConfirmed  bool
@@ -93,7 +94,7 @@ func (r *replica) admitMessage(from topology.NodeID, message *raftpb.Message) bo
 		r.sendProbe(from)
 		return false
 	}
-	if !c.isConfirmed || getIncarnation(message.Term) != r.getIncarnation() {
+	if !c.isConfirmed || r.salvage.isPending || getIncarnation(message.Term) != r.getIncarnation() {
 		return false
 	}
 	switch message.Type {
@@ -125,7 +126,7 @@ func (r *replica) sendProbe(to topology.NodeID) {
 func (r *replica) sendProbes() {
 	c := &r.confirmation
 	peers := slices.Concat(r.applied.membership.voters, r.desiredVoters)
-	needsRefresh := !c.isConfirmed || r.leaderID == 0 && r.log.getLast().isBefore(c.voteFloor)
+	needsRefresh := !c.isConfirmed || r.leaderID == 0 && (r.log.getLast().isBefore(c.voteFloor) || r.isSalvageDue())
 	if needsRefresh {
 		peers = append(peers, r.findLatestMembership().voters...)
 	}
@@ -147,12 +148,12 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		reply.isSenderBehind = true
 		r.restartTermWithout(from)
 	} else {
-		reply.term, reply.last = status.Term, r.log.getLast()
+		reply.term, reply.last, reply.detachedLast = status.Term, r.log.getLast(), r.salvage.last
 		if r.isRecovering() {
 			reply.last = r.state.recoveryTarget
 		}
 		reply.appliedIndex, reply.membership = r.applied.entry.Index, r.applied.membership
-		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed, r.leader != nil
+		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed && !r.state.isDamaged, r.leader != nil
 	}
 	r.loop.outbox.getFrame(r.group.id, from).writeProbeReply(r.group.id, reply)
 }
@@ -192,7 +193,7 @@ func (r *replica) handleProbeReply(from topology.NodeID, reply probeReply) {
 	case reply.isSenderBehind:
 		c.isBehind = true
 	default:
-		hasShrunk := reply.last.isBefore(c.replies[from].last)
+		hasShrunk := reply.last.isBefore(c.replies[from].last) || reply.detachedLast.isBefore(c.replies[from].detachedLast)
 		c.replies[from] = reply
 		r.confirmIfPossible()
 		// The floor's entry may have been uncommitted and on one voter only, which has since lost it.
@@ -207,7 +208,7 @@ func (r *replica) tickConfirmation() {
 	c.ageTicks++
 	r.sendProbes()
 	r.confirmIfPossible()
-	if _, isMarkKnown := r.getStoredMark(); isMarkKnown && r.leaderlessTicks > floorTimeoutTicks {
+	if _, isMarkKnown := r.getStoredMark(); isMarkKnown && r.leaderlessTicks > floorTimeoutTicks && !r.state.isDamaged {
 		// The voter that had the floor's entry is absent. Had it been absent at the
 		// start, a bare quorum and the mark would have confirmed this replica.
 		c.voteFloor = EntryID{}
@@ -247,8 +248,8 @@ func (r *replica) summarizeReplies() replySummary {
 		summary.isComplete = summary.isComplete && hasReplied
 		summary.hasLeader = summary.hasLeader || reply.isLeader
 		summary.term = max(summary.term, reply.term)
-		if summary.last.isBefore(reply.last) {
-			summary.last = reply.last
+		if summary.last = findLater(summary.last, reply.last); r.state.isDamaged {
+			summary.last = findLater(summary.last, reply.detachedLast) // The entry that it lost may be among them.
 		}
 	}
 	return summary
@@ -265,7 +266,10 @@ func (r *replica) confirmIfPossible() {
 		_, found := c.replies[node]
 		return found || node == r.self
 	}
-	isBehind := c.isBehind || c.lastAtOpen.isBefore(mark) || c.isEmpty && summary.last != initialEntry
+	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(mark) || c.isEmpty && summary.last != initialEntry
+	// Damage explains the loss. Several replicas may be damaged at once, so they cannot wait for each other's confirmation.
+	isBehind := hasLostEntries && !r.state.isDamaged
+	knowsLastEntry := !c.isEmpty && !hasLostEntries && (!r.state.isDamaged || r.salvage.isLastKnown)
 
 	var isConfirmed bool
 	switch {
@@ -281,7 +285,7 @@ func (r *replica) confirmIfPossible() {
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		isConfirmed = !c.isEmpty && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
+		isConfirmed = knowsLastEntry && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
 		r.confirm(summary, isBehind)
@@ -348,7 +352,7 @@ func (r *replica) checkLateMark(mark EntryID) {
 		r.revokeReadLease()
 		r.saveState()
 		r.raiseTerm(r.node.BasicStatus().Term + 1)
-	case c.lastAtOpen.isBefore(mark):
+	case c.lastAtOpen.isBefore(mark) && !r.state.isDamaged:
 		r.beginRecovery(c.groupLast)
 	}
 	r.publishStatus()

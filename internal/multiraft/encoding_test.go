@@ -70,15 +70,21 @@ func FuzzFrame(f *testing.F) {
 
 // FuzzRecords checks that no two records make the replay panic or leave a commit index outside the log.
 func FuzzRecords(f *testing.F) {
-	f.Add(recordAppend, []byte{0, 2, 1, 1, 2, 2, 0, 1, 'x'}, recordState, []byte{0, 2, 1, 2, 0, 0, 0, 1, 1})
+	f.Add(recordAppend, []byte{0, 2, 1, 1, 1, 2, 2, 0, 1, 'x'}, recordAppend, []byte{0, 2, 1, 4, 2, 4, 2, 0, 1, 'y'})
+	f.Add(recordUnlinkedAppend, []byte{0, 2, 1, 1, 2, 2, 0, 1, 'x'}, recordState, []byte{0, 2, 1, 2, 0, 0, 0, 1, 1})
 	f.Fuzz(func(t *testing.T, firstKind uint8, first []byte, secondKind uint8, second []byte) {
-		replicas := map[GroupID]*storedReplica{}
-		if replayRecord(replicas, firstKind, segmentlog.Location{Length: uint32(len(first))}, first) != nil ||
-			replayRecord(replicas, secondKind, segmentlog.Location{Length: uint32(len(second))}, second) != nil {
+		p := &replayer{replicas: map[GroupID]*storedReplica{}}
+		visitRecord := func(kind uint8, payload []byte) error {
+			return p.VisitEntry(segmentlog.Entry{Kind: kind, Location: segmentlog.Location{Length: uint32(len(payload))}, Payload: payload, IsIntact: true})
+		}
+		if visitRecord(firstKind, first) != nil || visitRecord(secondKind, second) != nil {
 			return
 		}
-		for _, stored := range replicas {
-			if stored.reconcile(initialEntry) == nil && stored.hardState.Commit > stored.log.getLastIndex() {
+		for _, stored := range p.replicas {
+			if stored == nil {
+				continue
+			}
+			if stored.reconcile(initialEntry); stored.hardState.Commit > stored.log.getLastIndex() {
 				t.Fatalf("commit index %d exceeds last index %d", stored.hardState.Commit, stored.log.getLastIndex())
 			}
 		}

@@ -34,7 +34,7 @@ func (e *logEntry) loadData(log *segmentlog.Log) ([]byte, error) {
 	if !e.isEvicted() {
 		return e.data, nil
 	}
-	data, err := log.Read(e.location, nil)
+	data, err := log.ReadReplayed(e.location)
 	if err == nil && object.ComputeCRC(data) != e.crc {
 		err = fmt.Errorf("%w: Raft entry at %v fails its checksum", segmentlog.ErrCorrupt, e.location)
 	}

@@ -46,6 +46,7 @@ func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 	w.writeUvarints(uint64(group), uint64(itemProbeReply), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
 		reply.appliedIndex, encodeBool(reply.isConfirmed), encodeBool(reply.isLeader), encodeBool(reply.isSenderBehind))
 	w.scratch = appendMembership(w.scratch, reply.membership)
+	w.writeUvarints(reply.detachedLast.Term, reply.detachedLast.Index)
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
@@ -64,6 +65,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
 			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), membership: d.readMembership(),
+			detachedLast: d.readEntryID(),
 		}
 	default:
 		d.fail()

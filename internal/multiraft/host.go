@@ -23,6 +23,7 @@ const (
 	methodOpenExport
 	methodReadExport
 	methodFetchBody
+	methodReadSuccessors
 )
 
 const defaultCheckpointBytes = 128 << 20
@@ -35,6 +36,8 @@ type Options struct {
 	Transport *transport.Transport
 	// NewStateMachine returns an empty state machine for a replica.
 	NewStateMachine func(id GroupID) StateMachine
+	// ListBodies describes the bodies with which a command ends. The command may be damaged. It may be nil.
+	ListBodies func(id GroupID, command []byte) []CommandBody
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
@@ -73,22 +76,21 @@ type Host struct {
 
 // Open replays the log, starts the replicas that it describes and registers the
 // host's handlers with options.Transport. It fails with segmentlog.ErrCorrupt if
-// the log is damaged or does not match the row store.
+// the log ends before the row store's checkpoint.
 func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), marks: Marks{}}
 	host.groups.Store(&map[GroupID]*Group{})
 
-	replayStart, err := loadReplayStart(options.Store)
+	replayStart, err := loadReplayStart(options.Log, options.Store)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := replayLog(options.Log, replayStart)
+	stored, err := replayLog(options, replayStart)
 	if err != nil {
 		return nil, err
 	}
-	dropOrphanedTables(options.Store, stored)
 	host.loop = newLoop(host, replayStart)
 	groups := map[GroupID]*Group{}
 	for _, id := range slices.Sorted(maps.Keys(stored)) {
@@ -106,6 +108,7 @@ func Open(options Options) (*Host, error) {
 	host.handleBlocking(methodOpenExport, host.openExport)
 	host.handleBlocking(methodReadExport, host.readExport)
 	host.handleBlocking(methodFetchBody, host.serveBody)
+	host.handleBlocking(methodReadSuccessors, host.readSuccessors)
 	options.Store.SetBodyFetcher(host.fetchBody)
 	host.workers.start(host.loop.run)
 	host.workers.start(host.loop.backfiller.run)

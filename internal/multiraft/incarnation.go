@@ -114,7 +114,7 @@ func (h *Host) seedIncarnation(group *Group, incarnation uint32) (*Group, error)
 	var last EntryID
 	group, err := h.reopenReplica(group, func(stored *storedReplica) error {
 		last = stored.log.getLast()
-		stored.hardState.Commit, stored.state.isStale = last.Index, true
+		stored.hardState.Commit, stored.state.isStale, stored.state.isDamaged = last.Index, true, false
 		return nil
 	})
 	if err != nil {

@@ -12,21 +12,28 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// inspectDisk replays the disk of a stopped node and passes its replica to inspect.
-func (c *testCluster) inspectDisk(id topology.NodeID, inspect func(*segmentlog.Log, *storedReplica, EntryID)) {
+// openDisk passes the log and the row store of a stopped node to use.
+func (c *testCluster) openDisk(id topology.NodeID, use func(Options)) {
 	disk := c.nodes[id].disk
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: c.check, SegmentSize: testSegmentBytes})
 	c.check(err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, OnFatal: c.check, MemoryBytes: 4 << 20})
 	c.check(err)
-	start, err := loadReplayStart(store)
-	c.check(err)
-	replicas, err := replayLog(log, start)
-	c.check(err)
-	applied, _, err := loadAppliedState(store.OpenTable(uint32(c.assignment.ID)))
-	c.check(err)
-	inspect(log, replicas[c.assignment.ID], applied.entry)
+	use(Options{Log: log, Store: store})
 	c.check(errors.Join(log.WaitDurable(), store.Close(), log.Close()))
+}
+
+// inspectDisk replays the disk of a stopped node and passes its replica to inspect.
+func (c *testCluster) inspectDisk(id topology.NodeID, inspect func(*segmentlog.Log, *storedReplica, EntryID)) {
+	c.openDisk(id, func(options Options) {
+		start, err := loadReplayStart(options.Log, options.Store)
+		c.check(err)
+		replicas, err := replayLog(options, start)
+		c.check(err)
+		applied, _, err := loadAppliedState(options.Store.OpenTable(uint32(c.assignment.ID)))
+		c.check(err)
+		inspect(options.Log, replicas[c.assignment.ID], applied.entry)
+	})
 }
 
 func TestEntriesAfterAnInterruptedSnapshotInstallSurviveACrash(t *testing.T) {
@@ -47,7 +54,7 @@ func TestEntriesAfterAnInterruptedSnapshotInstallSurviveACrash(t *testing.T) {
 
 		mark := c.nodes[node2].marks[c.assignment.ID]
 		c.inspectDisk(node2, func(_ *segmentlog.Log, stored *storedReplica, applied EntryID) {
-			c.check(stored.reconcile(applied))
+			stored.reconcile(applied)
 			if last := stored.log.getLast(); !applied.isBefore(mark) || last.isBefore(mark) {
 				t.Errorf("the table ends at %v and the log at %v, expected only the log to hold the acknowledged entry %v", applied, last, mark)
 			}

@@ -56,6 +56,7 @@ type replica struct {
 	heartbeat    receivedHeartbeat
 	confirmation confirmation
 	snapshot     snapshotImport
+	salvage      salvage
 }
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.
@@ -68,18 +69,16 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	if !found {
 		applied = appliedState{entry: initialEntry, membership: newMembership(stored.state.initialVoters)}
 	}
-	if err := stored.reconcile(applied.entry); err != nil {
-		return nil, err
-	}
+	stored.reconcile(applied.entry)
 	group := &Group{id: id, host: host, table: table, stateMachine: host.options.NewStateMachine(id)}
 	if err := group.stateMachine.Load(table); err != nil {
 		return nil, fmt.Errorf("load the state machine: %w", err)
 	}
 	r := &replica{
 		group: group, loop: host.loop, self: host.options.Node, logger: host.options.Logger.With("group", id.String()),
-		hardState: stored.hardState, state: stored.state, log: stored.log,
+		hardState: stored.hardState, state: stored.state, log: stored.log, salvage: stored.salvage,
 		applied: applied, applyingIndex: applied.entry.Index,
-		confirmation: newConfirmation(stored.log.getLast(), stored.hardState.Term),
+		confirmation: newConfirmation(findLater(stored.log.getLast(), stored.salvage.last), stored.hardState.Term),
 	}
 	r.applier = newApplier(r)
 	r.suspendVotes()
@@ -181,6 +180,7 @@ func (r *replica) handleTick() {
 	if !r.confirmation.isConfirmed {
 		return
 	}
+	r.tickSalvage()
 	r.node.Tick()
 	if r.leader != nil {
 		r.tickLeadership()
@@ -216,6 +216,10 @@ func (r *replica) send(message *raftpb.Message) {
 		if r.leader == nil || !r.routeAppend(to, message) {
 			return
 		}
+	case raftpb.MsgAppResp:
+		if message.To == raft.None { // It answers appendSalvaged.
+			return
+		}
 	case raftpb.MsgPreVote:
 		if !r.canCampaign() {
 			return
@@ -239,7 +243,7 @@ func (r *replica) publishStatus() {
 		Term:       r.node.BasicStatus().Term,
 		Voters:     r.applied.membership.voters,
 		Learners:   r.applied.membership.learners,
-		Recovering: !r.confirmation.isConfirmed || r.isRecovering(),
+		Recovering: !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
 		IsStale:    r.state.isStale || r.confirmation.isGroupBehind,
 		IsDiskFull: r.leader != nil && r.leader.isDiskFull,
 	}

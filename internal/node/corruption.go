@@ -1,33 +1,21 @@
 package node
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
-	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 // corruptionFile holds the error of a corrupt index block. A start reads few blocks, so it would not find the damage again.
 const corruptionFile = replicaDirectory + "/CORRUPT"
 
-var errMarkedCorrupt = errors.New("the previous run found the index corrupt")
-
-// needsQuarantine reports whether a start failed because the replicas on the disk are damaged.
-func needsQuarantine(err error) bool {
-	return errors.Is(err, segmentlog.ErrCorrupt) || errors.Is(err, errMarkedCorrupt) ||
-		errors.Is(err, rowstore.ErrIncomplete) || pebble.IsCorruptionError(err)
-}
-
-// corruptionMonitor turns a corrupt index block, whenever it is found, into a start that fails with needsQuarantine.
+// corruptionMonitor turns damage to the index, whenever it is found, into a start that fails with rowstore.ErrDamaged.
 type corruptionMonitor struct {
 	fileSystem vfs.FS
 	path       string // Of corruptionFile.
@@ -38,7 +26,7 @@ type corruptionMonitor struct {
 	startError error
 }
 
-// checkPreviousRun returns errMarkedCorrupt if corruptionFile exists.
+// checkPreviousRun returns rowstore.ErrDamaged if corruptionFile exists.
 func (m *corruptionMonitor) checkPreviousRun() error {
 	cause, err := atomicfile.Read(m.fileSystem, m.path)
 	switch {
@@ -47,12 +35,12 @@ func (m *corruptionMonitor) checkPreviousRun() error {
 	case err != nil:
 		return err
 	}
-	return fmt.Errorf("%w: %s", errMarkedCorrupt, cause)
+	return fmt.Errorf("%w, as the previous run found: %s", rowstore.ErrDamaged, cause)
 }
 
 // handleFatalError passes err to onFatal. Corruption of the index first fails the next start, or instead fails the start in progress.
 func (m *corruptionMonitor) handleFatalError(err error) {
-	if pebble.IsCorruptionError(err) {
+	if errors.Is(err, rowstore.ErrDamaged) {
 		m.mutex.Lock()
 		if !m.isStarted {
 			m.startError = err
@@ -71,18 +59,4 @@ func (m *corruptionMonitor) finishStart() error {
 	defer m.mutex.Unlock()
 	m.isStarted = m.startError == nil
 	return m.startError
-}
-
-// quarantineReplicas renames the replicas of directory, so that the node restarts with an empty disk
-// and copies its shards from its peers. It returns the new path.
-func quarantineReplicas(fileSystem vfs.FS, directory string, owner identity) (path string, err error) {
-	lock, err := openDataDirectory(fileSystem, directory, owner)
-	if err != nil {
-		return "", err
-	}
-	path = fileSystem.PathJoin(directory, "corrupt-"+strings.ToLower(rand.Text()[:8]))
-	if err := fileSystem.Rename(fileSystem.PathJoin(directory, replicaDirectory), path); err != nil {
-		return "", errors.Join(err, lock.Close())
-	}
-	return path, lock.Close()
 }

@@ -6,12 +6,13 @@ import (
 	"io"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 func TestCorruptIndexFailsExactlyOneStart(t *testing.T) {
-	corruption := errors.Join(fmt.Errorf("read a row: %w", pebble.ErrCorruption), nil)
+	corruption := errors.Join(fmt.Errorf("read a row: %w", rowstore.ErrDamaged), nil)
 	for name, test := range map[string]struct {
 		err                                 error
 		isStarted                           bool
@@ -31,11 +32,11 @@ func TestCorruptIndexFailsExactlyOneStart(t *testing.T) {
 			if !test.isStarted {
 				monitor.handleFatalError(test.err)
 			}
-			failsStart := needsQuarantine(monitor.finishStart())
+			failsStart := isDamage(monitor.finishStart())
 			if test.isStarted {
 				monitor.handleFatalError(test.err)
 			}
-			if failsNextStart := needsQuarantine(monitor.checkPreviousRun()); failsStart != test.failsStart || isFatal != test.isFatal || failsNextStart != test.failsNextStart {
+			if failsNextStart := isDamage(monitor.checkPreviousRun()); failsStart != test.failsStart || isFatal != test.isFatal || failsNextStart != test.failsNextStart {
 				t.Errorf("failsStart is %t, isFatal %t and failsNextStart %t, expected %+v", failsStart, isFatal, failsNextStart, test)
 			}
 		})

@@ -59,7 +59,7 @@ type Node struct {
 }
 
 // Start opens the node's data directory, replays its log and starts to serve. It does not wait for peers.
-// A node whose log or index is corrupt keeps the damaged files under another name and starts empty.
+// A node whose log or index is damaged starts with the rest, and gets what it lost from its peers.
 func Start(options Options) (*Node, error) {
 	self, err := options.Config.FindNode(options.ID)
 	if err != nil {
@@ -70,15 +70,13 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	n, err := startComponents(options, self)
-	if !needsQuarantine(err) {
-		return n, err
+	for repairCount := 0; isDamage(err) && repairCount < maxRepairCount; repairCount++ {
+		if repairError := repairStorage(options, err); repairError != nil {
+			return nil, errors.Join(err, repairError)
+		}
+		n, err = startComponents(options, self)
 	}
-	path, renameErr := quarantineReplicas(options.FS, options.Config.GetDataDirectory(options.ID), options.getIdentity())
-	if renameErr != nil {
-		return nil, errors.Join(err, renameErr)
-	}
-	options.Logger.Error("the replicas are corrupt; recovering from peers", "error", err, "moved_to", path)
-	return startComponents(options, self)
+	return n, err
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
@@ -89,7 +87,7 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	if options.ID.GetSite() == topology.Witness {
 		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}
-	for _, step := range append(steps, n.corruption.finishStart) {
+	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -177,6 +175,7 @@ func (n *Node) openRaftHost() error {
 		Store:              n.store,
 		Transport:          n.transport,
 		NewStateMachine:    n.newStateMachine,
+		ListBodies:         listCommandBodies,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,
@@ -193,6 +192,13 @@ func (n *Node) newStateMachine(id multiraft.GroupID) multiraft.StateMachine {
 		return n.control.NewStateMachine()
 	}
 	return shard.New(n.options.ID.GetSite()).WithPackReader(packReader{n})
+}
+
+func listCommandBodies(id multiraft.GroupID, command []byte) []multiraft.CommandBody {
+	if id.IsControl() {
+		return nil
+	}
+	return shard.ListCommandBodies(command)
 }
 
 func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {

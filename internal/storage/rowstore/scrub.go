@@ -16,15 +16,31 @@ const (
 	// minScrubCostBytes is charged for a smaller body, which still costs one read.
 	minScrubCostBytes = 16 << 10
 	scrubBurstBytes   = 256 << 10
+	// requestedScrubDelay lets the replicas of a node that has just started apply their logs.
+	requestedScrubDelay = 10 * time.Second
 )
 
 // runScrub reads and verifies every body, pass after pass. Scanning the rows
 // also makes Pebble verify its blocks.
 func (s *Store) runScrub(ctx context.Context) {
-	for wait.Sleep(ctx, s.options.ScrubInterval) == nil {
+	for s.waitForScrubPass(ctx) == nil {
 		if err := s.runScrubPass(ctx); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("scrub failed", "error", err)
 		}
+	}
+}
+
+// RequestScrub starts the next pass early, because damage was found.
+func (s *Store) RequestScrub() { wait.Notify(s.scrubRequest) }
+
+func (s *Store) waitForScrubPass(ctx context.Context) error {
+	select {
+	case <-s.scrubRequest:
+		return wait.Sleep(ctx, requestedScrubDelay)
+	case <-time.After(s.options.ScrubInterval):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -39,8 +39,8 @@ var (
 	ErrBodyCorrupt = errors.New("body is corrupt and was not repaired")
 	// ErrClosed reports the use of a dropped table or a closed store.
 	ErrClosed = writeback.ErrClosed
-	// ErrIncomplete reports that Open found the rows incomplete.
-	ErrIncomplete = writeback.ErrIncomplete
+	// ErrDamaged reports damage to the rows. Salvage recovers the tables that it spared.
+	ErrDamaged = writeback.ErrDamaged
 )
 
 // Options configures a Store. FS, Directory, Log and OnFatal are required.
@@ -90,6 +90,7 @@ type Store struct {
 
 	retentionFloor atomic.Uint32
 	bodiesListed   chan struct{} // Closed once the body lists are complete.
+	scrubRequest   chan struct{}
 	fetchBody      atomic.Pointer[BodyFetcher]
 
 	lifetime context.Context // Ends with Close or a fatal error.
@@ -134,6 +135,7 @@ func Open(options Options) (*Store, error) {
 		lifetime:     lifetime,
 		cancel:       cancel,
 		tables:       map[uint32]*Table{},
+		scrubRequest: make(chan struct{}, 1),
 		bodiesListed: make(chan struct{}),
 		exports:      map[*Export]struct{}{},
 	}

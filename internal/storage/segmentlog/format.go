@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // docs/storage.md describes the layout that this file implements.
@@ -25,7 +26,10 @@ const (
 	recordEnd                                // Empty; the last record of a segment.
 )
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+var (
+	castagnoliTable         = crc32.MakeTable(crc32.Castagnoli)
+	errInvalidSegmentHeader = fmt.Errorf("%w: invalid segment header", ErrCorrupt)
+)
 
 // recordHeader precedes every payload.
 type recordHeader struct {
@@ -38,6 +42,8 @@ type recordHeader struct {
 	recordType    recordType
 }
 
+func (h recordHeader) getRecordSize() int { return recordHeaderSize + int(h.length) }
+
 // encode writes the header of the record at offset to destination. The checksum
 // depends on the segment's random salt and on offset, so a payload cannot
 // contain bytes that parse as a record.
@@ -48,6 +54,19 @@ func (h recordHeader) encode(destination *[recordHeaderSize]byte, salt, offset u
 	destination[16] = h.kind
 	destination[17] = byte(h.recordType)
 	binary.LittleEndian.PutUint32(destination[:], crc32.Update(salt+offset, castagnoliTable, destination[4:]))
+}
+
+// deriveSalt returns the salt with which the record header encoded is valid at offset, by running its CRC backwards.
+func deriveSalt(encoded []byte, offset uint32) uint32 {
+	state := ^binary.LittleEndian.Uint32(encoded)
+	for _, value := range slices.Backward(encoded[4:recordHeaderSize]) {
+		for range 8 {
+			lowBit := state >> 31 // Only the polynomial can have set the top bit.
+			state = (state^lowBit*crc32.Castagnoli)<<1 | lowBit
+		}
+		state ^= uint32(value)
+	}
+	return ^state - offset
 }
 
 func encodeSegmentHeader(id, salt uint32) []byte {
@@ -62,7 +81,7 @@ func encodeSegmentHeader(id, salt uint32) []byte {
 func parseSegmentHeader(id uint32, header []byte) (salt uint32, err error) {
 	if len(header) < segmentHeaderSize || string(header[:len(segmentMagic)]) != segmentMagic ||
 		binary.LittleEndian.Uint32(header[20:]) != crc32.Checksum(header[:20], castagnoliTable) {
-		return 0, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, id)
+		return 0, fmt.Errorf("segment %d: %w", id, errInvalidSegmentHeader)
 	}
 	if version := binary.LittleEndian.Uint32(header[8:]); version != formatVersion {
 		return 0, fmt.Errorf("segment %d has format version %d; this build reads version %d", id, version, formatVersion)

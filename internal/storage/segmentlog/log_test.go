@@ -68,12 +68,30 @@ func rotateSegment(log *Log) {
 	log.rotateLocked()
 }
 
-func replayEntries(log *Log, fromSegment uint32) (entries []entry, err error) {
-	err = log.Replay(fromSegment, func(kind uint8, location Location, payload []byte) error {
-		entries = append(entries, entry{kind: kind, location: location, payload: bytes.Clone(payload)})
-		return nil
-	})
-	return entries, err
+// replayRecorder collects the intact entries of a replay, and its damage.
+type replayRecorder struct {
+	entries []entry
+	damage  error
+}
+
+func (r *replayRecorder) VisitEntry(visited Entry) error {
+	if visited.IsIntact {
+		r.entries = append(r.entries, entry{kind: visited.Kind, location: visited.Location, payload: bytes.Clone(visited.Payload)})
+	} else {
+		r.VisitGap(ErrCorrupt)
+	}
+	return nil
+}
+
+func (r *replayRecorder) VisitGap(cause error) { r.damage = cause }
+
+// replayEntries returns the intact entries. If the replay succeeds, the error describes any damage.
+func replayEntries(log *Log, fromSegment uint32) ([]entry, error) {
+	var recorder replayRecorder
+	if err := log.Replay(fromSegment, &recorder); err != nil {
+		return nil, err
+	}
+	return recorder.entries, recorder.damage
 }
 
 // openAndReplay returns the entries of the log in fs, or the first error.
@@ -167,30 +185,42 @@ func TestPowerLossKeepsDurablePrefix(t *testing.T) {
 	}
 }
 
-func TestDamageToDurableBytesIsCorruption(t *testing.T) {
+func TestDamagedByteIsReportedAndCostsOnlyItsRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		log := openLog(t, makeOptions(t, disk))
 		random := rand.New(rand.NewPCG(1, 0))
-		var last entry
+		var appended []entry
 		for index := range 6 {
 			if index == 3 {
 				rotateSegment(log)
 			}
-			last = appendRandomEntry(log, random, 20)
+			appended = append(appended, appendRandomEntry(log, random, 20))
 			requireNoError(t, log.WaitDurable())
 		}
 		time.Sleep(2 * confirmationDelay)
 
-		for segment, length := range map[uint32]int{1: len(getSegmentBytes(t, disk, 1)), 2: int(last.location.Offset + last.location.Length)} {
+		last := appended[len(appended)-1].location
+		for segment, length := range map[uint32]int{1: len(getSegmentBytes(t, disk, 1)), 2: int(last.Offset + last.Length)} {
 			for offset := range length {
 				damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 				getSegmentBytes(t, damaged, segment)[offset] ^= 0x40
-				if _, err := openAndReplay(t, damaged); !errors.Is(err, ErrCorrupt) {
-					t.Errorf("segment %d, offset %d: error = %v, expected ErrCorrupt", segment, offset, err)
+				entries, err := openAndReplay(t, damaged)
+				if isRecordDamaged := offset >= segmentHeaderSize; isRecordDamaged != errors.Is(err, ErrCorrupt) {
+					t.Errorf("segment %d, offset %d: error = %v, expected ErrCorrupt: %t", segment, offset, err, isRecordDamaged)
+				}
+				if expected := removeEntriesIn(appended, segment, offset, offset+1); !slices.EqualFunc(entries, expected, isSameEntry) {
+					t.Errorf("segment %d, offset %d: replayed %d entries, expected %d", segment, offset, len(entries), len(expected))
 				}
 			}
 		}
+	})
+}
+
+// removeEntriesIn returns the entries whose records do not overlap [start, end) of segment.
+func removeEntriesIn(entries []entry, segment uint32, start, end int) []entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e entry) bool {
+		return e.location.Segment == segment && int(e.location.Offset)-recordHeaderSize < end && int(e.location.Offset+e.location.Length) > start
 	})
 }
 
@@ -264,8 +294,8 @@ func TestIsFullFollowsFreeSpace(t *testing.T) {
 	})
 }
 
-// FuzzRecovery overwrites part of a segment and truncates it. Recovery must
-// fail or deliver a prefix of the original entries.
+// FuzzRecovery overwrites part of a segment and truncates it. Recovery must deliver
+// a prefix of the original entries, or report damage and deliver only original entries.
 func FuzzRecovery(f *testing.F) {
 	original := vfs.NewMem()
 	log := openLog(f, makeOptions(f, original))
@@ -295,8 +325,14 @@ func FuzzRecovery(f *testing.F) {
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("error = %v, expected ErrCorrupt", err)
 		}
-		if len(replayed) > len(appended) || !slices.EqualFunc(replayed, appended[:len(replayed)], isSameEntry) {
-			t.Fatalf("the %d replayed entries are not a prefix of the appended ones", len(replayed))
+		expected := appended[:min(len(replayed), len(appended))]
+		if err != nil {
+			expected = slices.DeleteFunc(slices.Clone(appended), func(e entry) bool {
+				return !slices.ContainsFunc(replayed, func(other entry) bool { return other.location == e.location })
+			})
+		}
+		if !slices.EqualFunc(replayed, expected, isSameEntry) {
+			t.Fatalf("the %d replayed entries differ from the appended ones; error = %v", len(replayed), err)
 		}
 	})
 }

@@ -2,13 +2,12 @@ package segmentlog
 
 import (
 	"errors"
-	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// recoverSegments finds the existing segments and ends the newest one after its
-// last complete record.
+// recoverSegments finds the existing segments and completes the newest one.
 func (l *Log) recoverSegments() error {
 	segments, err := openSegmentSet(l.options.FS, l.options.Directory)
 	if err != nil {
@@ -21,61 +20,71 @@ func (l *Log) recoverSegments() error {
 		return nil
 	}
 	newest := existing[len(existing)-1]
-	var tail int
-	var salt uint32
-	err = segments.scanSegment(newest, func(scanner *segmentScanner) (err error) {
-		salt = scanner.salt
-		tail, err = scanner.findTail()
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	l.firstNewSegment = newest.ID + 1
 
 	file, err := l.options.FS.OpenReadWrite(segments.getPath(newest.ID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	segments.setSize(newest.ID, uint32(tail+recordHeaderSize))
-	return errors.Join(writeEndRecord(file, salt, uint32(tail)), file.Close())
+	size := int(newest.Size)
+	err = segments.scanSegment(newest, func(scanner *segmentScanner) (err error) {
+		size, err = completeSegment(scanner, file)
+		return err
+	})
+	if err == nil || errors.Is(err, ErrCorrupt) { // Replay reports a segment without a salt.
+		segments.setSize(newest.ID, uint32(size))
+		err = truncateFile(file, size)
+	}
+	return errors.Join(err, file.Close())
 }
 
-// writeEndRecord ends a recovered segment at offset. It first syncs the records
-// that a killed process left in the page cache, because the end record declares
-// them durable.
-func writeEndRecord(file vfs.File, salt, offset uint32) error {
-	if err := file.SyncData(); err != nil {
-		return err
+// completeSegment makes the records of the newest segment durable, ends it after the last
+// complete one and returns its size. file is the scanner's file, opened for writing.
+//
+// An unreadable page is no evidence of a torn write, and the kernel cannot modify it. A segment
+// with one in its tail therefore gets no end record, and Replay reports a gap there.
+func completeSegment(scanner *segmentScanner, file vfs.File) (size int, err error) {
+	durableOffset := scanner.findDurableOffset()
+	tail := scanner.findTail(durableOffset)
+	if scanner.readError != nil {
+		return 0, scanner.readError
+	}
+	if !scanner.isReadableFrom(tail) {
+		return scanner.size, rewriteRange(scanner, file, durableOffset, scanner.size)
+	}
+	if err := rewriteRange(scanner, file, durableOffset, tail); err != nil {
+		return 0, err
 	}
 	var encoded [recordHeaderSize]byte
-	recordHeader{recordType: recordEnd, durableOffset: offset}.encode(&encoded, salt, offset)
-	if _, err := file.WriteAt(encoded[:], int64(offset)); err != nil {
-		return err
+	recordHeader{recordType: recordEnd, durableOffset: uint32(tail)}.encode(&encoded, scanner.salt, uint32(tail))
+	if _, err := file.WriteAt(encoded[:], int64(tail)); err != nil {
+		return 0, err
+	}
+	return tail + recordHeaderSize, file.SyncData()
+}
+
+// rewriteRange writes the readable bytes in [start, end) again and syncs them. A sync alone is not
+// enough: after a failed fsync Linux keeps the pages in its cache and marks them clean.
+func rewriteRange(scanner *segmentScanner, file vfs.File, start, end int) error {
+	for offset, length := range splitAtPages(start, end) {
+		data := scanner.read(offset, length)
+		if scanner.readError != nil {
+			return scanner.readError
+		}
+		if scanner.unreadablePages[offset/pageSize] {
+			continue
+		}
+		if _, err := file.WriteAt(data, int64(offset)); err != nil {
+			return err
+		}
 	}
 	return file.SyncData()
 }
 
-// Replay calls visit, in order, for every entry that was appended before Open
-// to fromSegment or a later segment. Zero means the oldest existing segment. The
-// payload is valid only during the call. A damaged entry or a missing segment
-// is ErrCorrupt.
-func (l *Log) Replay(fromSegment uint32, visit func(kind uint8, location Location, payload []byte) error) error {
-	expectedID := fromSegment
-	for _, segment := range l.segments.list() {
-		if segment.ID < fromSegment {
-			continue
-		}
-		if expectedID != 0 && segment.ID != expectedID {
-			break
-		}
-		if segment.ID >= l.firstNewSegment {
-			return nil
-		}
-		if err := l.segments.scanSegment(segment, func(scanner *segmentScanner) error { return scanner.visitEntries(visit) }); err != nil {
-			return err
-		}
-		expectedID = segment.ID + 1
+// truncateFile releases the space beyond size: a torn tail, and what the writer preallocated.
+func truncateFile(file vfs.File, size int) error {
+	if file.Fd() == vfs.InvalidFd { // A file in memory has no preallocation.
+		return nil
 	}
-	return fmt.Errorf("%w: segment %d is missing from %s", ErrCorrupt, expectedID, l.options.Directory)
+	return syscall.Ftruncate(int(file.Fd()), int64(size))
 }

@@ -4,41 +4,63 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// scanWindowSize keeps a scan within the CPU's cache, and spares a start the page faults of a larger buffer.
-const scanWindowSize = 256 << 10
+const (
+	// scanWindowSize keeps a scan within the CPU's cache, and spares a start the page faults of a larger buffer.
+	scanWindowSize = 256 << 10
+	// pageSize is the unit in which a file becomes unreadable.
+	pageSize = 4 << 10
+)
 
 // segmentScanner reads the records of a segment file through a moving window.
+// A page that fails with EIO reads as zeros, which no checksum accepts.
 type segmentScanner struct {
 	id, salt uint32
 	size     int
 	file     vfs.File
 
-	window       []byte
-	windowOffset int
-	// readError makes the file appear to end. It voids the result of the scan.
+	window          []byte
+	windowOffset    int
+	unreadablePages map[int]bool // By page number. A failing read can take seconds, so none is repeated.
+	// readError is a failure other than EIO. It makes the file appear to end, and voids the result of the scan.
 	readError error
 }
 
-// scanSegment calls scan with a scanner of segment. A failed read takes precedence over
-// the result of scan, so that it is never taken for a torn tail or for corruption.
+// scanSegment calls scan with a scanner of segment. It returns ErrCorrupt if the segment's salt is lost. A failed
+// read takes precedence over the result of scan, so that it is never taken for a torn tail or for corruption.
 func (s *segmentSet) scanSegment(segment Segment, scan func(*segmentScanner) error) error {
 	file, err := s.fs.Open(s.getPath(segment.ID), vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}
-	scanner := &segmentScanner{id: segment.ID, size: int(segment.Size), file: file}
-	if scanner.salt, err = parseSegmentHeader(segment.ID, scanner.read(0, segmentHeaderSize)); err == nil {
+	scanner := &segmentScanner{id: segment.ID, size: int(segment.Size), file: file, unreadablePages: map[int]bool{}}
+	if err = scanner.loadSalt(); err == nil {
 		err = scan(scanner)
 	}
 	if scanner.readError != nil {
 		err = fmt.Errorf("read segment %d: %w", segment.ID, scanner.readError)
 	}
 	return errors.Join(err, file.Close())
+}
+
+// loadSalt takes the salt from the segment's header. If that is damaged, it derives the salt
+// from the first record's checksum, and verifies it with the second's.
+func (s *segmentScanner) loadSalt() (err error) {
+	s.salt, err = parseSegmentHeader(s.id, s.read(0, segmentHeaderSize))
+	if encoded := s.read(segmentHeaderSize, recordHeaderSize); errors.Is(err, errInvalidSegmentHeader) && encoded != nil {
+		s.salt = deriveSalt(encoded, segmentHeaderSize)
+		first, isFirstValid := s.parseHeader(segmentHeaderSize)
+		if _, isValid := s.parseHeader(segmentHeaderSize + first.getRecordSize()); isFirstValid && isValid {
+			return nil
+		}
+	}
+	return err
 }
 
 // read returns length bytes at offset, which are valid until the next call, or nil if the file ends before.
@@ -49,11 +71,47 @@ func (s *segmentScanner) read(offset, length int) []byte {
 	if offset < s.windowOffset || offset+length > s.windowOffset+len(s.window) {
 		size := min(max(length, scanWindowSize), s.size-offset)
 		s.window, s.windowOffset = slices.Grow(s.window[:0], size)[:size], offset
-		if _, s.readError = s.file.ReadAt(s.window, int64(offset)); s.readError != nil {
+		if s.readError = s.fillWindow(); s.readError != nil {
 			return nil
 		}
 	}
 	return s.window[offset-s.windowOffset:][:length:length]
+}
+
+func (s *segmentScanner) fillWindow() error {
+	if len(s.unreadablePages) == 0 {
+		if _, err := s.file.ReadAt(s.window, int64(s.windowOffset)); !errors.Is(err, syscall.EIO) {
+			return err
+		}
+	}
+	for offset, length := range splitAtPages(s.windowOffset, s.windowOffset+len(s.window)) {
+		part := s.window[offset-s.windowOffset:][:length]
+		if !s.unreadablePages[offset/pageSize] {
+			_, err := s.file.ReadAt(part, int64(offset))
+			if err == nil {
+				continue
+			}
+			if !errors.Is(err, syscall.EIO) {
+				return err
+			}
+			s.unreadablePages[offset/pageSize] = true
+		}
+		clear(part)
+	}
+	return nil
+}
+
+// splitAtPages yields the offset and length of each part of [start, end) that lies in one page.
+func splitAtPages(start, end int) iter.Seq2[int, int] {
+	return func(yield func(offset, length int) bool) {
+		for offset := start; offset < end; {
+			length := min(end-offset, pageSize-offset%pageSize)
+			if !yield(offset, length) {
+				return
+			}
+			offset += length
+		}
+	}
 }
 
 // parseHeader returns the record header at offset, if there is a valid one.
@@ -61,75 +119,57 @@ func (s *segmentScanner) parseHeader(offset int) (recordHeader, bool) {
 	return parseRecordHeader(s.read(offset, recordHeaderSize), s.salt, uint32(offset))
 }
 
-// parsePayload returns the payload of the record at offset, if it is intact.
+// parsePayload returns the payload of the record at offset, or nil if the file ends within it, and whether it is intact.
 func (s *segmentScanner) parsePayload(offset int, header recordHeader) ([]byte, bool) {
 	payload := s.read(offset+recordHeaderSize, int(header.length))
 	return payload, payload != nil && crc32.Checksum(payload, castagnoliTable) == header.payloadCRC
 }
 
-// findDurableOffset returns the highest durableOffset of any record before the
-// end record. It resynchronizes after a damaged header.
-func (s *segmentScanner) findDurableOffset() int {
-	durableOffset := 0
+// iterateHeaders yields the offset and header of each record through the end record. It resynchronizes after a damaged header.
+func (s *segmentScanner) iterateHeaders(yield func(offset int, header recordHeader) bool) {
 	for offset := segmentHeaderSize; offset < s.size; {
 		header, isValid := s.parseHeader(offset)
 		if !isValid {
 			offset++
 			continue
 		}
-		durableOffset = max(durableOffset, int(header.durableOffset))
-		if header.recordType == recordEnd {
-			break
+		if !yield(offset, header) || header.recordType == recordEnd {
+			return
 		}
-		offset += recordHeaderSize + int(header.length)
+		offset += header.getRecordSize()
+	}
+}
+
+// findDurableOffset returns the offset of the first record that no later record declares durable.
+func (s *segmentScanner) findDurableOffset() int {
+	durableOffset := segmentHeaderSize
+	for _, header := range s.iterateHeaders {
+		durableOffset = max(durableOffset, int(header.durableOffset))
 	}
 	return durableOffset
 }
 
-// findTail returns the offset that follows the last complete record of the
-// newest segment: the offset of its end record, or where a crash interrupted a
-// write. Payloads that are known to have been durable are left to Replay and to
-// their readers to verify.
-func (s *segmentScanner) findTail() (int, error) {
-	durableOffset := s.findDurableOffset()
-	offset := segmentHeaderSize
+// findTail returns the offset that follows the complete records from offset on: the offset
+// of the end record, or where a crash interrupted a write.
+func (s *segmentScanner) findTail(offset int) int {
 	for {
 		header, isValid := s.parseHeader(offset)
-		if isValid && offset >= durableOffset {
+		if isValid {
 			_, isValid = s.parsePayload(offset, header)
 		}
 		if !isValid || header.recordType == recordEnd {
-			break
+			return offset
 		}
-		offset += recordHeaderSize + int(header.length)
+		offset += header.getRecordSize()
 	}
-	if offset < durableOffset || offset > s.size {
-		return 0, fmt.Errorf("%w: segment %d is damaged at offset %d but was durable through offset %d",
-			ErrCorrupt, s.id, offset, durableOffset)
-	}
-	return offset, nil
 }
 
-// visitEntries calls visit for every entry of a segment that has an end record.
-func (s *segmentScanner) visitEntries(visit func(kind uint8, location Location, payload []byte) error) error {
-	for offset := segmentHeaderSize; ; {
-		header, isValid := s.parseHeader(offset)
-		if !isValid {
-			return fmt.Errorf("%w: segment %d has an invalid record header at offset %d", ErrCorrupt, s.id, offset)
+// isReadableFrom reports whether no read has failed in the page of offset or a later one.
+func (s *segmentScanner) isReadableFrom(offset int) bool {
+	for page := range s.unreadablePages {
+		if page >= offset/pageSize {
+			return false
 		}
-		if header.recordType == recordEnd {
-			return nil
-		}
-		if header.recordType == recordEntry {
-			payload, isIntact := s.parsePayload(offset, header)
-			if !isIntact {
-				return fmt.Errorf("%w: the record at offset %d of segment %d fails its checksum", ErrCorrupt, offset, s.id)
-			}
-			location := Location{Segment: s.id, Offset: uint32(offset + recordHeaderSize), Length: header.length}
-			if err := visit(header.kind, location, payload); err != nil {
-				return err
-			}
-		}
-		offset += recordHeaderSize + int(header.length)
 	}
+	return true
 }

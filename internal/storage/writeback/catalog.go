@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 //go:generate go tool msgp -file catalog.go -o codec_gen.go -io=false -tests=false -unexported
@@ -34,20 +36,28 @@ type filterInfo struct {
 	DeltaCount    int
 }
 
-func (s *Store) loadCatalog() error {
-	data, found, err := getValue(s.database, catalogKey, new([]byte))
+func readCatalog(reader pebble.Reader) (stored catalog, found bool, err error) {
+	data, found, err := getValue(reader, catalogKey, new([]byte))
 	switch {
-	case err != nil:
+	case err != nil || !found:
+		return catalog{}, false, err
+	case data[0] != formatVersion:
+		return catalog{}, false, fmt.Errorf("the catalog has format version %d; this build reads version %d", data[0], formatVersion)
+	}
+	if _, err := stored.UnmarshalMsg(data[1:]); err != nil {
+		return catalog{}, false, fmt.Errorf("decode the catalog: %w", err)
+	}
+	return stored, true, nil
+}
+
+func (s *Store) loadCatalog() error {
+	stored, found, err := readCatalog(s.database)
+	if err != nil {
 		return err
-	case !found:
+	}
+	if !found {
 		s.hashSeed = rand.Uint64()
 		return s.checkEmpty()
-	case data[0] != formatVersion:
-		return fmt.Errorf("the catalog has format version %d; this build reads version %d", data[0], formatVersion)
-	}
-	var stored catalog
-	if _, err := stored.UnmarshalMsg(data[1:]); err != nil {
-		return fmt.Errorf("decode the catalog: %w", err)
 	}
 	s.hashSeed, s.lastGeneration = stored.HashSeed, generation(stored.LastGeneration)
 	maps.Copy(s.metadata, stored.Metadata)

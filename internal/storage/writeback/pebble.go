@@ -25,9 +25,9 @@ const (
 
 // makePebbleOptions favors cheap compactions, because few reads get as far as Pebble;
 // journal/row-store.md has the measurements.
-func (s *Store) makePebbleOptions() *pebble.Options {
+func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseCompaction},
+		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseCompaction, onDamage: onError},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		DisableWAL:            true,
 		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
@@ -38,8 +38,8 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 		FlushSplitBytes:       64 << 20,
 		Logger:                pebbleLogger{s.options.Logger},
 		EventListener: &pebble.EventListener{
-			BackgroundError: s.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
+			BackgroundError: onError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { onError(info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = 32 << 20
@@ -52,12 +52,13 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	return options
 }
 
-// removeEmptyLogs deletes the log files that Pebble creates although its log is disabled.
+// removeUnusedFiles deletes the log files that Pebble creates although its log is disabled.
 // It would replay and flush them, and then wait in Open for any compaction that is due.
-func removeEmptyLogs(fs vfs.FS, directory string) error {
+// It also deletes Pebble's record of its options, which has no checksum and fails Open if it is damaged.
+func removeUnusedFiles(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	for _, name := range names {
-		if strings.HasSuffix(name, ".log") {
+		if strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-") {
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		}
 	}
@@ -67,7 +68,16 @@ func removeEmptyLogs(fs vfs.FS, directory string) error {
 // pebbleFS adapts the files that Pebble creates.
 type pebbleFS struct {
 	vfs.FS
-	pause func()
+	pause    func()
+	onDamage func(error)
+}
+
+func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return monitoredFile{File: file, onDamage: f.onDamage}, nil
 }
 
 func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -10,11 +10,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -36,13 +34,8 @@ const (
 	stallFactor = 3
 )
 
-var (
-	// ErrClosed reports the use of a dropped tree or a closed store.
-	ErrClosed = errors.New("table is closed")
-	// ErrIncomplete reports that a file of the store is missing or truncated. A damaged manifest causes
-	// it too: Pebble takes the damage for the end, and so expects tables that it has since deleted.
-	ErrIncomplete = errors.New("a file of the index is missing or truncated")
-)
+// ErrClosed reports the use of a dropped tree or a closed store.
+var ErrClosed = errors.New("table is closed")
 
 // Options configures a Store. All fields are required.
 type Options struct {
@@ -94,7 +87,7 @@ type Store struct {
 // Open opens or creates a store and starts its background work.
 func Open(options Options) (*Store, error) {
 	flushBytes := min(options.MemoryBytes/flushDivisor, maxFlushBytes)
-	if err := removeEmptyLogs(options.FS, options.Directory); err != nil {
+	if err := removeUnusedFiles(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
 	s := &Store{
@@ -109,19 +102,15 @@ func Open(options Options) (*Store, error) {
 		metadata:          map[string][]byte{},
 	}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
-	pebbleOptions := s.makePebbleOptions()
+	pebbleOptions := s.makePebbleOptions(s.fail)
 	var err error
 	if s.database, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
 		s.cancel(err)
-		// Pebble has no error value for a truncated table. ErrDBNotPristine means that its format marker is missing.
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch") {
-			return nil, fmt.Errorf("%w: %w", ErrIncomplete, err)
-		}
-		return nil, err
+		return nil, markDamage(err)
 	}
 	s.writerOptions = pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())
 	if err := s.loadCatalog(); err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, errors.Join(markDamage(err), s.Close())
 	}
 	s.workers.Go(s.runFlusher)
 	s.workers.Go(s.runFilterBuilder)
@@ -134,7 +123,7 @@ func (s *Store) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, s.hashSee
 func (s *Store) fail(err error) {
 	if s.lifetime.Err() == nil {
 		s.failOnce.Do(func() {
-			err = fmt.Errorf("row store %s: %w", s.options.Directory, err)
+			err = fmt.Errorf("row store %s: %w", s.options.Directory, markDamage(err))
 			s.cancel(err)
 			go s.options.OnFatal(err) // Pebble may hold its mutex here.
 		})

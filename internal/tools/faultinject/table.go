@@ -16,7 +16,10 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const siteCount = topology.Witness + 1
+const (
+	siteCount    = topology.Witness + 1
+	maxNodeCount = 256 // Of one site.
+)
 
 // link is the state of the traffic in one direction between two sites.
 type link struct {
@@ -29,6 +32,7 @@ type link struct {
 type sharedState struct {
 	links        [siteCount][siteCount]link // By sender, then receiver.
 	clockOffsets [siteCount]atomic.Int64
+	disks        [siteCount][maxNodeCount]DiskFaults
 }
 
 // Table holds the active faults.
@@ -92,6 +96,11 @@ func (t *Table) SetClockOffset(site topology.Site, offset time.Duration) {
 // GetTime returns the wall clock time at site.
 func (t *Table) GetTime(site topology.Site) time.Time {
 	return time.Now().Round(0).Add(time.Duration(t.state.clockOffsets[site].Load()))
+}
+
+// GetDiskFaults returns the faults of the file system of node id.
+func (t *Table) GetDiskFaults(id topology.NodeID) *DiskFaults {
+	return &t.state.disks[id.GetSite()][id.GetIndex()]
 }
 
 // reserve queues byteCount bytes on the link and returns the time at which the last one is sent.

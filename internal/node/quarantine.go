@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+const (
+	// quarantinePrefix starts the name of a directory of damaged files. Release 63c24dd added a random suffix.
+	quarantinePrefix = "corrupt-"
+	// quarantineDirectory holds the files of the latest repair.
+	quarantineDirectory    = quarantinePrefix + "files"
+	salvageDirectory       = rowDirectory + ".salvaged"
+	quarantinePollInterval = time.Second
+	// maxRepairCount allows one repair of the index and one of the log.
+	maxRepairCount = 2
+)
+
+// isDamage reports whether a start failed with an error that repairStorage removes.
+func isDamage(err error) bool {
+	return errors.Is(err, rowstore.ErrDamaged) || errors.Is(err, segmentlog.ErrCorrupt)
+}
+
+// repairStorage keeps the undamaged tables of a damaged index. If the log has lost its newest segments, whose
+// numbers the index still uses, it keeps nothing.
+func repairStorage(options Options, cause error) (err error) {
+	directory := options.Config.GetDataDirectory(options.ID)
+	lock, err := openDataDirectory(options.FS, directory, options.getIdentity())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	if errors.Is(cause, rowstore.ErrDamaged) {
+		options.Logger.Error("salvaging the index", "error", cause)
+		return salvageIndex(options, directory, cause)
+	}
+	options.Logger.Error("the log ends before the index; copying every replica from its peers", "error", cause)
+	return moveToQuarantine(options.FS, directory, replicaDirectory)
+}
+
+// salvageIndex can be repeated after a crash at any step, because corruptionFile exists until the last.
+func salvageIndex(options Options, directory string, cause error) error {
+	fileSystem := options.FS
+	getPath := func(name string) string { return fileSystem.PathJoin(directory, name) }
+	if err := atomicfile.Write(fileSystem, getPath(corruptionFile), []byte(cause.Error())); err != nil {
+		return err
+	}
+	if _, err := fileSystem.Stat(getPath(rowDirectory)); !errors.Is(err, fs.ErrNotExist) {
+		salvaged := rowstore.Options{FS: fileSystem, Directory: getPath(salvageDirectory), Logger: options.Logger, MemoryBytes: options.MemoryBytes}
+		if err := rowstore.Salvage(salvaged, getPath(rowDirectory)); err != nil {
+			return errors.Join(err, fileSystem.RemoveAll(salvaged.Directory))
+		}
+		if err := moveToQuarantine(fileSystem, directory, rowDirectory); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.Rename(getPath(salvageDirectory), getPath(rowDirectory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(fileSystem, getPath(replicaDirectory)); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Remove(getPath(corruptionFile)), atomicfile.SyncDirectory(fileSystem, getPath(replicaDirectory)))
+}
+
+// moveToQuarantine replaces the quarantineDirectory of directory by its entry name.
+func moveToQuarantine(fileSystem vfs.FS, directory, name string) error {
+	destination := fileSystem.PathJoin(directory, quarantineDirectory)
+	if err := fileSystem.RemoveAll(destination); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(fileSystem.PathJoin(directory, name), destination); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(fileSystem, directory)
+}
+
+// startQuarantineRemoval deletes the quarantined files once every replica has recovered, or once the disk is full.
+func (n *Node) startQuarantineRemoval() error {
+	names, err := n.options.FS.List(n.directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) })
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for len(names) > 0 && wait.Sleep(ctx, quarantinePollInterval) == nil {
+			names = slices.DeleteFunc(names, n.removeQuarantineIfDue)
+		}
+	})
+	n.stopLater(func() {
+		cancel()
+		running.Wait()
+	})
+	return nil
+}
+
+func (n *Node) removeQuarantineIfDue(name string) bool {
+	replicas := n.host.GetStatistics()
+	hasRecovered := n.host.AreMarksChecked() && replicas.RecoveringCount == 0
+	// A directory of release 63c24dd holds whole replicas, which may be the last copies.
+	if !hasRecovered && (name != quarantineDirectory || !n.log.IsFull()) {
+		return false
+	}
+	err := n.options.FS.RemoveAll(n.options.FS.PathJoin(n.directory, name))
+	n.options.Logger.Info("deleting quarantined files", "directory", name, "has_recovered", hasRecovered, "error", err)
+	return true
+}

@@ -1,0 +1,32 @@
+package rowstore
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/writeback"
+)
+
+// Salvage replaces options.Directory by a store with those tables of the damaged store
+// in source that can be read in full. It uses only FS, Directory, Logger and MemoryBytes of options.
+func Salvage(options Options, source string) error {
+	if err := options.FS.RemoveAll(options.Directory); err != nil {
+		return err
+	}
+	if err := segmentlog.CreateDirectory(options.FS, options.Directory); err != nil {
+		return err
+	}
+	err := writeback.Salvage(writeback.Options{
+		FS:          options.FS,
+		Directory:   options.Directory,
+		Logger:      options.Logger,
+		MemoryBytes: cmp.Or(options.MemoryBytes, defaultMemoryBytes),
+		BeforeFlush: func() error { return nil },
+		OnFatal:     func(error) {}, // The final flush returns the error.
+	}, source)
+	if err != nil {
+		return fmt.Errorf("salvage row store %s: %w", source, err)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package segmentlog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
+)
+
+func TestRestartAfterFailedFsyncWritesTheRecordsAgain(t *testing.T) {
+	disk := &faultinject.Disk{FS: vfs.NewMem(), Faults: new(faultinject.DiskFaults)}
+	options := makeOptions(t, disk)
+	options.OnFatal = func(error) {}
+	log := openLog(t, options)
+	log.Append(1, []byte("durable"))
+	requireNoError(t, log.WaitDurable())
+	disk.Faults.FailLogSync()
+	log.Append(1, make([]byte, 3*pageSize))
+	if err := log.WaitDurable(); err == nil || disk.Faults.CountVolatileBytes() == 0 {
+		t.Fatal("the fsync did not fail")
+	}
+	requireNoError(t, log.Close())
+
+	entries, err := openAndReplay(t, disk)
+	if count := disk.Faults.CountVolatileBytes(); err != nil || len(entries) != 2 || count > 0 {
+		t.Errorf("replayed %d entries with error %v, and %d of their bytes are only in the page cache", len(entries), err, count)
+	}
+}
+
+func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
+	original, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	log := openLog(t, makeOptions(t, original))
+	var appended []entry
+	for range 2 { // No record declares the second group durable.
+		for range 25 {
+			appended = append(appended, appendRandomEntry(log, random, 1000))
+		}
+		requireNoError(t, log.WaitDurable())
+	}
+	original = original.CrashClone(vfs.CrashCloneCfg{})
+	for offset := 0; offset < len(getSegmentBytes(t, original, 1)); offset += pageSize {
+		disk := &faultinject.Disk{FS: original.CrashClone(vfs.CrashCloneCfg{}), Faults: new(faultinject.DiskFaults)}
+		disk.Faults.FailReads(log.segments.getPath(1), int64(offset))
+		expected := removeEntriesIn(appended, 1, offset, offset+pageSize)
+		if offset == 0 {
+			expected = nil // The salt is lost.
+		}
+		for range 2 {
+			if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || !slices.EqualFunc(entries, expected, isSameEntry) {
+				t.Errorf("offset %d: replayed %d entries with error %v, expected %d and ErrCorrupt", offset, len(entries), err, len(expected))
+			}
+		}
+	}
+}
+
+func TestRestartsReleasePreallocatedSpace(t *testing.T) {
+	disk := &faultinject.Disk{FS: vfs.Default, Faults: new(faultinject.DiskFaults), Directory: t.TempDir()}
+	var usedBytes []int64
+	for range 6 {
+		requireNoError(t, openLog(t, Options{FS: disk, Directory: disk.Directory, OnFatal: func(err error) { t.Error(err) }}).Close())
+		usedBytes = append(usedBytes, disk.MeasureUsage())
+	}
+	if growth := usedBytes[len(usedBytes)-1] - usedBytes[0]; growth > 1<<20 {
+		t.Errorf("the log occupies %v bytes after each start", usedBytes)
+	}
+}

@@ -1,0 +1,13 @@
+package devcluster
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// GetFileSystem returns the file system as node id sees it. Changes to its Faults take effect at once, and outlast restarts.
+func (c *Cluster) GetFileSystem(id topology.NodeID) *faultinject.Disk {
+	return &faultinject.Disk{FS: vfs.Default, Faults: c.faults.GetDiskFaults(id), Directory: c.GetConfig().GetDataDirectory(id)}
+}

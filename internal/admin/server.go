@@ -151,7 +151,11 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the status of shard %d: %w", led.id, err)
 		}
-		reports = append(reports, ShardReport{ID: led.id, Status: status, BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds()})
+		packs, err := s.describePacks(led)
+		if err != nil {
+			return nil, fmt.Errorf("read the pack table of shard %d: %w", led.id, err)
+		}
+		reports = append(reports, ShardReport{ID: led.id, Status: status, Packs: packs, BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds()})
 	}
 	return reports, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -52,8 +53,9 @@ func (s *Service) registerHandlers() {
 }
 
 // checkTable returns an error while the pack table of a shard may be older than its fragments.
-func (s *Service) checkTable(id topology.ShardID) error {
-	if s.getCluster().IsRestoring(id) || !s.options.Host.AreMarksChecked() {
+func (s *Service) checkTable(group *multiraft.Group) error {
+	cluster, id := s.getCluster(), topology.ShardID(group.GetID())
+	if cluster.IsRestoring(id) || group.GetStatus().GetIncarnation() != cluster.Restores[id].Incarnation || !s.options.Host.AreMarksChecked() {
 		return fmt.Errorf("shard %d is being restored, or its disks may be outdated: %w", id, shardrpc.ErrUnavailable)
 	}
 	return nil
@@ -66,7 +68,7 @@ func (s *Service) decodeRequest(request shardrpc.Request) (input tableRequest, e
 	if incarnation := s.getCluster().GetShardIncarnation(request.ID); incarnation != input.Incarnation {
 		return input, fmt.Errorf("shard %d has incarnation %d, not %d: %w", request.ID, incarnation, input.Incarnation, shardrpc.ErrUnavailable)
 	}
-	return input, s.checkTable(request.ID)
+	return input, s.checkTable(request.Group)
 }
 
 func handleTableRead[Output any](s *Service, method transport.Method, read func(*shard.Shard, tableRequest) (Output, error)) {

@@ -66,17 +66,16 @@ func (g *rewriteGroup) waitForRewrites() error {
 
 // rewritePack writes new fragments under a reservation, commits their layout, and only then deletes the old ones.
 func (w *worker) rewritePack(ctx context.Context, layout *pack.Layout, plan packstore.Plan) (isCommitted bool, err error) {
-	result, err := w.Propose(ctx, shard.EncodeCommand(&shard.ReservePacks{Incarnation: w.getCluster().GetShardIncarnation(w.ID), Count: 1}))
+	reservation, err := w.writer.Reserve(ctx)
 	if err != nil {
 		return false, err
 	}
-	reservation := result.(shard.PackResult).FirstNumber
 	rewritten, err := w.options.Packs.Repair(ctx, layout, plan, reservation)
 	if err != nil {
 		return false, errors.Join(err, w.Commit(ctx, &shard.ReleasePacks{Numbers: []uint64{reservation}}))
 	}
-	result, err = w.Propose(ctx, shard.EncodeCommand(&shard.ReplaceLayout{Layout: rewritten, PreviousRevision: layout.Revision}))
-	if err != nil || result.(shard.PackResult).IsRefused {
+	result, err := w.CommitPackCommand(ctx, &shard.ReplaceLayout{Layout: rewritten, PreviousRevision: layout.Revision})
+	if err != nil || result.IsRefused {
 		return false, err
 	}
 	w.options.Packs.DeleteReplaced(layout, &rewritten)

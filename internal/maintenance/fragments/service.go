@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
@@ -72,10 +73,7 @@ func Start(options Options) *Service {
 		repairMemory: semaphore.NewWeighted(maxRewriteBytes), layoutMemory: semaphore.NewWeighted(maxRewriteBytes),
 	}
 	s.registerHandlers()
-	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
-		Host: options.Host, Logger: options.Logger,
-		NewWorker: func(leader *maintenance.Leader) *worker { return &worker{Service: s, Leader: leader} },
-	})
+	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{Host: options.Host, Logger: options.Logger, NewWorker: s.newWorker})
 	s.collectors.Go(func() { s.runCollectors(ctx) })
 	return s
 }
@@ -111,7 +109,12 @@ func (s *Service) listShards() []topology.ShardID {
 type worker struct {
 	*Service
 	*maintenance.Leader
+	writer *packwriter.Writer
 	counts atomic.Pointer[PackCounts] // Of the last scan for repairs.
+}
+
+func (s *Service) newWorker(leader *maintenance.Leader) *worker {
+	return &worker{Service: s, Leader: leader, writer: leader.NewPackWriter(s.options.Packs, s.getCluster().GetShardIncarnation(leader.ID))}
 }
 
 // Run runs each task on a goroutine of its own.
@@ -120,7 +123,7 @@ func (w *worker) Run(ctx context.Context) {
 	startTask := func(description string, class scheduler.Class, run func(context.Context) error) {
 		tasks.Go(func() {
 			w.RunPeriodically(scheduler.WithClass(ctx, class), maintenance.Task{Description: description, Interval: taskInterval, Run: func(ctx context.Context) error {
-				if w.checkTable(w.ID) != nil {
+				if w.checkTable(w.Group) != nil {
 					return nil
 				}
 				return run(ctx)

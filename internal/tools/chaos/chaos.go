@@ -79,6 +79,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		result.NodeCount = options.NodeCount
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
+		DiskCount:      diskCount,
 		Directory:      filepath.Join(options.Directory, "cluster"),
 		NodeCount:      result.NodeCount,
 		Binary:         options.Binary,

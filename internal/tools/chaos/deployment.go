@@ -117,12 +117,12 @@ func (d *deployment) waitForStatus(ctx context.Context, check func(*admin.Status
 	return errors.Join(err, crashes)
 }
 
-// waitUntilReplicated returns when every node runs and every replica can vote.
+// waitUntilReplicated returns when CheckReplicated accepts the status.
 func (d *deployment) waitUntilReplicated(ctx context.Context) error {
 	return d.waitForStatus(ctx, CheckReplicated)
 }
 
-// CheckReplicated returns nil if every node runs and every replica can vote.
+// CheckReplicated returns nil if every node runs, every replica can vote and every pack is at full strength.
 func CheckReplicated(status *admin.Status) error {
 	replicaCount := 0
 	for _, node := range status.Nodes {
@@ -137,6 +137,11 @@ func CheckReplicated(status *admin.Status) error {
 	}
 	if expected := len(topology.Clusters) * placement.ReplicaCount * status.ShardCount; replicaCount < expected {
 		return fmt.Errorf("the nodes host %d replicas, expected %d", replicaCount, expected)
+	}
+	for site, cluster := range status.Clusters {
+		if cluster.Packs == nil || !cluster.Packs.IsAtFullStrength {
+			return fmt.Errorf("the packs of cluster %s are not known to be at full strength: %+v", site, cluster.Packs)
+		}
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ func ListFaults() []Fault {
 		{"wipe-disk", "return a node with an empty disk", nodeProcesses | witnessProcess, (*injection).wipeDisk},
 		{"roll-back-disk", "return a node with an older copy of its disk", nodeProcesses | witnessProcess, (*injection).rollBackDisk},
 		{"corrupt-disk", "invert a byte in a node's log", nodeProcesses | witnessProcess, (*injection).corruptDisk},
+		{"fail-disk", "destroy a pack disk of a running node, and replace it", nodeProcesses | witnessProcess, (*injection).failPackDisk},
 		{"replace-node", "replace a running or dead node, or the witness", nodeProcesses | witnessProcess, (*injection).replaceNode},
 		{"lose-witness", "SIGKILL or SIGSTOP the witness", witnessProcess, (*injection).loseWitness},
 		{"cut-sites", "cut any of the links among a, b and the witness", network, (*injection).cutSites},

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -62,6 +63,8 @@ type deployment struct {
 // layout is the shape of a deployment.
 type layout struct {
 	nodeCount, shardCount, segmentSize int
+	domainCount                        int // Zero gives each node its own failure domain.
+	diskCount                          int // Zero keeps the packs in the data directory.
 	hasAutomaticFailover               bool
 	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
@@ -86,13 +89,14 @@ func newConfig(shape layout) *config.File {
 		CreatedAt:         time.Now(),
 		ShardCount:        shape.shardCount,
 		DataDirectory:     "/data",
+		PackDirectories:   listMountPoints(shape.diskCount),
 		AutomaticFailover: shape.hasAutomaticFailover,
 		SegmentSize:       shape.segmentSize,
 		Root:              config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
 	}
 	addNode := func(site topology.Site, index int) {
 		id := topology.NewNodeID(site, index)
-		file.Nodes = append(file.Nodes, config.NewNode(id, id.String(), config.DefaultPort, id.String()))
+		file.Nodes = append(file.Nodes, config.NewNode(id, id.String(), config.DefaultPort, fmt.Sprint(site, index%cmp.Or(shape.domainCount, shape.nodeCount))))
 	}
 	for _, site := range topology.Clusters {
 		for index := range shape.nodeCount {

@@ -38,6 +38,7 @@ func listTracks() [][]fault {
 			(*injector).crashNodes, (*injector).crashAtFileOperation, (*injector).crashCluster, (*injector).crashCluster,
 			(*injector).failFsync, (*injector).fillDisk, (*injector).wipeDisk, (*injector).rollBackDisk,
 			(*injector).corruptLog, (*injector).shutDownNode, (*injector).loseNodes,
+			(*injector).interruptPackDisk, (*injector).destroyPackDisk, (*injector).corruptFragments,
 		},
 		{
 			(*injector).cutClusterLink, (*injector).cutClusterLink, (*injector).isolateSite, (*injector).isolateNodes,

@@ -69,6 +69,7 @@ type process struct {
 func (m *machine) start() {
 	d := m.deployment
 	d.logEvent("start %s", m.id)
+	m.createMountPoints()
 	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), failed: make(chan struct{}), crashed: make(chan struct{})}
 	started, err := node.Start(node.Options{
 		Config:       d.config,
@@ -82,6 +83,7 @@ func (m *machine) start() {
 		ListenClient: p.listen,
 		Now:          func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 		MemoryBytes:  nodeMemoryBytes,
+		MinCellSize:  minCellSize,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("%s: start %s: %v", d.t.Name(), m.id, err)) // The faults cannot continue without it.
@@ -143,7 +145,7 @@ func isLogSync(operation errorfs.Op) bool {
 func isDelayed(operation errorfs.Op) bool {
 	isLogRead := operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, node.LogDirectory)
 	isTableSync := operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".sst")
-	return isLogSync(operation) || isLogRead || isTableSync
+	return isLogSync(operation) || isFragmentSync(operation) || isLogRead || isTableSync
 }
 
 func (p *process) interceptFileOperation(operation errorfs.Op) error {

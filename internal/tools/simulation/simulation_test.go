@@ -47,7 +47,7 @@ func runSeeds(t *testing.T, count uint64, scenario func(t *testing.T, shape layo
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				shape := drawLayout(random)
-				shape.diskSeed = seed
+				shape.diskSeed, shape.diskCount = seed, int(seed%3)
 				scenario(t, shape, random)
 			})
 		})

@@ -23,6 +23,12 @@ func newRecoveryContext(t *testing.T) context.Context {
 	return ctx
 }
 
+// forceFailover uses a new Operator which, like a new command, knows only what the running nodes know.
+func (d *deployment) forceFailover(site topology.Site) {
+	_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(d.t), site)
+	requireNoError(d.t, err)
+}
+
 func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 	runSeeds(t, max(1, *seedCount/3), func(t *testing.T, shape layout, random *rand.Rand) {
 		const a, b = topology.ClusterA, topology.ClusterB
@@ -40,8 +46,7 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		for _, m := range stopped {
 			m.stop(i.drawKeptPercent())
 		}
-		_, err = i.operator.ForceFailover(newRecoveryContext(t), a)
-		requireNoError(t, err)
+		i.forceFailover(a)
 		healLink := i.cutRoutes(func(r route) bool {
 			return r.from.GetSite() == b && r.to.GetSite() == a || r.from.GetSite() == a && r.to.GetSite() == b
 		})
@@ -51,10 +56,10 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 			i.sleepUpTo(time.Second)
 		}
 		time.Sleep(pastLease)
-		configuration, err := i.operator.Refresh(newRecoveryContext(t))
+		status, err := i.admin.GetStatus(newRecoveryContext(t))
 		requireNoError(t, err)
-		if !configuration.HasUndrainedEpoch() {
-			t.Errorf("the epochs are %+v although cluster b has not shipped", configuration.Epochs)
+		if len(status.UndrainedEpochs) == 0 {
+			t.Errorf("the epochs are %+v although cluster b has not shipped", status.Epochs)
 		}
 		healLink()
 		i.sleepRandomly()
@@ -77,9 +82,8 @@ func TestForcedFailoversOfBothClustersEndInOneControlGroup(t *testing.T) {
 					for _, m := range d.listMachines(site) {
 						m.start()
 					}
-					// An operator that remembered the first configuration would pass it on.
-					_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(t), site)
-					requireNoError(t, err)
+					d.forceFailover(site)
+					driver.CloseIdleConnections()
 					if operation := driver.Execute(workload.Request{Kind: history.Put, Key: uint32(1 + key), Cluster: site}); !operation.IsAcknowledgedWrite() {
 						t.Fatalf("the forced primary failed a write: %v", &operation)
 					}

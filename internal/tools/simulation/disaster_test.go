@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -58,7 +59,7 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		time.Sleep(pastLease)
 		status, err := i.admin.GetStatus(newRecoveryContext(t))
 		requireNoError(t, err)
-		if len(status.UndrainedEpochs) == 0 {
+		if !slices.ContainsFunc(status.UndrainedEpochs, func(epoch object.Epoch) bool { return topology.GetOwner(epoch) == b }) {
 			t.Errorf("the epochs are %+v although cluster b has not shipped", status.Epochs)
 		}
 		healLink()

@@ -29,6 +29,7 @@ type File struct {
 	AutomaticFailover    bool      `toml:"automatic_failover"`
 	SegmentSize          int       `toml:"segment_size,omitempty"`       // In bytes; zero selects the log's default.
 	IndexMemoryBytes     int       `toml:"index_memory_bytes,omitempty"` // Zero selects the row store's default.
+	PackAgeSeconds       int       `toml:"pack_age_seconds,omitempty"`   // Zero selects the default.
 	ScrubDays            int       `toml:"scrub_days,omitempty"`         // Zero selects the default.
 	ReserveBytes         uint64    `toml:"reserve_bytes,omitempty"`      // Zero selects the log's default.
 

@@ -27,6 +27,7 @@ type CreateOptions struct {
 	Directory       string // Receives the file and the certificates.
 	Nodes           []Node
 	ShardCount      int // The default follows the node count of the larger cluster.
+	PackAgeSeconds  int
 	SegmentSize     int
 	DataDirectory   string
 	PackDirectories []string
@@ -54,6 +55,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	file.ShardCount = cmp.Or(options.ShardCount, chooseShardCount(options.Nodes))
 	file.SegmentSize = options.SegmentSize
+	file.PackAgeSeconds = options.PackAgeSeconds
 	file.DataDirectory = cmp.Or(options.DataDirectory, file.DataDirectory)
 	file.PackDirectories = options.PackDirectories
 	file.Root = Credentials{AccessKey: rand.Text()[:20], SecretKey: (rand.Text() + rand.Text())[:40]}

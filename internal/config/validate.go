@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	maxPackAgeSeconds   = 3600
 	minSegmentSize      = 64 << 10
 	maxSegmentSize      = 1 << 30
 	minIndexMemoryBytes = 16 << 20
@@ -33,6 +34,8 @@ func (f *File) Validate() error {
 		return errors.New("deployment_id is missing")
 	case f.ShardCount < 1 || f.ShardCount > maxShardCount:
 		return fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, maxShardCount)
+	case f.PackAgeSeconds < 0 || f.PackAgeSeconds > maxPackAgeSeconds:
+		return fmt.Errorf("pack_age_seconds is %d, expected 1 to %d", f.PackAgeSeconds, maxPackAgeSeconds)
 	case f.SegmentSize != 0 && (f.SegmentSize < minSegmentSize || f.SegmentSize > maxSegmentSize):
 		return fmt.Errorf("segment_size is %d, expected %d to %d", f.SegmentSize, minSegmentSize, maxSegmentSize)
 	case f.IndexMemoryBytes != 0 && (f.IndexMemoryBytes < minIndexMemoryBytes || f.IndexMemoryBytes > maxIndexMemoryBytes):

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -51,6 +52,7 @@ type Node struct {
 	disks       *disk.Set
 	packs       *packstore.Store
 	fragments   *fragments.Service
+	packing     *packing.Service
 	gateway     *gateway.Gateway
 	s3          *s3.Server
 
@@ -83,7 +85,7 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.joinPeers, n.serveS3, n.serveAdmin}
+	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
 		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
 	}
@@ -120,6 +122,7 @@ func (n *Node) openStorage() error {
 	n.closeLater(n.log.Close)
 
 	n.store, err = rowstore.Open(rowstore.Options{
+		Scheduler:   n.scheduler,
 		FS:          options.FS,
 		Directory:   options.FS.PathJoin(n.directory, rowDirectory),
 		Log:         n.log,

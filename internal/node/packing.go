@@ -2,9 +2,26 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
+
+func (n *Node) startPacking() error {
+	n.packing = packing.Start(packing.Options{
+		Cluster:          n.options.ID.GetSite(),
+		Host:             n.host,
+		Log:              n.log,
+		Packs:            n.packs,
+		Scheduler:        n.scheduler,
+		GetConfiguration: n.control.GetConfiguration,
+		PackAge:          time.Duration(n.options.Config.PackAgeSeconds) * time.Second,
+		Logger:           n.options.Logger,
+	})
+	n.stopLater(n.packing.Close)
+	return nil
+}
 
 // packReader reads through the node's pack store, which starts after the replicas are opened.
 type packReader struct{ node *Node }

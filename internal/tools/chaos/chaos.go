@@ -83,6 +83,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		Directory:      filepath.Join(options.Directory, "cluster"),
 		NodeCount:      result.NodeCount,
 		Binary:         options.Binary,
+		PackAgeSeconds: 1, // So that a short run packs bodies and rewrites packs.
 		SegmentSize:    segmentSizes[random.IntN(len(segmentSizes))],
 		ManualFailover: random.IntN(3) == 0,
 	})

@@ -37,6 +37,8 @@ type Options struct {
 	DiskCount  int  // Pack disks per node. Zero keeps the packs in the data directory.
 	BasePort   int  // The port of the single endpoint; nodes use the next ones. Zero selects free ports.
 	HTTPS      bool // Serve S3 over HTTPS. GetAuthorityPath names the certificate to trust.
+	// PackAgeSeconds sets pack_age_seconds. A small one makes packing and rewrites frequent.
+	PackAgeSeconds int
 	// SegmentSize sets segment_size. A small one makes checkpoints and compaction frequent.
 	SegmentSize int
 	// ManualFailover sets automatic_failover to false.

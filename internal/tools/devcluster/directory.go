@@ -110,6 +110,7 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 		Directory:       c.options.Directory,
 		Nodes:           append(nodes, c.describeNode(topology.NewNodeID(topology.Witness, 0))),
 		ShardCount:      c.options.ShardCount,
+		PackAgeSeconds:  c.options.PackAgeSeconds,
 		SegmentSize:     c.options.SegmentSize,
 		DataDirectory:   dataDirectory,
 		PackDirectories: mountPoints,

@@ -91,6 +91,7 @@ func newConfig(shape layout) *config.File {
 		DataDirectory:     "/data",
 		PackDirectories:   listMountPoints(shape.diskCount),
 		AutomaticFailover: shape.hasAutomaticFailover,
+		PackAgeSeconds:    1,
 		SegmentSize:       shape.segmentSize,
 		Root:              config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
 	}

@@ -1,0 +1,96 @@
+package packing
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+)
+
+const (
+	roundsPerPackAge = 8
+	// Aged bodies wait until they fill 1/minPackDivisor of a pack, but for at most maxWaitFactor times the pack age.
+	minPackDivisor = 8
+	maxWaitFactor  = 20
+	// The log is filling once its disk's free space is less than this multiple of its size.
+	spaciousFactor = 4
+)
+
+// logPacker moves bodies from the leader's log into packs.
+type logPacker struct {
+	*worker
+	writer *packwriter.Writer
+	lock   *semaphore.Weighted // Held while bodies are being moved.
+
+	// Only the periodic task uses these.
+	samples      []logSample // Not yet aged or not yet shipped, oldest first.
+	agedPosition uint64      // Of the latest sample that was both.
+	waitingSince time.Time   // Since when aged bodies have been too few for a pack; zero if there are none.
+}
+
+// logSample dates a position of the log by the leader's monotonic clock.
+type logSample struct {
+	takenAt   time.Time
+	position  uint64
+	dirtyTail uint64
+}
+
+// advanceAgedPosition takes a sample, and consumes those before which every
+// change has reached the pack age and has been offered to the other cluster.
+func (p *logPacker) advanceAgedPosition() {
+	dirtyHead, _, dirtyTail := p.Shard.GetDirtyRange()
+	for len(p.samples) > 0 && time.Since(p.samples[0].takenAt) >= p.options.PackAge && p.samples[0].dirtyTail <= dirtyHead {
+		p.agedPosition, p.samples = p.samples[0].position, p.samples[1:]
+	}
+	p.samples = p.samples[:min(len(p.samples), 2*roundsPerPackAge)]
+	p.samples = append(p.samples, logSample{takenAt: time.Now(), position: p.options.Log.GetEndPosition(), dirtyTail: dirtyTail})
+}
+
+func (p *logPacker) packAgedBodies(ctx context.Context) error {
+	p.advanceAgedPosition()
+	if !p.options.Packs.CanWriteFullStrength() {
+		return nil // The log's compaction bounds its garbage meanwhile.
+	}
+	position, class, minCost := p.agedPosition, scheduler.ClassIngest, p.getPackSize()/minPackDivisor
+	if log := p.options.Log.GetStatistics(); log.AvailableBytes < spaciousFactor*log.SizeBytes {
+		position = p.options.Log.GetEndPosition()
+	} else if p.options.GetConfiguration().HasUndrainedEpoch() {
+		class = scheduler.ClassMaintenance
+	}
+	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
+		minCost = 0
+	}
+	hasMoved, hasRemainder, err := p.packBodies(scheduler.WithClass(ctx, class), position, minCost)
+	if err == nil && (hasMoved || !hasRemainder) {
+		p.waitingSince = time.Time{}
+	}
+	if hasRemainder && p.waitingSince.IsZero() {
+		p.waitingSince = time.Now()
+	}
+	return err
+}
+
+// packBodies packs the bodies up to a position of the log, except for a remainder below minCost.
+func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int64) (hasMoved, hasRemainder bool, err error) {
+	if err := p.lock.Acquire(ctx, 1); err != nil {
+		return false, false, err
+	}
+	defer p.lock.Release(1)
+	target, bodyCount := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, movedBytes: &p.packedBytes}, 0
+	walkError := p.Shard.WalkLogBodies(ctx, func(body shard.StoredBody) bool {
+		if body.Body.Location.GetEndPosition() > position {
+			return false
+		}
+		bodyCount, err = bodyCount+1, target.add(ctx, body)
+		return err == nil
+	})
+	if err = cmp.Or(err, walkError); err == nil && target.pendingCost >= minCost {
+		err = target.flush(ctx)
+	}
+	return bodyCount > len(target.pending), len(target.pending) > 0, cmp.Or(err, target.readError)
+}

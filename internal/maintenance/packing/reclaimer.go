@@ -1,0 +1,164 @@
+package packing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+)
+
+const (
+	// A full cluster reclaims at every check, and any other at most reclaimRoundsPerPackAge times in a pack age.
+	reclaimChecksPerPackAge = 90
+	reclaimRoundsPerPackAge = 3
+	// The rows that one scheduler slice reads in order, and by key.
+	scanStepLength, lookupStepLength = 1024, 128
+)
+
+// reclaimer rewrites packs. It reads their counters and manifests, and never scans the records.
+type reclaimer struct {
+	*worker
+	writer *packwriter.Writer
+	lock   *semaphore.Weighted // Held during a round.
+
+	// Only the periodic task uses these.
+	lastRoundAt   time.Time
+	settledTotals shard.PackTotals // As of the last round that found nothing to do.
+	settledPolicy reclaimPolicy
+}
+
+// reserveStore may write into the reserve of full disks, because a rewrite frees more than it takes.
+type reserveStore struct{ packs *packstore.Store }
+
+// Write implements packwriter.Store. It always reaches full strength.
+func (s reserveStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack.Strength) (pack.Layout, error) {
+	return s.packs.WriteIntoReserve(ctx, id, data)
+}
+
+func (r *reclaimer) isFull() bool { return r.options.Log.IsFull() || r.options.Packs.IsFull() }
+
+func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
+	policy, class := steadyPolicy, scheduler.ClassMaintenance
+	if r.isFull() {
+		policy, class = thoroughPolicy, scheduler.ClassIngest
+	} else if time.Since(r.lastRoundAt) < r.options.PackAge/reclaimRoundsPerPackAge || !r.options.Packs.CanWriteFullStrength() {
+		return nil
+	}
+	totals, err := r.Shard.GetPackTotals()
+	if err != nil || totals == r.settledTotals && policy == r.settledPolicy {
+		return err
+	}
+	r.lastRoundAt = time.Now()
+	isSettled, err := r.runRound(scheduler.WithClass(ctx, class), policy)
+	if isSettled {
+		r.settledTotals, r.settledPolicy = totals, policy
+	}
+	return err
+}
+
+// runRound rewrites the packs that policy selects. It reports whether there
+// were none, and none can be selected until the totals change.
+func (r *reclaimer) runRound(ctx context.Context, policy reclaimPolicy) (isSettled bool, err error) {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer r.lock.Release(1)
+	for {
+		victims, hasOpenPack, err := r.selectVictims(ctx, policy)
+		if err != nil || len(victims) == 0 {
+			return err == nil && !hasOpenPack, err
+		}
+		if err := r.rewritePacks(ctx, victims); err != nil || len(victims) < maxVictimCount {
+			return false, err
+		}
+	}
+}
+
+func (r *reclaimer) selectVictims(ctx context.Context, policy reclaimPolicy) (victims []*shard.PackUsage, hasOpenPack bool, err error) {
+	selector := victimSelector{policy: policy, packSize: r.getPackSize()}
+	for from, count := uint64(0), scanStepLength; count == scanStepLength && err == nil; {
+		count = 0
+		err = r.options.Scheduler.RunSlice(ctx, func() error {
+			return r.Shard.ScanPackUsages(from, func(usage *shard.PackUsage) bool {
+				selector.considerPack(usage)
+				from, count, hasOpenPack = usage.Number+1, count+1, hasOpenPack || usage.IsOpen
+				return count < scanStepLength
+			})
+		})
+	}
+	totals, totalsError := r.Shard.GetPackTotals()
+	return selector.listVictims(totals), hasOpenPack, cmp.Or(err, totalsError)
+}
+
+// rewritePacks moves every body out of victims. The shard drops each with its last body.
+func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage) error {
+	target := &relocator{worker: r.worker, slots: r.rewrites, writer: r.writer, movedBytes: &r.rewrittenBytes}
+	unlisted := map[uint64]bool{} // The victims with more references than their manifest leads to.
+	for _, usage := range victims {
+		bodies, err := r.listLiveBodies(ctx, usage)
+		if target.readError = cmp.Or(target.readError, err); int64(len(bodies)) < usage.ReferenceCount {
+			unlisted[usage.Number] = true
+		}
+		for _, body := range bodies {
+			if err := target.add(ctx, body); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.addMovedBodies(ctx, target, unlisted); err != nil {
+		return err
+	}
+	if err := target.flush(ctx); err != nil {
+		return err
+	}
+	return target.readError
+}
+
+// listLiveBodies returns, in the order of the pack, the bodies whose rows its manifest names.
+func (r *reclaimer) listLiveBodies(ctx context.Context, usage *shard.PackUsage) (bodies []shard.StoredBody, err error) {
+	keys, err := r.Shard.ReadManifest(ctx, usage)
+	if err != nil {
+		return nil, err
+	}
+	for step := range slices.Chunk(keys, lookupStepLength) {
+		err := r.options.Scheduler.RunSlice(ctx, func() error {
+			found, err := r.Shard.FindPackedBodies(usage.Number, step)
+			bodies = append(bodies, found...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(bodies, func(a, b shard.StoredBody) int { return cmp.Compare(a.Body.Packed.Offset, b.Body.Packed.Offset) })
+	// A manifest names a key once for each of its versions in the pack.
+	return slices.CompactFunc(bodies, func(a, b shard.StoredBody) bool { return a.Body == b.Body }), nil
+}
+
+// addMovedBodies adds the bodies in the given packs that have moved to another row.
+func (r *reclaimer) addMovedBodies(ctx context.Context, target *relocator, packs map[uint64]bool) error {
+	for next := (shard.BodyKey{}); next != nil && len(packs) > 0; {
+		var bodies []shard.StoredBody
+		err := r.options.Scheduler.RunSlice(ctx, func() (err error) {
+			bodies, next, err = r.Shard.ListMovedBodies(next, scanStepLength)
+			return err
+		})
+		for index := 0; index < len(bodies) && err == nil; index++ {
+			if packs[bodies[index].Body.Packed.Pack] {
+				err = target.add(ctx, bodies[index])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

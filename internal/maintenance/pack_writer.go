@@ -2,6 +2,8 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
@@ -22,4 +24,19 @@ func (l *Leader) CommitPackCommand(ctx context.Context, command shard.Command) (
 	result, err := l.Propose(ctx, shard.EncodeCommand(command))
 	packResult, _ := result.(shard.PackResult)
 	return packResult, err
+}
+
+// CommitRelocations points rows at their copies in one open pack.
+func (l *Leader) CommitRelocations(ctx context.Context, relocations []shard.Relocation) error {
+	for step := range slices.Chunk(relocations, shard.MaxRelocationsPerCommand) {
+		number := step[0].To.Pack
+		result, err := l.CommitPackCommand(ctx, &shard.RelocateBodies{Pack: number, Relocations: step})
+		if err != nil {
+			return err
+		}
+		if result.IsRefused {
+			return fmt.Errorf("relocate bodies: pack %d is closed or not at full strength", number)
+		}
+	}
+	return nil
 }

@@ -232,6 +232,7 @@ func (n *Node) startDataPath() error {
 	n.replication.Store(service)
 	n.stopLater(service.Close)
 	n.stopLater(restore.Start(restore.Options{
+		Packs:            n.packs,
 		Cluster:          n.options.ID.GetSite(),
 		Router:           router,
 		Server:           server,

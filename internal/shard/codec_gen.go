@@ -349,6 +349,252 @@ func (z *ApplyCollectedDeletes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BodyQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
+	for za0001 := range z.Bodies {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Bodies[za0001].RowKey)
+		o, err = z.Bodies[za0001].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001, "Version")
+			return
+		}
+		o = msgp.AppendUint32(o, z.Bodies[za0001].CRC)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BodyQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bodies")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Bodies) >= int(zb0002) {
+		z.Bodies = (z.Bodies)[:zb0002]
+	} else {
+		z.Bodies = make([]BodyReference, zb0002)
+	}
+	for za0001 := range z.Bodies {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001, "RowKey")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Bodies[za0001].RowKey == nil || uint32(cap(z.Bodies[za0001].RowKey)) < zb0004 {
+			z.Bodies[za0001].RowKey = make([]byte, zb0004)
+		} else {
+			z.Bodies[za0001].RowKey = z.Bodies[za0001].RowKey[:zb0004]
+		}
+		if uint32(len(bts)) < zb0004 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Bodies[za0001].RowKey, bts[:zb0004])
+		bts = bts[zb0004:]
+		bts, err = z.Bodies[za0001].Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001, "Version")
+			return
+		}
+		z.Bodies[za0001].CRC, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001, "CRC")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BodyQuery) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Bodies {
+		s += 1 + msgp.BytesPrefixSize + len(z.Bodies[za0001].RowKey) + z.Bodies[za0001].Version.Msgsize() + msgp.Uint32Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BodyReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.RowKey)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendUint32(o, z.CRC)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BodyReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadBytesHeader(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RowKey")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if z.RowKey == nil || uint32(cap(z.RowKey)) < zb0002 {
+		z.RowKey = make([]byte, zb0002)
+	} else {
+		z.RowKey = z.RowKey[:zb0002]
+	}
+	if uint32(len(bts)) < zb0002 {
+		err = msgp.ErrShortBytes
+		return
+	}
+	copy(z.RowKey, bts[:zb0002])
+	bts = bts[zb0002:]
+	bts, err = z.Version.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CRC")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BodyReference) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.RowKey) + z.Version.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *BodyReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
+	for za0001 := range z.Bodies {
+		o = msgp.AppendBytes(o, z.Bodies[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BodyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bodies")
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Bodies) >= int(zb0002) {
+		z.Bodies = (z.Bodies)[:zb0002]
+	} else {
+		z.Bodies = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Bodies {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001)
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Bodies[za0001] == nil || uint32(cap(z.Bodies[za0001])) < zb0003 {
+			z.Bodies[za0001] = make([]byte, zb0003)
+		} else {
+			z.Bodies[za0001] = z.Bodies[za0001][:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Bodies[za0001], bts[:zb0003])
+		bts = bts[zb0003:]
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BodyReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Bodies {
+		s += msgp.BytesPrefixSize + len(z.Bodies[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChangeStamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

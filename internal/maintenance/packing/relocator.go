@@ -3,8 +3,6 @@ package packing
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -23,8 +21,6 @@ const (
 	// manifestEntryOverhead bounds the bytes that a manifest adds to a key.
 	manifestEntryOverhead = 4
 )
-
-var errRelocationRefused = errors.New("the pack has expired or is not at full strength")
 
 func getCost(body *shard.StoredBody) int64 { return max(int64(body.Body.GetLength()), minBodyCost) }
 
@@ -117,18 +113,11 @@ func (r *relocator) copyBodies(ctx context.Context, target *packwriter.Pack, bod
 }
 
 func (r *relocator) commitRelocations(ctx context.Context, relocations []shard.Relocation) error {
-	for step := range slices.Chunk(relocations, shard.MaxRelocationsPerCommand) {
-		number := step[0].To.Pack
-		result, err := r.CommitPackCommand(ctx, &shard.RelocateBodies{Pack: number, Relocations: step})
-		if err != nil {
-			return err
-		}
-		if result.IsRefused {
-			return fmt.Errorf("relocate bodies to pack %d: %w", number, errRelocationRefused)
-		}
-		for _, relocation := range step {
-			r.movedBytes.Add(uint64(relocation.To.Length))
-		}
+	if err := r.CommitRelocations(ctx, relocations); err != nil {
+		return err
+	}
+	for _, relocation := range relocations {
+		r.movedBytes.Add(uint64(relocation.To.Length))
 	}
 	return nil
 }

@@ -2,14 +2,18 @@
 //
 // A restored shard starts from a replica that may lack the end of its log. The peer copies every
 // record to it, as it does to a rebuilt cluster. That copy cannot carry the deletes whose tombstones
-// the peer has collected, so the shard then asks the peer about each of its objects, and only then serves.
+// the peer has collected, so the shard then asks the peer about each of its objects. Last, it
+// fetches the bodies whose packs are gone. Only then does it serve.
 package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
@@ -20,12 +24,20 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
-const methodFindCollected transport.Method = 470
+const (
+	// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
+	methodFindCollected transport.Method = 470 + iota
+	// methodReadBodies carries a shard.BodyQuery. The reply is a shard.BodyReply.
+	methodReadBodies
+)
+
+var errNotReady = errors.New("the peer's copy or a second replica is incomplete")
 
 const (
 	queryLength = 1024
@@ -38,6 +50,7 @@ type Options struct {
 	Router           *shardrpc.Router
 	Server           *shardrpc.Server
 	Host             *multiraft.Host
+	Packs            *packstore.Store
 	GetConfiguration func() *control.Configuration
 	Logger           *slog.Logger
 }
@@ -50,6 +63,7 @@ type Service struct {
 // Start registers the handler and follows the node's leaderships.
 func Start(options Options) *Service {
 	options.Server.HandleBlocking(methodFindCollected, findCollected)
+	options.Server.HandleBlocking(methodReadBodies, readBodies)
 	return &Service{maintenance.StartRunner(maintenance.RunnerOptions[*reconciler]{
 		Host:      options.Host,
 		Logger:    options.Logger,
@@ -72,63 +86,80 @@ func findCollected(request shardrpc.Request) error {
 	return err
 }
 
-// reconciler works for one term of leadership. The next leader checks the objects from the first again.
+// reconciler works for one term of leadership. The next leader starts from the first row again.
 type reconciler struct {
 	*maintenance.Leader
-	options Options
-	nextKey object.Key
+	options     Options
+	incarnation uint32
+	writer      *packwriter.Writer
+
+	nextKey       object.Key
+	nextRow       shard.BodyKey
+	readablePacks map[uint64]bool // By number.
 }
 
 func (r *reconciler) Run(ctx context.Context) {
+	if r.incarnation = r.Group.GetStatus().GetIncarnation(); r.Shard.IsReconciled(r.incarnation) {
+		return
+	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
-	incarnation := r.Group.GetStatus().GetIncarnation()
-	for !r.Shard.IsReconciled(incarnation) && ctx.Err() == nil {
-		hasProgressed, err := r.runStep(ctx, incarnation)
-		if err != nil && ctx.Err() == nil {
-			r.LogFailure("reconcile the restored shard", err)
-		}
-		if err != nil || !hasProgressed {
-			_ = wait.Sleep(ctx, retryDelay)
+	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
+	stages := []func(context.Context) (isDone bool, err error){r.applyCollectedDeletes, r.replaceLostBodies, r.finishRestore}
+	for len(stages) > 0 && ctx.Err() == nil {
+		switch isDone, err := stages[0](ctx); {
+		case err != nil:
+			if wait.Sleep(ctx, retryDelay) == nil && !errors.Is(err, errNotReady) {
+				r.LogFailure("reconcile the restored shard", err)
+			}
+		case isDone:
+			stages = stages[1:]
 		}
 	}
 }
 
-// runStep checks the next objects or, if none is left, lets the shard serve.
-func (r *reconciler) runStep(ctx context.Context, incarnation uint32) (hasProgressed bool, err error) {
-	query := shard.CollectedQuery{Incarnation: incarnation}
+// applyCollectedDeletes checks the next records, once the peer's copy is complete.
+func (r *reconciler) applyCollectedDeletes(ctx context.Context) (isDone bool, err error) {
+	query := shard.CollectedQuery{Incarnation: r.incarnation}
 	err = r.Shard.ScanRecords(r.nextKey, func(key object.Key, _ *object.Record) bool {
 		query.Keys = append(query.Keys, key)
-		return len(query.Keys) < queryLength
+		// The first query is repeated until the copy is complete, so it is short.
+		return len(query.Keys) < queryLength && r.nextKey != object.Key{}
 	})
-	if err != nil {
+	var collected shard.Collected
+	if err == nil {
+		err = r.callPeer(ctx, methodFindCollected, &query, &collected)
+	}
+	switch {
+	case err != nil:
 		return false, err
-	}
-	collected, err := r.askPeer(ctx, &query)
-	if err != nil || !collected.IsCopied {
-		return false, err
-	}
-	if len(query.Keys) == 0 {
-		if len(r.Group.GetStatus().Voters) <= placement.ReplicaCount/2 {
-			return false, nil // A write would be acknowledged with fewer copies than in any other shard.
-		}
-		configuration := r.options.GetConfiguration()
-		return true, r.Commit(ctx, &shard.FinishRestore{Incarnation: incarnation, Epoch: configuration.Epoch, Revision: configuration.CatalogRevision})
-	}
-	if len(collected.Deletes.Keys) > 0 {
+	case !collected.IsCopied:
+		return false, errNotReady
+	case len(query.Keys) == 0:
+		return true, nil
+	case len(collected.Deletes.Keys) > 0:
 		if err := r.Commit(ctx, &collected.Deletes); err != nil {
 			return false, err
 		}
 	}
 	r.nextKey = query.Keys[len(query.Keys)-1]
 	r.nextKey.Name += "\x00"
-	return true, nil
+	return false, nil
 }
 
-func (r *reconciler) askPeer(ctx context.Context, query *shard.CollectedQuery) (collected shard.Collected, err error) {
-	peer := shardrpc.Address{Cluster: r.options.Cluster.GetPeer(), Shard: r.ID}
-	reply, err := r.options.Router.Call(ctx, peer, transport.LaneBackground, methodFindCollected, shardrpc.EncodeMessage(query))
-	if err == nil {
-		_, err = collected.UnmarshalMsg(reply)
+// finishRestore lets the shard serve, once a write needs as many copies as in any other shard.
+func (r *reconciler) finishRestore(ctx context.Context) (isDone bool, err error) {
+	if len(r.Group.GetStatus().Voters) <= placement.ReplicaCount/2 {
+		return false, errNotReady
 	}
-	return collected, err
+	configuration := r.options.GetConfiguration()
+	return true, r.Commit(ctx, &shard.FinishRestore{Incarnation: r.incarnation, Epoch: configuration.Epoch, Revision: configuration.CatalogRevision})
+}
+
+func (r *reconciler) callPeer(ctx context.Context, method transport.Method, query msgp.Marshaler, reply msgp.Unmarshaler) error {
+	peer := shardrpc.Address{Cluster: r.options.Cluster.GetPeer(), Shard: r.ID}
+	encoded, err := r.options.Router.Call(ctx, peer, transport.LaneBackground, method, shardrpc.EncodeMessage(query))
+	if err == nil {
+		_, err = reply.UnmarshalMsg(encoded)
+	}
+	return err
 }

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:tuple BodyQuery BodyReference BodyReply
+
+// BodyQuery asks the peer for its copies of bodies whose packs are gone.
+type BodyQuery struct {
+	Bodies []BodyReference
+}
+
+// BodyReference identifies the same bytes in both clusters.
+type BodyReference struct {
+	RowKey  []byte
+	Version object.Version // As in StoredBody.
+	CRC     uint32
+}
+
+// BodyReply has one element for each of BodyQuery.Bodies, which is empty if the peer has no readable copy.
+type BodyReply struct {
+	Bodies [][]byte
+}
+
+// GetReference returns the BodyReference of b.
+func (b *StoredBody) GetReference() BodyReference {
+	return BodyReference{RowKey: b.Key, Version: b.Version, CRC: b.Body.CRC}
+}
+
+// ReadQueriedBodies answers query from the applied state.
+func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyReply, error) {
+	var matches []StoredBody
+	var indexes []int
+	for index, reference := range query.Bodies {
+		row, found, err := s.table.Load().Get(reference.RowKey)
+		var stored StoredBody
+		if found {
+			stored, err = describeBody(reference.RowKey, row)
+		}
+		if err != nil {
+			return BodyReply{}, err
+		}
+		if !stored.Body.IsEmpty() && stored.Version == reference.Version && stored.Body.CRC == reference.CRC {
+			matches, indexes = append(matches, stored), append(indexes, index)
+		}
+	}
+	reply := BodyReply{Bodies: make([][]byte, len(query.Bodies))}
+	contents, _ := s.ReadStoredBodies(ctx, matches) // One damaged body must not withhold the others.
+	for match, index := range indexes {
+		reply.Bodies[index] = contents[match]
+	}
+	return reply, ctx.Err()
+}
+
+// ListPackedBodies returns the packed bodies among up to rowLimit rows. It starts
+// at from, which is nil at first, and returns a nil next at the end.
+func (s *Shard) ListPackedBodies(from BodyKey, rowLimit int) (bodies []StoredBody, next BodyKey, err error) {
+	iterator, err := s.table.Load().NewIterator(from, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	for valid := iterator.First(); valid && next == nil && err == nil; valid = iterator.Next() {
+		if rowLimit--; rowLimit < 0 {
+			next = bytes.Clone(iterator.Key())
+		} else if row := iterator.Row(); row.Body.IsPacked() {
+			var stored StoredBody
+			stored, err = describeBody(bytes.Clone(iterator.Key()), row)
+			bodies = append(bodies, stored)
+		}
+	}
+	return bodies, next, errors.Join(err, iterator.Close())
+}

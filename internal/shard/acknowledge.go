@@ -96,7 +96,7 @@ func (a *Acknowledge) AddCoalesced(entry *DirtyEntry, into uint64) {
 
 func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	state := &tx.state
-	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed {
+	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed || uint64(len(a.Results)) > a.To-a.From {
 		return nil, nil
 	}
 	for index := range a.Deferred {
@@ -139,17 +139,19 @@ func (tx *transaction) moveDirtyPosition(coalesced CoalescedEntry) error {
 	return err
 }
 
-func (a *Acknowledge) retainSupersededEntries(tx *transaction) error {
+func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
+	var page []DirtyEntry // From a superseded entry to the end of its page.
 	for index, encoded := range a.Results {
-		superseded, position := decodeEntryResult(encoded).Superseded, a.From+uint64(index)
-		if superseded == 0 {
+		result, position := decodeEntryResult(encoded), a.From+uint64(index)
+		if result.Superseded == 0 || result == ResultOverwritten {
 			continue
 		}
-		entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, position, position+1)
-		if err == nil {
-			err = tx.retainSuperseded(&entries[0], superseded)
+		if len(page) == 0 || page[len(page)-1].Position < position {
+			if page, err = readQueue[DirtyEntry](tx.batch, prefixDirty, position, min(getPageStart(position)+queuePageLength, a.To)); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if err := tx.retainSuperseded(&page[position-page[0].Position], result.Superseded); err != nil {
 			return err
 		}
 	}

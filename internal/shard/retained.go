@@ -154,9 +154,12 @@ func (tx *transaction) retainRecord(row *recordRow, superseded object.Registers)
 		return nil
 	}
 	record := &row.Record
-	retained, err := tx.loadRetained(makeRetainedKey(row.key, record.Content.Version))
-	if err != nil {
-		return err
+	retained := &retainedRow{rowKey: makeRetainedKey(row.key, record.Content.Version)}
+	if row.IsRetained {
+		var err error
+		if retained, err = tx.loadRetained(retained.rowKey); err != nil {
+			return err
+		}
 	}
 	for index, version := range record.GetVersions() {
 		if !superseded.Has(1 << index) {

@@ -72,26 +72,29 @@ func TestChaosCatchesDefects(t *testing.T) {
 			"err := error(nil);",
 		}, []string{"jump-clock"}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			binary := filepath.Join(t.TempDir(), "epochstore")
-			if output, err := test.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
-				t.Fatalf("build with the defect: %v\n%s", err, output)
-			}
-			for seed := uint64(1); seed <= maxSeedCount; seed++ {
-				options := chaos.Options{Seed: seed, Directory: t.TempDir(), Binary: binary, Duration: chaos.DefaultDuration, NodeCount: 3, Faults: test.faults}
-				result, err := chaos.Run(t.Context(), options)
-				if err != nil {
-					t.Fatal(err)
-				}
-				if report := result.Report; report.ViolationCount > 0 {
-					t.Logf("seed %d has %d violations, such as: %v", seed, report.ViolationCount, report.Violations[0])
-					return
-				}
-			}
-			t.Fatalf("%d runs found no violation", maxSeedCount)
-		})
+		t.Run(name, func(t *testing.T) { test.requireChaosViolation(t, test.faults) })
 	}
+}
+
+// requireChaosViolation fails unless a chaos run of the patched product finds a violation.
+func (p patch) requireChaosViolation(t *testing.T, faults []string) {
+	t.Parallel()
+	binary := filepath.Join(t.TempDir(), "epochstore")
+	if output, err := p.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
+		t.Fatalf("build with the defect: %v\n%s", err, output)
+	}
+	for seed := uint64(1); seed <= maxSeedCount; seed++ {
+		options := chaos.Options{Seed: seed, Directory: t.TempDir(), Binary: binary, Duration: chaos.DefaultDuration, NodeCount: 3, Faults: faults}
+		result, err := chaos.Run(t.Context(), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if report := result.Report; report.ViolationCount > 0 {
+			t.Logf("seed %d has %d violations, such as: %v", seed, report.ViolationCount, report.Violations[0])
+			return
+		}
+	}
+	t.Fatalf("%d runs found no violation", maxSeedCount)
 }
 
 // TestVirtualTimeTestsCatchDefects covers the defects that killing a process
@@ -112,14 +115,17 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 			"fenced && w.Revision <= revision && false",
 		}, "./internal/gateway", "TestStaleNodeCannotUseDeletedBucket", "expected the bucket does not exist"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			output, _ := test.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+test.testName+"$", test.packagePath)
-			if !strings.Contains(string(output), "--- FAIL: "+test.testName) || !strings.Contains(string(output), test.expectedOutput) {
-				t.Fatalf("%s did not fail with %q:\n%.4000s", test.testName, test.expectedOutput, output)
-			}
-			t.Logf("%.600s", output)
-		})
+		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}
+}
+
+// requireTestFailure fails unless a test of the patched product fails with expectedOutput.
+func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedOutput string) {
+	output, _ := p.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+testName+"$", packagePath)
+	if !strings.Contains(string(output), "--- FAIL: "+testName) || !strings.Contains(string(output), expectedOutput) {
+		t.Fatalf("%s did not fail with %q:\n%.4000s", testName, expectedOutput, output)
+	}
+	t.Logf("%.600s", output)
 }
 
 // TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/admin"
@@ -70,6 +71,15 @@ func TestCommandsFollowAFailoverAndItsDrain(t *testing.T) {
 	f.requireContains(f.RunCommand("drain-report"), "Epoch 1, a -> b: drained", "40 objects settled (120 B), 7 of them", "content 33 7", "photos/key6")
 	if report, _ := runJSON[admin.DrainReport](f, "drain-report", "1"); len(report.SupersededKeys) != overwrittenCount || report.AreKeysIncomplete {
 		t.Errorf("the report lists %+v, expected all %d superseded keys", report.SupersededKeys, overwrittenCount)
+	}
+	list := f.RunCommand("drain-report", "--list")
+	f.requireContains(list, "superseded content,headers,tags,acl retained photos/key6", "applied content,headers,tags,acl - photos/key20")
+	if lineCount := strings.Count(list, "\n"); lineCount != backlogCount {
+		t.Errorf("the list has %d lines, expected %d:\n%s", lineCount, backlogCount, list)
+	}
+	f.RunCommand("restore", bucket, "key6", "--epoch", "1", "--to", "restored")
+	if inspection, _ = runJSON[admin.Inspection](f, "inspect", bucket, "restored"); inspection.Clusters[clusterB].Size != 3 {
+		t.Errorf("the restored object is %+v, expected the 3 bytes of the superseded upload", inspection.Clusters[clusterB])
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -115,6 +117,10 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err == nil {
 		err = checkConvergence(ctx, target, clients, &result.Report)
 	}
+	// A drain's list and its retained copies are lost with the shards that hold them.
+	if err == nil && !slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") }) {
+		err = clients.checkRetention(ctx, target.admin, &result.Report)
+	}
 	if ctx.Err() != nil {
 		return result, ctx.Err()
 	}
@@ -124,6 +130,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	result.Report.Add(history.Check(clients.driver.GetHistory(), history.Options{
 		SearchLinearizations: true,
+		CheckDates:           true,
 		SkipFinalState:       err != nil,
 		MaxReplyDelay:        maxReplyDelay,
 		Pauses:               target.listPauses(),

@@ -19,6 +19,8 @@ type Options struct {
 	// operations that ignores their versions. It suits up to some thousands of
 	// operations per key.
 	SearchLinearizations bool
+	// CheckDates adds the rule for Last-Modified. It assumes that the nodes of a cluster share a clock.
+	CheckDates bool
 	// SkipFinalState accepts keys that have no final read on both clusters.
 	SkipFinalState bool
 	// MaxReplyDelay, if positive, bounds the time from a server's last lease
@@ -111,6 +113,9 @@ func (c *keyChecker) checkKey(key uint32, recorded view, indexes []uint32) {
 	c.checkSelfCopies()
 	c.checkAbsentKeyEdits()
 	c.checkFinalState()
+	if c.options.CheckDates {
+		c.checkDates()
+	}
 	if c.options.SearchLinearizations {
 		c.checkLinearizability()
 	}

@@ -156,6 +156,7 @@ type Operation struct {
 	Epoch  object.Epoch // From the reply.
 	// DelayMicroseconds is the time from the scheduled send time to Start.
 	DelayMicroseconds uint32
+	LastModified      uint32 // Unix seconds, from a successful Get or Head.
 	Status            uint16 // The HTTP status, or zero if there was no reply.
 	Node              uint16 // The index of the node in SentTo.
 	Kind              Kind

@@ -20,6 +20,7 @@ const (
 	RuleBoundEdit       Rule = "a bound edit applies only to its content (P2)"
 	RuleSelfCopy        Rule = "a self-copy never grants again (P2)"
 	RuleAbsentKeyEdit   Rule = "an edit governs an upload that has yet to drain (P2)"
+	RuleLastModified    Rule = "a date given for other content does not validate (P4)"
 	RuleFinalState      Rule = "both clusters hold all writes in version order (P1, P2)"
 )
 

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -86,6 +88,9 @@ func (e *exchange) decodeValues(operation *history.Operation) {
 		}
 		fallthrough
 	case history.Head:
+		if date, err := fasthttp.ParseHTTPDate(e.response.Header.Peek("Last-Modified")); err == nil {
+			operation.LastModified = uint32(date.Unix())
+		}
 		observe(history.HeadersIndex, parseValue(e.response.Header.Peek(writeHeader)))
 	case history.GetTags:
 		observe(history.TagsIndex, 0)

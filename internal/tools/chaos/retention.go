@@ -1,0 +1,104 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/workload"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	ruleRetention history.Rule = "a drained upload is listed, and restorable if it was superseded (P1, P2)"
+	// maxRestoreCount bounds the retained copies that one run restores.
+	maxRestoreCount = 50
+)
+
+// findDrainedUploads returns, by epoch, each cluster's last upload of a key, if the history proves that it was
+// unshipped when its epoch ended: the other cluster showed an older content in a later epoch.
+func findDrainedUploads(record *history.History) map[object.Epoch][]*history.Operation {
+	operationsByKey := map[uint32][]*history.Operation{}
+	for operation := range record.All() {
+		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
+	}
+	uploads := map[object.Epoch][]*history.Operation{}
+	for _, operations := range operationsByKey {
+		for _, cluster := range topology.Clusters {
+			upload := findLastUpload(operations, cluster)
+			if upload == nil {
+				continue
+			}
+			version := upload.GetLatestVersion()
+			if slices.ContainsFunc(operations, func(read *history.Operation) bool {
+				return !read.Kind.IsWrite() && read.Outcome == history.Succeeded && read.Cluster != cluster && read.IsPrimary &&
+					read.Epoch > version.GetEpoch() && read.Versions[history.ContentIndex] < version
+			}) {
+				uploads[version.GetEpoch()] = append(uploads[version.GetEpoch()], upload)
+			}
+		}
+	}
+	return uploads
+}
+
+// findLastUpload returns the last write of content that cluster made, if that is certainly an upload that no purge covers.
+func findLastUpload(operations []*history.Operation, cluster topology.Site) (last *history.Operation) {
+	for _, write := range operations {
+		switch kind := write.Kind; {
+		case !kind.IsUpload() && !kind.IsDelete():
+		case write.Outcome == history.Unknown, kind.IsDelete() && kind != history.Delete && kind != history.BatchDelete:
+			return nil
+		case write.IsAcknowledgedWrite() && write.Cluster == cluster && (last == nil || write.GetLatestVersion() > last.GetLatestVersion()):
+			last = write
+		}
+	}
+	if last == nil || !last.Kind.IsUpload() {
+		return nil
+	}
+	return last
+}
+
+// checkRetention compares the drain lists with the history, and restores superseded uploads.
+func (l *load) checkRetention(ctx context.Context, client *admin.Client, report *history.Report) error {
+	restoreCount := 0
+	for epoch, uploads := range findDrainedUploads(l.driver.GetHistory()) {
+		listed := map[string]admin.DrainedKey{}
+		err := retryUntilSuccess(ctx, func() error {
+			_, err := client.ListDrainedKeys(ctx, admin.DrainQuery{Epoch: epoch, Bucket: bucketName}, func(key admin.DrainedKey) error {
+				listed[key.Key] = key
+				return nil
+			})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("list the drain of epoch %d: %w", epoch, err)
+		}
+		for _, upload := range uploads {
+			switch key, found := listed[workload.GetScatteredKeyName(upload.Key)]; {
+			case !found:
+				addViolation(report, ruleRetention, "the drain list of epoch %d lacks %v", epoch, upload)
+			case !slices.Contains(key.Superseded, object.RegisterNames[history.ContentIndex]):
+			case !key.IsRetained:
+				addViolation(report, ruleRetention, "%v was superseded and is not retained", upload)
+			case restoreCount < maxRestoreCount:
+				restoreCount++
+				var restored gateway.WriteResult
+				err := retryUntilSuccess(ctx, func() (err error) {
+					restored, err = client.RestoreObject(ctx, gateway.Restoration{Bucket: bucketName, Key: key.Key, Epoch: epoch, NewKey: "restored", Overwrite: true})
+					return err
+				})
+				if err != nil {
+					return fmt.Errorf("restore %v: %w", upload, err)
+				}
+				if expected := l.driver.ComputeETag(upload); restored.ETag != expected {
+					addViolation(report, ruleRetention, "%v was restored with the ETag %s, expected %s", upload, restored.ETag, expected)
+				}
+			}
+		}
+	}
+	return nil
+}

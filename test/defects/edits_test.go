@@ -1,0 +1,43 @@
+//go:build defects
+
+package defects_test
+
+import "testing"
+
+func TestChaosCatchesDefectsOfEdits(t *testing.T) {
+	for name, defect := range map[string]patch{
+		"an edit of an absent key fails": {"internal/shard/edit.go", "w.EditFlags&EditAllowsAbsentKey == 0", "true"},
+		"a conditional edit is unbound":  {"internal/shard/write.go", "w.EditFlags&EditBound != 0", "false"},
+		"a self-copy grants again":       {"internal/shard/edit.go", "len(requested) > 0 &&", "false &&"},
+		"a merge ignores dates":          {"internal/shard/merge.go", "!m.IsLegacy && offer.Key.IsObject()", "false"},
+		"nothing is retained":            {"internal/shard/retained.go", "if superseded == 0 {", "if true {"},
+	} {
+		t.Run(name, func(t *testing.T) { defect.requireChaosViolation(t, []string{"failback"}) })
+	}
+}
+
+func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
+	const histories, retention = "TestHistoriesThatNeedEachRule", "TestSupersededUploadIsRetainedWhicheverDirectionShipsFirst"
+	for name, test := range map[string]struct {
+		patch
+		testName, expectedOutput string
+	}{
+		"an edit of an absent key ignores the stable version": {patch{
+			"internal/shard/edit.go", "row.assumeTombstone(tx.state.Stable)", "row.assumeTombstone(object.Version{})",
+		}, histories, "regressed"},
+		"a merge retains nothing": {patch{
+			"internal/shard/retained.go", "row.DirtyPosition == 0 ||", "true ||",
+		}, retention, `expected "unshipped"`},
+		"an acknowledgement retains nothing": {patch{
+			"internal/shard/retained.go", "entry.GetEpoch() == 0 ||", "true ||",
+		}, retention, `expected "unshipped"`},
+		"drained content keeps the date": {patch{
+			"internal/object/last_modified.go", "date, mustShip = getNextSecond(date), wasRaised", "mustShip = wasRaised",
+		}, histories, "has the date"},
+		"a raised date is not shipped": {patch{
+			"internal/object/last_modified.go", "return mustShip &&", "return false &&",
+		}, histories, "has the date"},
+	} {
+		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, "./internal/shard", test.testName, test.expectedOutput) })
+	}
+}

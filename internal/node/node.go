@@ -221,6 +221,8 @@ func (n *Node) startDataPath() error {
 	n.startFragmentMaintenance(router, server)
 
 	service := replication.Start(replication.Options{
+		Packs:            n.packs,
+		Scheduler:        n.scheduler,
 		Transport:        n.transport,
 		Router:           router,
 		Server:           server,

@@ -3,6 +3,7 @@
 package replication
 
 import (
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -121,8 +122,8 @@ func (z *chunkRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.SenderIncarnation)
 	o = msgp.AppendUint32(o, z.ReceiverIncarnation)
 	o, err = z.Shipped.MarshalMsg(o)
@@ -130,6 +131,8 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Shipped")
 		return
 	}
+	o = msgp.AppendUint8(o, uint8(z.Class))
+	o = msgp.AppendBool(o, z.UsesPacks)
 	return
 }
 
@@ -141,8 +144,8 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.SenderIncarnation, bts, err = msgp.ReadUint32Bytes(bts)
@@ -160,12 +163,26 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Shipped")
 		return
 	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Class")
+			return
+		}
+		z.Class = scheduler.Class(zb0002)
+	}
+	z.UsesPacks, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UsesPacks")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize
 	return
 }

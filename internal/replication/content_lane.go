@@ -6,14 +6,18 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	// maxShipmentsInFlight applies to each shard and priority. The link window
-	// limits the bytes.
-	maxShipmentsInFlight = 64
+	// These limits apply to each shard and priority. The bytes let the receiver fill one pack while it writes another.
+	maxShipmentsInFlight    = 512
+	maxContentBytesInFlight = 2 * packSize
+	// deferredPageLength is the number of entries that are listed at a time.
+	deferredPageLength = 64
 	// maxRetryingEntries is the number of failed entries that a node can set
 	// aside for a retry while it ships others.
 	maxRetryingEntries = 8192
@@ -28,12 +32,12 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 	defer shipments.Wait()
 	slots := make(chan struct{}, maxShipmentsInFlight)
 	for next := uint64(0); ; {
-		entries, err := w.Shard.ListDeferred(priority, next, maxShipmentsInFlight)
+		entries, err := w.Shard.ListDeferred(priority, next, deferredPageLength)
 		if err != nil {
 			w.Logger.Error("cannot list deferred objects", "error", err)
 		}
 		for _, entry := range entries {
-			if acquire(ctx, slots) != nil || priority == shard.PriorityNormal && w.waitForOfferLane(ctx) != nil {
+			if acquire(ctx, slots) != nil {
 				return
 			}
 			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
@@ -57,20 +61,6 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 	}
 }
 
-// waitForOfferLane returns once the offer lane has no more to send than fits in
-// flight. Until then bodies would take the link and the receiver's pace from
-// deletes and revocations.
-func (w *worker) waitForOfferLane(ctx context.Context) error {
-	for {
-		if head, claimed, _ := w.Shard.GetDirtyRange(); claimed-head <= maxOffersInFlight {
-			return nil
-		}
-		if err := wait.Sleep(ctx, acknowledgeInterval); err != nil {
-			return err
-		}
-	}
-}
-
 // shipKey settles first, and then the entries of the same key that were admitted meanwhile.
 // It holds one of slots when it is called.
 func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots chan struct{}) {
@@ -79,7 +69,7 @@ func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots c
 		for _, deferred := range entries {
 			s.priority = min(s.priority, deferred.Priority)
 		}
-		record, outcome, err := w.shipUntilMerged(ctx, s, slots)
+		record, outcome, err := w.shipUntilMerged(scheduler.WithClass(ctx, w.selectContentClass(s.priority)), s, slots)
 		if err != nil {
 			return
 		}
@@ -90,6 +80,17 @@ func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots c
 			return
 		}
 	}
+}
+
+// selectContentClass returns the class of a shipment. A primary's content must keep up with its users.
+func (w *worker) selectContentClass(priority shard.Priority) scheduler.Class {
+	switch {
+	case priority == shard.PriorityUrgent:
+		return scheduler.ClassUrgent
+	case topology.GetOwner(w.Shard.GetEpoch()) == w.cluster:
+		return scheduler.ClassIngest
+	}
+	return scheduler.ClassDrain
 }
 
 // shipUntilMerged repeats shipObject until it succeeds or ctx ends. It holds one of slots

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -18,14 +18,13 @@ const (
 	roundInterval = 100 * time.Millisecond
 	// urgentRoundInterval replaces roundInterval while requests wait for shipping.
 	urgentRoundInterval = 20 * time.Millisecond
-	// batchLength limits how long one batch delays a user's write at the receiver.
-	batchLength = 128
-	// maxBatchBodySize ends a batch early. Users' writes queue behind its bodies on
-	// the way to the followers (journal/separate-machines.md).
-	maxBatchBodySize = 96 << 10
-	// maxBatchesInFlight keeps a link with a long round trip full.
-	maxBatchesInFlight = 16
-	maxOffersInFlight  = maxBatchesInFlight * batchLength
+	// batchLength and maxBatchBodySize keep the reading or merging of one batch to about one scheduler slice.
+	batchLength      = 128
+	maxBatchBodySize = 256 << 10
+	// maxBatchesInFlight lets the receiver fill one pack, write another and merge a third.
+	maxBatchesInFlight = 3 * packSize / maxBatchBodySize
+	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
+	maxSteadyRoundLength = 2048
 	// maxAttachedBodySize is the largest body that travels with its first offer.
 	maxAttachedBodySize = 8 << 10
 	// acknowledgeInterval bounds the work that a new leader repeats.
@@ -36,12 +35,13 @@ const (
 
 // offerBatch is a run of consecutive dirty entries on its way to the peer.
 type offerBatch struct {
-	end      uint64 // The position after the last entry.
-	merge    shard.Merge
-	bodies   [][]byte
-	entries  []*shard.DirtyEntry // The entry of each offer.
-	deferred []shard.DeferredEntry
-	missing  []*shard.DirtyEntry // Entries whose records have been collected.
+	end       uint64 // The position after the last entry.
+	merge     shard.Merge
+	bodies    [][]byte
+	byteCount int64               // On the link, approximately.
+	entries   []*shard.DirtyEntry // The entry of each offer.
+	deferred  []shard.DeferredEntry
+	missing   []*shard.DirtyEntry // Entries whose records have been collected.
 
 	outcomes []shard.Outcome
 	answered chan struct{} // Closed when outcomes is set.
@@ -105,33 +105,33 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 // sendBatches reads the entries in [from, to) in order, and sends them without
 // waiting for earlier answers.
 func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
-	_, _, paidTail := w.Shard.GetDirtyRange()
-	// Shipping as fast as users write is part of the foreground load and is never
-	// paced, so the backlog cannot grow. Only catching up beyond that is.
-	var credit int64
-	if to-from <= maxOffersInFlight { // A longer round follows an outage.
-		credit = maxOffersInFlight
-	}
+	initialLength := to - from
 	for reader := w.Shard.NewDirtyReader(from, to); from < to; {
+		// A backlog must not grow, so only the work that shrinks it is a drain's.
+		class := scheduler.ClassDrain
+		if _, _, tail := w.Shard.GetDirtyRange(); initialLength <= maxSteadyRoundLength || tail-from > initialLength {
+			class = scheduler.ClassIngest
+		}
+		ctx := scheduler.WithClass(ctx, class)
 		batch, err := w.readBatch(ctx, reader)
 		if err != nil {
 			return err
-		}
-		_, _, tail := w.Shard.GetDirtyRange()
-		credit, paidTail = credit+int64(tail-paidTail)-int64(batch.end-from), tail
-		if credit < 0 {
-			if err := w.pacer.wait(ctx, float64(-credit)); err != nil {
-				return err
-			}
-			credit = 0
 		}
 		select {
 		case batches <- batch:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		tasks.Go(func() error { return w.sendBatch(ctx, batch) })
-		from = batch.end
+		if from = batch.end; len(batch.entries) == 0 {
+			close(batch.answered)
+			continue
+		}
+		// The lane carries deletes and revocations, so on the link it precedes all content.
+		credit, err := w.link.Acquire(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return w.sendBatch(ctx, batch, credit) })
 	}
 	return nil
 }
@@ -162,21 +162,19 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 			batch.entries = append(batch.entries, entry)
 			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
 			if body != nil {
-				batch.bodies = append(batch.bodies, body)
+				batch.bodies, batch.byteCount = append(batch.bodies, body), batch.byteCount+int64(len(body))
 			}
 		}
 	}
+	batch.byteCount += int64(batch.merge.Msgsize())
 	return batch, nil
 }
 
-func (w *worker) sendBatch(ctx context.Context, batch *offerBatch) (err error) {
-	if len(batch.entries) > 0 {
-		if batch.outcomes, err = w.sendOffers(ctx, transport.LaneReplication, &batch.merge, batch.bodies); err != nil {
-			return err
-		}
+func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, credit scheduler.Credit) (err error) {
+	if batch.outcomes, err = w.sendOffers(ctx, request{credit: credit}, &batch.merge, batch.bodies); err == nil {
+		close(batch.answered)
 	}
-	close(batch.answered)
-	return nil
+	return err
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.

@@ -3,38 +3,55 @@ package replication
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
 const (
-	heartbeatInterval       = 500 * time.Millisecond
-	roundTripSampleInterval = 100 * time.Millisecond
-	heartbeatTimeout        = 15 * time.Second
-	// requestTimeout allows for the receiver's pacing and for a slow link. The
+	heartbeatInterval = 500 * time.Millisecond
+	heartbeatTimeout  = 15 * time.Second
+	// requestTimeout allows for a busy receiver and for a slow link. The
 	// router notices a failed peer much sooner.
 	requestTimeout = 2 * time.Minute
 )
 
-// callPeer sends a request to the leader of the same shard in the other cluster.
-func (w *worker) callPeer(ctx context.Context, lane transport.Lane, method transport.Method, shipped object.Version, payload ...[]byte) ([]byte, error) {
-	identity := w.identity
-	identity.Shipped = shipped
-	encoded, err := identity.MarshalMsg(nil)
-	if err != nil {
-		return nil, err
+// request is a message to the leader of the same shard in the other cluster.
+type request struct {
+	method  transport.Method
+	payload [][]byte
+	shipped object.Version
+	// isContent selects the connection of the content lane, which delays no offer.
+	isContent bool
+	// credit, if not zero, is the share of the link that the request holds until it has arrived.
+	credit scheduler.Credit
+}
+
+// callPeer sends r in the class of ctx, and returns the reply.
+func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err error) {
+	var onReceipt func(error)
+	if r.credit != (scheduler.Credit{}) {
+		var release sync.Once
+		onReceipt = func(err error) { release.Do(func() { r.credit.Release(err) }) }
+		defer func() { onReceipt(err) }()
+	}
+	sent := w.identity
+	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.Shard.GetBacklogBytes() >= minPackedBacklogBytes
+	lane := transport.LaneReplication
+	if r.isContent {
+		lane = transport.LaneBackground
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
-	reply, err := w.options.Router.Call(ctx, address, lane, method, append([][]byte{encoded}, payload...)...)
+	reply, err = w.options.Router.CallWithReceipt(ctx, address, lane, r.method, onReceipt, append([][]byte{shardrpc.EncodeMessage(&sent)}, r.payload...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -55,12 +72,13 @@ func (w *worker) logPeerEpoch(ctx context.Context, reply []byte) ([]byte, error)
 	return reply[:length], nil
 }
 
-// sendOffers offers records to the peer and returns the outcome of each.
-func (w *worker) sendOffers(ctx context.Context, lane transport.Lane, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
+// sendOffers makes r offer records to the peer, and returns the outcome of each.
+func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
 	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
-	reply, err := w.callPeer(ctx, lane, methodOffer, object.Version{}, append([][]byte{shard.EncodeCommand(merge)}, bodies...)...)
+	r.method, r.payload = methodOffer, append([][]byte{shard.EncodeCommand(merge)}, bodies...)
+	reply, err := w.callPeer(ctx, r)
 	if err != nil {
 		return nil, err
 	}
@@ -95,25 +113,11 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	// The heartbeat queues behind offers, so on a full link it is slow without being lost.
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	start := time.Now()
-	if _, err = w.callPeer(ctx, transport.LaneReplication, methodOffer, shipped, shard.EncodeCommand(&shard.Merge{})); err == nil {
-		w.linkWindow.ObserveProbe(time.Since(start))
-	}
+	_, err = w.callPeer(ctx, request{method: methodOffer, shipped: shipped, payload: [][]byte{shard.EncodeCommand(&shard.Merge{})}})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isPeerDown = err != nil
 	return err
-}
-
-// sendHeartbeats sends one heartbeat, and more for as long as the link window
-// needs their round trips.
-func (w *worker) sendHeartbeats(ctx context.Context) error {
-	for w.Shard.GetDeferredCount() > 0 {
-		if err := errors.Join(w.sendHeartbeat(ctx), wait.Sleep(ctx, roundTripSampleInterval)); err != nil {
-			return err
-		}
-	}
-	return w.sendHeartbeat(ctx)
 }
 
 // waitForPeer returns once the last heartbeat has succeeded. While the peer is

@@ -5,10 +5,12 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace scheduler.Class with:uint8
 //msgp:tuple header chunkQuery chunkRun
 
 // Every request is a header followed by the method's payload.
@@ -29,6 +31,9 @@ type header struct {
 	ReceiverIncarnation uint32
 	// Shipped is the sender's shipped version, or zero if the request does not report it.
 	Shipped object.Version
+	Class   scheduler.Class // In which the receiver serves the request.
+	// UsesPacks says that the sender's backlog holds enough bodies for the receiver to collect them in packs.
+	UsesPacks bool
 }
 
 // chunkQuery asks which chunks of some blobs the receiver already stores.

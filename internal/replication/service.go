@@ -12,14 +12,16 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/scheduler/congestion"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -30,6 +32,8 @@ type Options struct {
 	Router           *shardrpc.Router
 	Server           *shardrpc.Server
 	Host             *multiraft.Host
+	Scheduler        *scheduler.Scheduler
+	Packs            packwriter.Store
 	GetConfiguration func() *control.Configuration
 	IsDiskFull       func() bool
 	Logger           *slog.Logger
@@ -39,9 +43,9 @@ type Options struct {
 type Service struct {
 	options    Options
 	cluster    topology.Site
-	pacer      *pacer
-	linkWindow *congestion.Window
-	retrySlots chan struct{} // One element per deferred entry that awaits a retry.
+	link       *scheduler.Resource // To the other cluster.
+	drainFloor *rate.Limiter       // Received offers that are merged however busy the node is.
+	retrySlots chan struct{}       // One element per deferred entry that awaits a retry.
 	counters   counters
 
 	context    context.Context
@@ -56,8 +60,8 @@ func Start(options Options) *Service {
 	s := &Service{
 		options:    options,
 		cluster:    options.Transport.GetSelf().GetSite(),
-		pacer:      newPacer(),
-		linkWindow: newLinkWindow(),
+		link:       options.Scheduler.NewResource(),
+		drainFloor: rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
 		retrySlots: make(chan struct{}, maxRetryingEntries),
 	}
 	s.context, s.cancel = context.WithCancel(context.Background())
@@ -85,10 +89,6 @@ func (s *Service) Close() {
 
 // NotifyLeadershipChange makes the workers follow the node's leaderships. It does not block.
 func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
-
-// ObserveWriteLatency reports the latency of a user's small write through this
-// node, from which the node paces a drain.
-func (s *Service) ObserveWriteLatency(latency time.Duration) { s.pacer.observeLatency(latency) }
 
 // Repair ships the current record of key, even if the peer would take it for a
 // collected tombstone. The node must lead the key's shard.
@@ -119,8 +119,6 @@ type Statistics struct {
 	ShippingFailures uint64 // Failed attempts to ship a deferred object.
 	// RetryingObjects is the number of objects whose last attempt failed. They stay in the backlog.
 	RetryingObjects int
-	// PacedRate is the limit on background work, in objects per second, or 0 if there is none.
-	PacedRate float64
 }
 
 type counters struct {
@@ -136,6 +134,5 @@ func (s *Service) GetStatistics() Statistics {
 		BodyBytesSent:    s.counters.bodyBytesSent.Load(),
 		ShippingFailures: s.counters.shippingFailures.Load(),
 		RetryingObjects:  len(s.retrySlots),
-		PacedRate:        s.pacer.getRate(),
 	}
 }

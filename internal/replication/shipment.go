@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -33,7 +32,7 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
-	outcome, err := w.offerRecord(ctx, s, record, nil)
+	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	if err != nil || outcome != shard.OutcomeNeedContent {
 		return record, outcome, err
 	}
@@ -49,29 +48,42 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 	return record, outcome, err
 }
 
-func (w *worker) offerRecord(ctx context.Context, s shipment, record *object.Record, body []byte) (shard.Outcome, error) {
+func (w *worker) offerRecord(ctx context.Context, r request, s shipment, record *object.Record, body []byte) (shard.Outcome, error) {
 	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil}}}
-	lane := transport.LaneReplication
-	if body != nil {
-		lane = transport.LaneBulk
-	}
-	outcomes, err := w.sendOffers(ctx, lane, merge, [][]byte{body})
+	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
 	if err != nil {
 		return 0, err
 	}
 	return outcomes[0], nil
 }
 
+// beginContent waits until byteCount bytes of s may be sent, and returns their request. The caller
+// passes it to the peer, and calls end after the reply. If it sends nothing, it cancels the credit.
+func (w *worker) beginContent(ctx context.Context, s shipment, byteCount int64) (r request, end func(), err error) {
+	inFlight := w.contentBytes[s.priority]
+	if err := inFlight.Acquire(ctx, byteCount); err != nil {
+		return request{}, nil, err
+	}
+	credit, err := w.link.Acquire(ctx, byteCount)
+	if err != nil {
+		inFlight.Release(byteCount)
+		return request{}, nil, err
+	}
+	return request{isContent: true, credit: credit}, func() { inFlight.Release(byteCount) }, nil
+}
+
 func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*object.Record, shard.Outcome, error) {
-	if err := w.acquireLink(ctx, s, size); err != nil {
+	r, end, err := w.beginContent(ctx, s, size)
+	if err != nil {
 		return nil, 0, err
 	}
-	defer w.linkWindow.Release(size)
+	defer end()
 	record, body, err := w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
 	if err != nil || record == nil {
+		r.credit.Cancel()
 		return nil, 0, err
 	}
-	outcome, err := w.offerRecord(ctx, s, record, body)
+	outcome, err := w.offerRecord(ctx, r, s, record, body)
 	return record, outcome, err
 }
 
@@ -85,13 +97,18 @@ func (w *worker) offerLatestMetadata(ctx context.Context, s shipment, shipped *o
 	if record == nil || !record.Content.Deleted && record.Content.Version != shipped.Content.Version {
 		record = shipped // The newer content has a dirty entry of its own.
 	}
-	outcome, err := w.offerRecord(ctx, s, record, nil)
+	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	return record, outcome, err
 }
 
 // shipChunks stages the chunks of record that the peer lacks. It stops early if
 // the peer no longer needs them.
 func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Record) error {
+	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	missing, err := w.findMissingChunks(ctx, record.Content.Parts)
 	if err != nil {
 		return err
@@ -103,32 +120,39 @@ func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Reco
 				return errors.Join(transfers.Wait(), err)
 			}
 		}
-		if err := w.acquireLink(ctx, s, object.ChunkSize); err != nil {
+		r, end, err := w.beginContent(ctx, s, chunk.size)
+		if err != nil {
 			return errors.Join(transfers.Wait(), err)
 		}
 		transfers.Go(func() error {
-			defer w.linkWindow.Release(object.ChunkSize)
-			return w.shipChunk(ctx, chunk)
+			defer end()
+			return w.shipChunk(ctx, r, chunk.StageChunk)
 		})
 	}
 	return transfers.Wait()
 }
 
-func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]shard.StageChunk, error) {
+type missingChunk struct {
+	shard.StageChunk
+	size int64
+}
+
+func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]missingChunk, error) {
 	var query chunkQuery
-	var chunks []shard.StageChunk
+	var chunks []missingChunk
 	for _, part := range parts {
 		run := chunkRun{Blob: part.Blob, Count: object.CountChunks(part.Size)}
 		query.Blobs = append(query.Blobs, run)
 		for index := range run.Count {
-			chunks = append(chunks, shard.StageChunk{Blob: part.Blob, Anchor: parts[0].Blob, Index: index})
+			size := min(object.ChunkSize, part.Size-int64(index)*object.ChunkSize)
+			chunks = append(chunks, missingChunk{StageChunk: shard.StageChunk{Blob: part.Blob, Anchor: parts[0].Blob, Index: index}, size: size})
 		}
 	}
 	encoded, err := query.MarshalMsg(nil)
 	if err != nil {
 		return nil, err
 	}
-	isStored, err := w.callPeer(ctx, transport.LaneReplication, methodFindChunks, object.Version{}, encoded)
+	isStored, err := w.callPeer(ctx, request{method: methodFindChunks, payload: [][]byte{encoded}})
 	if err != nil {
 		return nil, err
 	}
@@ -144,13 +168,15 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 	return missing, nil
 }
 
-func (w *worker) shipChunk(ctx context.Context, chunk shard.StageChunk) error {
+func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChunk) error {
 	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, nil)
 	if err != nil {
+		r.credit.Cancel()
 		return err
 	}
 	chunk.CRC = crc
-	if _, err := w.callPeer(ctx, transport.LaneBulk, methodStageChunk, object.Version{}, shard.EncodeCommand(&chunk), data); err != nil {
+	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk), data}
+	if _, err := w.callPeer(ctx, r); err != nil {
 		return err
 	}
 	w.counters.bodyBytesSent.Add(uint64(len(data)))

@@ -5,8 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -23,10 +27,12 @@ type worker struct {
 	*maintenance.Leader
 	identity header
 
-	commitWindows commitWindows
-	shipments     *shipmentTable
-	peerProbe     chan struct{}                      // Held by the goroutine that probes an unreachable peer.
-	deferredWake  [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
+	contentBytes [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
+	blobLocks    blobLocks
+	packs        packCollector
+	shipments    *shipmentTable
+	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
+	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
 
 	mutex         sync.Mutex
 	isPeerDown    bool
@@ -35,19 +41,23 @@ type worker struct {
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
+	identity := s.getIdentity(leader)
 	return &worker{
-		Service:       s,
-		Leader:        leader,
-		identity:      s.getIdentity(leader),
-		commitWindows: newCommitWindows(),
-		peerProbe:     make(chan struct{}, 1),
-		deferredWake:  [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		shipments:     newShipmentTable(),
+		Service:      s,
+		Leader:       leader,
+		identity:     identity,
+		contentBytes: [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
+		blobLocks:    blobLocks{held: map[object.BlobID]chan struct{}{}},
+		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
+		peerProbe:    make(chan struct{}, 1),
+		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		shipments:    newShipmentTable(),
 	}
 }
 
 // Run runs the lanes and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferLane(ctx) })
@@ -55,7 +65,7 @@ func (w *worker) Run(ctx context.Context) {
 		tasks.Go(func() { w.runContentLane(ctx, priority) })
 	}
 	for _, task := range []maintenance.Task{
-		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeats},
+		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
@@ -64,7 +74,7 @@ func (w *worker) Run(ctx context.Context) {
 }
 
 func (w *worker) applySettings(context.Context) error {
-	w.pacer.setMinRate(w.options.GetConfiguration().Settings.MinDrainRate)
+	w.drainFloor.SetLimit(rate.Limit(w.options.GetConfiguration().Settings.MinDrainRate))
 	return nil
 }
 

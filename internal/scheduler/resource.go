@@ -83,6 +83,9 @@ func (c Credit) Release(err error) {
 	r.admitWaitersLocked()
 }
 
+// Cancel returns a credit that was not used.
+func (c Credit) Cancel() { c.Release(context.Canceled) }
+
 func (r *Resource) resizeLocked(roundTrip time.Duration, weight float64) {
 	switch {
 	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:

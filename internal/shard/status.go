@@ -75,3 +75,11 @@ func (s *Shard) GetStatus() (Status, error) {
 	}
 	return status, nil
 }
+
+// GetBacklogBytes returns Status.BacklogBytes without reading any row.
+func (s *Shard) GetBacklogBytes() (byteCount int64) {
+	for _, counters := range s.published.Load().Counters {
+		byteCount += counters.BacklogBytes
+	}
+	return byteCount
+}

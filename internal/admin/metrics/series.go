@@ -130,5 +130,4 @@ func collectReplication(out output, statistics replication.Statistics) {
 	out.addCounter("replication_sent_body_bytes_total", "Body bytes sent to the other cluster.", statistics.BodyBytesSent)
 	out.addCounter("replication_failures_total", "Failed attempts to ship an object's content.", statistics.ShippingFailures)
 	out.addGauge("replication_retrying_objects", "Objects whose last attempt failed.", float64(statistics.RetryingObjects))
-	out.addGauge("replication_paced_objects_per_second", "The limit on replay that protects foreground latency; 0 if none.", statistics.PacedRate)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	methodRelay Method = iota + 1
 	methodRelayed
+	// methodConfirmReceipt has no payload, and is answered at once.
+	methodConfirmReceipt
 
 	relayHeaderSize = 6
 	// relayTimeout only frees the witness's state; the origin has its own timeout.
@@ -59,6 +61,7 @@ func (t *Transport) findRelay(to topology.NodeID, lane Lane) *link {
 }
 
 func (t *Transport) registerRelay() {
+	t.Handle(methodConfirmReceipt, confirmReceipt)
 	if t.options.Self.GetSite() == topology.Witness {
 		t.Handle(methodRelay, t.forwardRequest)
 	} else {

@@ -67,13 +67,23 @@ func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane,
 	return r.callWithGracePeriod(ctx, address, lane, method, 0, parts...)
 }
 
+// CallWithReceipt is Call that also calls onReceipt, once per attempt, when the request has
+// crossed the network. That can be long before its reply. onReceipt must not block.
+func (r *Router) CallWithReceipt(ctx context.Context, address Address, lane transport.Lane, method transport.Method, onReceipt func(error), parts ...[]byte) ([]byte, error) {
+	return r.repeatAttempt(ctx, address, attempt{lane: lane, method: method, onReceipt: onReceipt}, 0, parts)
+}
+
 // callWithGracePeriod is Call, but waits gracePeriod longer for the outcome of a
 // request that may have had an effect.
 func (r *Router) callWithGracePeriod(ctx context.Context, address Address, lane transport.Lane, method transport.Method, gracePeriod time.Duration, parts ...[]byte) ([]byte, error) {
+	return r.repeatAttempt(ctx, address, attempt{lane: lane, method: method}, gracePeriod, parts)
+}
+
+func (r *Router) repeatAttempt(ctx context.Context, address Address, call attempt, gracePeriod time.Duration, parts [][]byte) ([]byte, error) {
 	target := r.getRoute(address)
 	var storage [4][]byte
 	deadline := getDeadline(ctx)
-	call := attempt{lane: lane, method: method, deadline: deadline.Add(gracePeriod)}
+	call.deadline = deadline.Add(gracePeriod)
 	parts = append(append(storage[:0], r.getHeader(target)), parts...)
 	mayHaveEffect := false
 	for attemptCount := 1; ; attemptCount++ {
@@ -145,10 +155,11 @@ func classifyFailure(err error) failure {
 
 // attempt is one transmission of a request.
 type attempt struct {
-	node     topology.NodeID
-	lane     transport.Lane
-	method   transport.Method
-	deadline time.Time
+	node      topology.NodeID
+	lane      transport.Lane
+	method    transport.Method
+	deadline  time.Time
+	onReceipt func(error) // May be nil.
 }
 
 // runAttempt sends a request to the presumed leader of routes and waits for the
@@ -157,6 +168,9 @@ type attempt struct {
 func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, parts [][]byte) ([]byte, error) {
 	w := r.waiters.Get().(*waiter)
 	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
+	if call.onReceipt != nil {
+		r.transport.ConfirmReceipt(call.node, call.lane, time.Until(call.deadline), call.onReceipt)
+	}
 	for tickCount := 0; ; tickCount++ {
 		current := r.ticker.getTick()
 		select {

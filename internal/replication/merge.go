@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+)
+
+// receivedBatch is a batch of offers on its way into the receiver's log.
+type receivedBatch struct {
+	merge    *shard.Merge
+	bodies   [][]byte // Of each offer in merge; nil unless the offer has one.
+	outcomes []byte   // The reply: one shard.Outcome per offer received.
+	// indexes holds the index in outcomes of each offer that remains in merge.
+	indexes []int
+}
+
+// receiveOffers answers a batch of offers.
+func (w *worker) receiveOffers(ctx context.Context, received *header, payload []byte) ([]byte, error) {
+	merge, data, err := decodeCommand[*shard.Merge](payload)
+	if err != nil {
+		return nil, err
+	}
+	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
+	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
+	if len(merge.Offers) > 0 {
+		if err := w.options.Scheduler.RunSlice(w.applyDrainFloor(ctx, len(merge.Offers)), func() error { return w.filterOffers(batch, data) }); err != nil {
+			return nil, err
+		}
+	}
+	if len(merge.Offers) == 0 && merge.Epoch <= w.Shard.GetEpoch() {
+		return batch.outcomes, nil
+	}
+	if received.UsesPacks && slices.ContainsFunc(batch.bodies, func(body []byte) bool { return len(body) > 0 }) {
+		// Without their pack the bodies are answered as needed, and deletes and edits still merge.
+		if release, err := w.packs.storeBodies(ctx, batch.moveBodies); err != nil {
+			w.LogFailure("pack received bodies", err)
+			batch.dropExtents()
+		} else {
+			defer release()
+		}
+	}
+	result, err := w.Propose(ctx, shard.EncodeCommand(merge, batch.bodies...))
+	if err != nil {
+		return nil, err
+	}
+	for index, outcome := range result.([]shard.Outcome) {
+		batch.outcomes[batch.indexes[index]] = byte(outcome)
+	}
+	return batch.outcomes, nil
+}
+
+// applyDrainFloor raises the class of offers that are within Settings.MinDrainRate.
+func (w *worker) applyDrainFloor(ctx context.Context, offerCount int) context.Context {
+	if scheduler.GetClass(ctx) == scheduler.ClassDrain && w.drainFloor.AllowN(time.Now(), offerCount) {
+		return scheduler.WithClass(ctx, scheduler.ClassIngest)
+	}
+	return ctx
+}
+
+// filterOffers verifies the bodies in data, and answers from the index the offers that would
+// change nothing, which then cost no log write. It also loads the rows that the merge will read.
+func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
+	offers := batch.merge.Offers
+	bodies, err := splitBodies(offers, data)
+	if err != nil {
+		return err
+	}
+	batch.merge.Offers, batch.bodies, batch.indexes = offers[:0], bodies[:0], make([]int, 0, len(offers))
+	epoch, isDiskFull := w.Shard.GetEpoch(), w.isDiskFull()
+	for index := range offers {
+		offer, body := &offers[index], bodies[index]
+		offer.HasBody = offer.HasBody && !isDiskFull // Deletes and edits still merge.
+		// A complete offer from the current epoch almost always wins.
+		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
+			effect, err := w.Shard.EvaluateOffer(batch.merge, offer)
+			if err != nil {
+				return err
+			}
+			if batch.outcomes[index] = byte(effect.Outcome); effect.Changed == 0 {
+				if effect.Outcome != shard.OutcomeNeedContent {
+					w.counters.offersSuperseded.Add(1)
+				}
+				continue
+			}
+			offer.HasBody = offer.HasBody && effect.Changed.Has(object.ContentRegister)
+		}
+		if !offer.HasBody {
+			body = nil
+		}
+		batch.merge.Offers, batch.bodies, batch.indexes = append(batch.merge.Offers, *offer), append(batch.bodies, body), append(batch.indexes, index)
+	}
+	return nil
+}
+
+// moveBodies adds the bodies to target, and makes their offers refer to it.
+func (b *receivedBatch) moveBodies(target *packwriter.Pack) {
+	for index, body := range b.bodies {
+		if offer := &b.merge.Offers[index]; len(body) > 0 {
+			offer.HasBody, offer.Packed = false, new(target.Add(shard.MakeObjectBodyKey(offer.Key), body))
+		}
+	}
+	b.bodies = nil
+}
+
+func (b *receivedBatch) dropExtents() {
+	for index := range b.merge.Offers {
+		b.merge.Offers[index].Packed = nil
+	}
+}

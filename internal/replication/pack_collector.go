@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+const (
+	// A pack of received bodies is written once it has packSize bytes, or maxPackAge after its first body.
+	packSize   = 8 << 20
+	maxPackAge = 500 * time.Millisecond
+	// minPackedBacklogBytes is the sender's backlog from which bodies bypass the receiver's log.
+	// A smaller one would wait for maxPackAge and then make a small pack.
+	minPackedBacklogBytes = packSize / 2
+)
+
+// packBuffer has room for the request that completes a pack, and for the manifest.
+type packBuffer [packSize + 2*object.ChunkSize]byte
+
+var packBuffers = sync.Pool{New: func() any { return new(packBuffer) }}
+
+// packCollector gathers the bodies of many requests from the peer in packs of one shard.
+type packCollector struct {
+	writer     *packwriter.Writer
+	goroutines *sync.WaitGroup
+
+	lock    chan struct{} // A semaphore that guards filling, and its pack.
+	filling *sharedPack
+}
+
+// sharedPack is a pack with the requests that have added to it.
+type sharedPack struct {
+	*packwriter.Pack
+	filled    chan struct{}
+	committed chan struct{} // Closed when err is set.
+	err       error
+	requests  sync.WaitGroup // Those that may still make a row refer to the pack.
+}
+
+// storeBodies calls add with a pack, and returns once that pack is durable and committed. Unless it
+// fails, the caller stores the extents in rows and then calls release. ctx must outlive the request.
+func (c *packCollector) storeBodies(ctx context.Context, add func(*packwriter.Pack)) (release func(), err error) {
+	shared, err := c.addBodies(ctx, add)
+	if err != nil {
+		return nil, err
+	}
+	if <-shared.committed; shared.err != nil {
+		shared.requests.Done()
+		return nil, shared.err
+	}
+	return shared.requests.Done, nil
+}
+
+func (c *packCollector) addBodies(ctx context.Context, add func(*packwriter.Pack)) (*sharedPack, error) {
+	c.lock <- struct{}{}
+	defer func() { <-c.lock }()
+	shared := c.filling
+	if shared == nil {
+		buffer := packBuffers.Get().(*packBuffer)
+		opened, err := c.writer.Open(ctx, buffer[:])
+		if err != nil {
+			packBuffers.Put(buffer)
+			return nil, err
+		}
+		shared = &sharedPack{Pack: opened, filled: make(chan struct{}), committed: make(chan struct{})}
+		c.filling = shared
+		c.goroutines.Go(func() { c.commitPack(ctx, shared, buffer) })
+	}
+	shared.requests.Add(1)
+	if add(shared.Pack); shared.GetSize() >= packSize {
+		c.filling = nil
+		close(shared.filled)
+	}
+	return shared, nil
+}
+
+// commitPack writes shared when it is due, and closes it after its requests.
+func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buffer *packBuffer) {
+	select {
+	case <-shared.filled:
+	case <-time.After(maxPackAge):
+		c.lock <- struct{}{}
+		if c.filling == shared {
+			c.filling = nil
+		}
+		<-c.lock
+	}
+	shared.err = shared.Commit(ctx, pack.QuorumStrength)
+	packBuffers.Put(buffer)
+	close(shared.committed)
+	shared.requests.Wait()
+	_ = shared.Close(ctx) // If this fails, the leader closes the pack after packwriter.HoldTimeout.
+}

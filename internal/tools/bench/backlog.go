@@ -85,7 +85,7 @@ func (g *Generator) collectBacklog() (objects []backlogObject, changeCount int64
 		for int(write.Key) >= len(objects) {
 			objects = append(objects, backlogObject{})
 		}
-		entry, registers := &objects[write.Key], write.Kind.GetWrittenRegisters()
+		entry, registers := &objects[write.Key], write.GetWrittenRegisters()
 		entry.registers |= registers
 		if registers.Has(object.ContentRegister) {
 			entry.lastContent = selectLater(entry.lastContent, write)
@@ -131,7 +131,7 @@ func (g *Generator) SummarizeBacklog(drainEnd time.Duration, summary *BacklogSum
 	objects, summary.ChangeCount = g.collectBacklog()
 	for write := range g.driver.GetHistory().From(g.foreground.firstIndex) {
 		if write.IsAcknowledgedWrite() && int(write.Key) < len(objects) && write.End <= g.foreground.origin+drainEnd {
-			objects[write.Key].overwritten |= write.Kind.GetWrittenRegisters()
+			objects[write.Key].overwritten |= write.GetWrittenRegisters()
 			objects[write.Key].isDeleted = objects[write.Key].isDeleted || write.Kind.IsDelete()
 		}
 	}

@@ -5257,74 +5257,103 @@ func (z prefixLength) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z prefixLengths) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *prefixSummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendArrayHeader(o, uint32(len(z)))
-	for za0001 := range z {
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lengths)))
+	for za0001 := range z.Lengths {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendInt(o, z[za0001].Length)
-		o = msgp.AppendInt64(o, z[za0001].Count)
-		o = msgp.AppendUint64(o, z[za0001].LastByteMask)
+		o = msgp.AppendInt(o, z.Lengths[za0001].Length)
+		o = msgp.AppendInt64(o, z.Lengths[za0001].Count)
+		o = msgp.AppendUint64(o, z.Lengths[za0001].LastByteMask)
 	}
+	o = msgp.AppendInt64(o, z.UnsweptCount)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *prefixLengths) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+func (z *prefixSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap((*z)) >= int(zb0002) {
-		(*z) = (*z)[:zb0002]
-	} else {
-		(*z) = make(prefixLengths, zb0002)
-	}
-	for zb0001 := range *z {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, zb0001)
+			err = msgp.WrapError(err, "Lengths")
 			return
 		}
-		for zb0003 > 0 {
-			(*z)[zb0001].Length, bts, err = msgp.ReadIntBytes(bts)
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lengths) >= int(zb0002) {
+			z.Lengths = (z.Lengths)[:zb0002]
+		} else {
+			z.Lengths = make([]prefixLength, zb0002)
+		}
+		for za0001 := range z.Lengths {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Length")
+				err = msgp.WrapError(err, "Lengths", za0001)
 				return
 			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].Count, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "Count")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			(*z)[zb0001].LastByteMask, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, zb0001, "LastByteMask")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
+			for zb0003 > 0 {
+				z.Lengths[za0001].Length, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err)
+					err = msgp.WrapError(err, "Lengths", za0001, "Length")
 					return
 				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Lengths[za0001].Count, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lengths", za0001, "Count")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Lengths[za0001].LastByteMask, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lengths", za0001, "LastByteMask")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnsweptCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnsweptCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
 			}
 		}
 	}
@@ -5333,8 +5362,8 @@ func (z *prefixLengths) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z prefixLengths) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (len(z) * (27 + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size))
+func (z *prefixSummary) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Lengths) * (27 + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size)) + msgp.Int64Size
 	return
 }
 

@@ -10,8 +10,8 @@ import (
 //msgp:ignore recordIterator Cursor
 
 const (
-	// MaxSkippedRecords is the number of deleted records that one Cursor reads, in about 10 ms.
-	MaxSkippedRecords = 16 << 10
+	// MaxSkippedRecords is the number of deleted records that one Cursor reads, in a few milliseconds.
+	MaxSkippedRecords = 4 << 10
 	// rangeLookupInterval is the number of deleted records between two lookups in emptyRanges.
 	rangeLookupInterval = 16
 )

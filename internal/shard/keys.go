@@ -18,7 +18,7 @@ const (
 	prefixFence            = 'g' // bucket -> FenceBucket
 	prefixDrainLog         = 'j' // epoch, index -> drainLogRow
 	prefixSuperseded       = 'k' // epoch, index -> legacySupersededKey
-	prefixPrefixLengths    = 'l' // -> prefixLengths
+	prefixPrefixSummary    = 'l' // -> prefixSummary
 	prefixLocalUpload      = 'm' // bucket, name, 0, upload -> Upload
 	prefixRecord           = 'o' // namespace and bucket, name -> storedRecord, with an inline body
 	prefixLocalPart        = 'p' // upload, part number -> UploadedPart
@@ -34,7 +34,7 @@ const objectKeyHeaderSize = 1 + 8
 
 var (
 	stateKey         = []byte{prefixState}
-	prefixLengthsKey = []byte{prefixPrefixLengths}
+	prefixSummaryKey = []byte{prefixPrefixSummary}
 )
 
 func appendPositionKey(buffer []byte, prefix byte, position uint64) []byte {

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:vartuple prefixLength
+//msgp:vartuple prefixSummary prefixLength
 //msgp:ignore prefixCursor coveringPrefix
 
 // A prefix tombstone is a tombstone in object.NamespacePrefixes. It acts as a delete, at its
@@ -19,9 +19,14 @@ import (
 // A prefix tombstone is collected after its sweep. So a reader must look for prefix
 // tombstones before it reads a record; in the other order it could miss both.
 
-// prefixLengths lists the lengths that the shard's prefix tombstones have, in ascending
-// order. A key is looked up only at these lengths. It is copied on write.
-type prefixLengths []prefixLength
+// prefixSummary describes the shard's prefix tombstones, which can be too many to keep in memory.
+type prefixSummary struct {
+	// Lengths is in ascending order, and copied on write. A key is looked up only at these lengths.
+	Lengths []prefixLength
+	// UnsweptCount is the number of unfinished sweeps. While it is zero, every row already
+	// includes the prefix tombstones, and only a missing record needs a lookup.
+	UnsweptCount int64
+}
 
 type prefixLength struct {
 	Length int
@@ -40,7 +45,7 @@ func getLastByteBit(prefix string) uint64 {
 
 // countPrefix records that the tombstone of prefix was created (increment 1) or collected (-1).
 func (tx *transaction) countPrefix(prefix string, increment int64) {
-	lengths := slices.Clone(tx.state.prefixLengths)
+	lengths := slices.Clone(tx.state.prefixes.Lengths)
 	index, found := slices.BinarySearchFunc(lengths, len(prefix), func(entry prefixLength, length int) int { return cmp.Compare(entry.Length, length) })
 	if !found {
 		lengths = slices.Insert(lengths, index, prefixLength{Length: len(prefix)})
@@ -49,8 +54,14 @@ func (tx *transaction) countPrefix(prefix string, increment int64) {
 	if lengths[index].Count += increment; lengths[index].Count == 0 {
 		lengths = slices.Delete(lengths, index, index+1)
 	}
-	tx.state.prefixLengths = lengths
-	tx.setValue(prefixLengthsKey, lengths)
+	tx.state.prefixes.Lengths = lengths
+	tx.setValue(prefixSummaryKey, &tx.state.prefixes)
+}
+
+// countSweep records that a sweep was scheduled (increment 1) or finished (-1).
+func (tx *transaction) countSweep(increment int64) {
+	tx.state.prefixes.UnsweptCount += increment
+	tx.setValue(prefixSummaryKey, &tx.state.prefixes)
 }
 
 // deletePrefix issues the tombstone of the objects whose names start with prefix.Name.
@@ -63,26 +74,26 @@ func (tx *transaction) deletePrefix(prefix object.Key, time int64) (object.Versi
 	return tx.state.Version, err
 }
 
-// findCoveringVersion returns the version at which key counts as deleted whatever its own
-// row says, or zero. The tombstone of an upload is a prefix tombstone for its parts.
+// findCoveringVersion returns the version of a delete that the row of key may not include
+// yet, or zero. The tombstone of an upload is a prefix tombstone for its parts.
 func (v view) findCoveringVersion(key object.Key) (object.Version, error) {
-	switch key.GetNamespace() { //nolint:exhaustive // Nothing covers a prefix tombstone.
-	case object.NamespaceObjects, object.NamespaceUploads:
-		return v.findPrefixVersion(key)
-	case object.NamespaceParts:
+	switch {
+	case key.GetNamespace() == object.NamespaceParts:
 		return v.findUploadEnd(key.GetUploadKey(), object.Version{})
+	case v.state.prefixes.UnsweptCount > 0:
+		return v.findPrefixVersion(key)
 	}
 	return object.Version{}, nil
 }
 
 // findPrefixVersion returns the version of the highest prefix tombstone that covers key, or zero.
 func (v view) findPrefixVersion(key object.Key) (highest object.Version, err error) {
-	if len(v.state.prefixLengths) == 0 {
+	if len(v.state.prefixes.Lengths) == 0 || key.GetNamespace() == object.NamespacePrefixes {
 		return highest, nil
 	}
 	key = key.GetObjectKey().MakePrefixKey()
 	rowKey := makeRecordKey(key)
-	for _, entry := range v.state.prefixLengths {
+	for _, entry := range v.state.prefixes.Lengths {
 		if entry.Length > len(key.Name) {
 			break
 		}
@@ -111,12 +122,12 @@ func applyCoveringVersion(record *object.Record, version object.Version) {
 	}
 }
 
-// prefixCursor is findPrefixVersion for a scan. It reads the prefix tombstones as
+// prefixCursor is findPrefixVersion for a scan. It reads the unswept prefix tombstones as
 // of the moment it was opened, and is fastest for keys in ascending order.
 type prefixCursor struct {
-	iterator rowstore.Iterator // Zero if the shard has no prefix tombstone.
+	iterator rowstore.Iterator // Zero if the shard has no unswept prefix tombstone.
 	isValid  bool              // The iterator is at the first row above target.
-	target   []byte            // The last key, as the row key of a prefix tombstone.
+	target   []byte            // The last key, as the row key of a sweep.
 	covering []coveringPrefix  // The prefixes of target, shortest first.
 }
 
@@ -126,8 +137,8 @@ type coveringPrefix struct {
 }
 
 func (s *Shard) openPrefixCursor() (cursor prefixCursor, err error) {
-	if len(s.published.Load().prefixLengths) > 0 {
-		cursor.iterator, err = s.table.Load().NewIterator(makeRecordKey(object.Key{}.MakePrefixKey()), []byte{prefixRecord + 1})
+	if s.published.Load().prefixes.UnsweptCount > 0 {
+		cursor.iterator, err = s.table.Load().NewIterator([]byte{prefixSweep}, []byte{prefixSweep + 1})
 	}
 	return cursor, err
 }
@@ -136,7 +147,7 @@ func (c *prefixCursor) findPrefixVersion(key object.Key) (object.Version, error)
 	if c.iterator.Iterator == nil || key.GetNamespace() == object.NamespacePrefixes {
 		return object.Version{}, nil
 	}
-	target := makeRecordKey(key.GetObjectKey().MakePrefixKey())
+	target := makeSweepKey(key.GetObjectKey().MakePrefixKey())
 	sharedLength := countSharedBytes(target, c.target)
 	if c.target == nil || bytes.Compare(target, c.target) < 0 {
 		c.isValid, sharedLength = c.iterator.SeekGE(target[:objectKeyHeaderSize]), 0
@@ -149,11 +160,11 @@ func (c *prefixCursor) findPrefixVersion(key object.Key) (object.Version, error)
 			c.isValid = c.iterator.SeekGE(target[:length+1]) // The lowest prefix of target above rowKey.
 			continue
 		}
-		var stored storedRecord
-		if err := decodeValue(rowKey, c.iterator.Row(), &stored); err != nil {
+		var progress sweepProgress
+		if err := decodeValue(rowKey, c.iterator.Row(), &progress); err != nil {
 			return object.Version{}, err
 		}
-		c.covering = append(c.covering, coveringPrefix{len(rowKey), object.MaxVersion(c.getHighest(), stored.Record.Content.Version)})
+		c.covering = append(c.covering, coveringPrefix{len(rowKey), object.MaxVersion(c.getHighest(), progress.Version)})
 		c.isValid = c.iterator.Next()
 	}
 	return c.getHighest(), nil

@@ -207,8 +207,8 @@ func (h *testPrefixHistory) checkConvergence() {
 				h.t.Fatalf("cluster %s ends with %+v for %q, expected versions %v", endpoint.cluster, record, name, expected.GetVersions())
 			}
 		}
-		if keys := endpoint.listStoredKeys(); !slices.Equal(keys, expectedKeys) || len(endpoint.state.prefixLengths) > 0 {
-			h.t.Fatalf("cluster %s ends with keys %v and prefix lengths %v, expected keys %v", endpoint.cluster, keys, endpoint.state.prefixLengths, expectedKeys)
+		if keys := endpoint.listStoredKeys(); !slices.Equal(keys, expectedKeys) || len(endpoint.state.prefixes.Lengths) > 0 {
+			h.t.Fatalf("cluster %s ends with keys %v and prefix lengths %v, expected keys %v", endpoint.cluster, keys, endpoint.state.prefixes.Lengths, expectedKeys)
 		}
 	}
 }

@@ -37,6 +37,9 @@ func (r *recordRow) load(source view, key object.Key) error {
 	if err == nil {
 		err = r.loadStored(source.rows, key)
 	}
+	if err == nil && !r.exists && source.state.prefixes.UnsweptCount == 0 && key.GetNamespace() != object.NamespaceParts {
+		covering, err = source.findPrefixVersion(key)
+	}
 	applyCoveringVersion(&r.Record, covering)
 	return err
 }
@@ -95,7 +98,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	switch {
 	case row.key.GetNamespace() == object.NamespacePrefixes:
-		tx.restartSweep(row, record.Content.Version)
+		return tx.restartSweep(row, record.Content.Version)
 	case record.Content.Deleted:
 		return tx.scheduleCollection(row.key, record.GetLatestVersion())
 	}

@@ -65,7 +65,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 	if _, err := getValue(table, stateKey, &s.state); err != nil {
 		return err
 	}
-	if _, err := getValue(table, prefixLengthsKey, &s.state.prefixLengths); err != nil {
+	if _, err := getValue(table, prefixSummaryKey, &s.state.prefixes); err != nil {
 		return err
 	}
 	s.emptyRanges.discardAll()

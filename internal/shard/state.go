@@ -33,7 +33,7 @@ type state struct {
 
 	ReconciledIncarnation uint32 // Of the latest FinishRestore.
 
-	prefixLengths prefixLengths `msg:"-"` // It rarely changes, so it has a row of its own.
+	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
 func newState() state {
@@ -58,10 +58,13 @@ func (s *state) observe(epoch object.Epoch, revision uint64) {
 
 func (s *state) raiseStable(stable object.Version) { s.Stable = object.MaxVersion(s.Stable, stable) }
 
-// holdsEpoch reports whether the shard may issue versions in its logged epoch.
-func (tx *transaction) holdsEpoch() bool {
-	epoch := tx.state.Version.Epoch
-	return epoch > 0 && topology.GetOwner(epoch) == tx.cluster
+// HoldsEpoch reports whether the shard may issue versions in its logged epoch.
+func (s *Shard) HoldsEpoch() bool { return s.ownsEpoch(s.GetEpoch()) }
+
+func (tx *transaction) holdsEpoch() bool { return tx.ownsEpoch(tx.state.Version.Epoch) }
+
+func (s *Shard) ownsEpoch(epoch object.Epoch) bool {
+	return epoch > 0 && topology.GetOwner(epoch) == s.cluster
 }
 
 func (c *AdvanceEpoch) apply(tx *transaction) (any, error) {

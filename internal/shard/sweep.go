@@ -22,11 +22,17 @@ type sweepProgress struct {
 }
 
 // restartSweep schedules the sweep of the prefix tombstone in row, which is rising to version.
-func (tx *transaction) restartSweep(row *recordRow, version object.Version) {
+func (tx *transaction) restartSweep(row *recordRow, version object.Version) error {
 	if !row.exists {
 		tx.countPrefix(row.key.Name, 1)
 	}
-	tx.setValue(makeSweepKey(row.key), &sweepProgress{Version: version})
+	sweepKey := makeSweepKey(row.key)
+	_, isScheduled, err := tx.batch.Get(sweepKey)
+	if !isScheduled {
+		tx.countSweep(1)
+	}
+	tx.setValue(sweepKey, &sweepProgress{Version: version})
+	return err
 }
 
 // SweepPrefixes raises the stable version, and merges prefix tombstones into rows
@@ -87,6 +93,7 @@ func (tx *transaction) advanceSweep(step *SweepStep) error {
 	}
 	if step.IsLast {
 		tx.batch.Delete(sweepKey)
+		tx.countSweep(-1)
 		return tx.scheduleCollection(step.Prefix, step.Version)
 	}
 	if count := len(step.RowKeys); count > 0 {
@@ -98,6 +105,9 @@ func (tx *transaction) advanceSweep(step *SweepStep) error {
 
 // PlanSweep returns the next steps of the sweeps whose prefixes are at or above from.
 func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
+	if s.published.Load().prefixes.UnsweptCount == 0 {
+		return nil, nil
+	}
 	table, remaining := s.table.Load(), maxSweepLength
 	// A step's rows are read after its progress. Any row that it misses was written
 	// later, and so with the prefix tombstone merged in.

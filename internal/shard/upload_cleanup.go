@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 //msgp:vartuple ExpireUpload RemoveParts
@@ -122,8 +121,3 @@ func (s *Shard) ListObsoleteParts(from object.Key, stable object.Version) (parts
 
 // makePartsEnd returns a key above every part of an upload. S3's part numbers end at 10,000.
 func makePartsEnd(uploadKey object.Key) object.Key { return uploadKey.MakePartKey(math.MaxUint16) }
-
-// HoldsEpoch reports whether the shard may issue versions in its logged epoch.
-func (s *Shard) HoldsEpoch() bool {
-	return s.GetEpoch() > 0 && topology.GetOwner(s.GetEpoch()) == s.cluster
-}

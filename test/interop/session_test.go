@@ -72,7 +72,8 @@ func (s *session) runProgram(environment []string, program string, arguments ...
 	defer cancel()
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + s.home, "LANG=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true",
-		"SSL_CERT_FILE=" + s.cluster.GetAuthorityPath()}, append(s.cluster.GetEnvironment(), environment...)...)
+		"SSL_CERT_FILE=" + s.cluster.GetAuthorityPath()}, s.cluster.GetEnvironment()...)
+	command.Env = append(append(command.Env, "AWS_ENDPOINT_URL="+s.endpoint), environment...)
 	var diagnostics strings.Builder
 	command.Stderr = &diagnostics
 	output, err := command.Output()

@@ -18,7 +18,7 @@ def expect_equal(actual, expected):
 
 def expect_error(code, operation, **arguments):
     try:
-        operation(Bucket=bucket, **arguments)
+        operation(**{"Bucket": bucket, **arguments})
     except ClientError as error:
         expect_equal(error.response["Error"]["Code"], code)
     else:
@@ -98,7 +98,7 @@ def reuse_connection():
 
     put_without_retry(b"")
     for size in (0, 10, 200_000, 2_000_000):
-        expect_error("InvalidTag", client.put_object, Key="refused", Body=bytes(size), Tagging="=1")
+        expect_error("NoSuchBucket", client.put_object, Bucket="missing", Key="refused", Body=bytes(size))
         put_without_retry(b"content")
 
 

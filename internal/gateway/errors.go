@@ -35,7 +35,7 @@ var (
 	ErrUndrained = errors.New("an older epoch has not drained")
 	// ErrOverloaded reports that admission control refused the request.
 	ErrOverloaded = errors.New("the node is overloaded")
-	// ErrDiskFull refuses an upload. Deletes, edits and reads still work.
+	// ErrDiskFull refuses a write. Smaller writes, deletes and reads may still work.
 	ErrDiskFull = errors.New("a disk of the shard is full")
 	// ErrUnavailable reports that a shard or the control group did not answer.
 	ErrUnavailable = errors.New("the service is temporarily unavailable")

@@ -45,7 +45,7 @@ type harness struct {
 	network    *transporttest.Network
 	control    *scriptedControl
 	bucket     Bucket
-	isDiskFull atomic.Bool
+	disks      []*vfs.MemFS
 	writeDelay atomic.Int64 // Nanoseconds for each write to a log, which is at most 256 KiB.
 	nodes      map[topology.NodeID]testNode
 }
@@ -94,6 +94,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 
 func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID) {
 	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
+	h.disks = append(h.disks, files)
 	endpoint := requireValue(transport.New(h.network.NewOptions(node)))
 	slowFiles := errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt {
@@ -107,7 +108,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, IsDiskFull: h.isDiskFull.Load})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host})
 	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
 	var assignments []multiraft.Assignment
 	for id, replicas := range placement {

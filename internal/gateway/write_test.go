@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -119,7 +121,10 @@ func TestFullDiskRefusesOnlyUploads(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		data := makeData(2 * object.ChunkSize)
 		requireValue(h.putData("key", data, Condition{}))
-		h.isDiskFull.Store(true)
+		for _, disk := range h.disks {
+			disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 29}) // A quarter of the reserve.
+		}
+		time.Sleep(time.Second)
 		h.requireError(getError(h.putData("key", data[:1], Condition{})), ErrDiskFull)
 		h.requireError(getError(h.putData("refused", data, Condition{})), ErrDiskFull)
 		h.requireAbsent("refused")

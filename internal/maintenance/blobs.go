@@ -7,12 +7,15 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 const (
 	blobInterval = 10 * time.Second
 	// releasedBlobTimeout is how long a read of replaced content may pause.
 	releasedBlobTimeout = time.Minute
+	// On a full disk, uploads wait for the space of deleted objects.
+	releasedBlobTimeoutWhenFull = blobInterval / 2
 	// stagedBlobTimeout is how long an upload or a transfer may pause and still resume.
 	stagedBlobTimeout  = 15 * time.Minute
 	maxBlobsPerCommand = 64
@@ -39,6 +42,10 @@ func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	for _, blob := range blobs {
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount + blob.ChunkCount, idleSince: now}
 	}
+	releasedTimeout := releasedBlobTimeout
+	if c.Group.GetShortage() != segmentlog.ShortageNone {
+		releasedTimeout = releasedBlobTimeoutWhenFull
+	}
 	var idle []object.BlobID
 	for _, blob := range blobs {
 		previous, isKnown := c.activities[blob.Anchor]
@@ -46,7 +53,7 @@ func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 			continue
 		}
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount, idleSince: previous.idleSince}
-		if idleTime := now.Sub(previous.idleSince); idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedBlobTimeout {
+		if idleTime := now.Sub(previous.idleSince); idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedTimeout {
 			idle = append(idle, blob.ID)
 		}
 	}

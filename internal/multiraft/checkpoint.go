@@ -19,6 +19,8 @@ const (
 	// Besides Options.CheckpointBytes, these trigger a checkpoint.
 	checkpointEntries = 128 << 10
 	checkpointTicks   = int(30 * time.Second / tickInterval)
+	// A full disk needs the segments that a checkpoint releases.
+	checkpointTicksWhenFull = int(2 * time.Second / tickInterval)
 
 	// A leader keeps entries for an absent follower for this many checkpoints.
 	retainedCheckpoints = 8
@@ -58,8 +60,12 @@ func (l *loop) isCheckpointDue() bool {
 	if records.writtenBytes >= l.host.options.CheckpointBytes || records.writtenEntries >= checkpointEntries {
 		return true
 	}
+	intervalTicks := checkpointTicks
+	if l.tick-c.lastTick >= checkpointTicksWhenFull && records.log.IsFull() {
+		intervalTicks = checkpointTicksWhenFull
+	}
 	// An idle node checkpoints until it retains nothing before its active segment.
-	return l.tick-c.lastTick >= checkpointTicks && (records.writtenBytes > 0 || c.replayStarts[0] < records.log.GetActiveSegment())
+	return l.tick-c.lastTick >= intervalTicks && (records.writtenBytes > 0 || c.replayStarts[0] < records.log.GetActiveSegment())
 }
 
 func (l *loop) startCheckpointIfDue() {

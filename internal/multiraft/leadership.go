@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -36,14 +37,14 @@ type leadership struct {
 	commitSamples    [2]uint64 // The older first.
 	nextChangeTick   int       // The earliest tick for the next membership change.
 	nextTransferTick int
-	isDiskFull       bool
+	followerShortage segmentlog.Shortage
 }
 
 // follower is what a leader knows of a peer.
 type follower struct {
 	progress       tracker.Progress // Raft's, as of refreshProgress.
 	appliedIndex   uint64
-	isDiskFull     bool
+	shortage       segmentlog.Shortage
 	heartbeatTick  int           // When the last heartbeat response arrived.
 	leaseExpiry    time.Duration // The read lease that its last response supports.
 	lastAppendTick int
@@ -61,12 +62,12 @@ func (l *leadership) getFollower(node topology.NodeID) *follower {
 }
 
 // annotateHeartbeatResponse reports a follower's state in fields that Raft leaves unused.
-func annotateHeartbeatResponse(response *raftpb.Message, appliedIndex uint64, isDiskFull bool) {
-	response.Index, response.Reject = appliedIndex, isDiskFull
+func annotateHeartbeatResponse(response *raftpb.Message, appliedIndex uint64, shortage segmentlog.Shortage) {
+	response.Index, response.LogTerm = appliedIndex, uint64(shortage)
 }
 
 func (f *follower) recordHeartbeatResponse(response *raftpb.Message, tick int) {
-	f.appliedIndex, f.isDiskFull, f.heartbeatTick = response.Index, response.Reject, tick
+	f.appliedIndex, f.shortage, f.heartbeatTick = response.Index, segmentlog.Shortage(response.LogTerm), tick
 }
 
 // updateLeadership follows a change of Raft's term, role or leader.
@@ -137,16 +138,14 @@ func (r *replica) tickLeadership() {
 	if age%catchUpTicks == 1 {
 		leader.commitSamples = [2]uint64{leader.commitSamples[1], r.hardState.Commit}
 	}
-	isDiskFull := r.group.host.options.Log.IsFull()
 	for node, peer := range leader.followers {
-		isDiskFull = isDiskFull || peer.isDiskFull && r.isActive(node) && r.applied.membership.isVoter(node)
 		// The follower drives the transfer, so the leader merely repeats the request.
 		if peer.progress.State == tracker.StateSnapshot && age%snapshotReminderTicks == 0 {
 			r.node.ReportSnapshot(uint64(node), raft.SnapshotFailure)
 		}
 	}
-	if isDiskFull != leader.isDiskFull {
-		leader.isDiskFull = isDiskFull
+	if shortage := r.findFollowerShortage(); shortage != leader.followerShortage {
+		leader.followerShortage = shortage
 		r.publishStatus()
 	}
 	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {

@@ -103,8 +103,8 @@ type Status struct {
 	// IsStale is true if the whole group has lost committed entries, as after a
 	// restore of every replica from old disks. A stale replica takes no part in Raft.
 	IsStale bool `json:"is_stale,omitempty"`
-	// IsDiskFull is true on a leader whose disk, or a live voter's, is full.
-	IsDiskFull bool `json:"is_disk_full,omitempty"`
+
+	followerShortage segmentlog.Shortage
 }
 
 // EntryID identifies a Raft log entry.

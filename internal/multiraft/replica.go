@@ -151,7 +151,7 @@ func (r *replica) raiseTerm(term uint64) {
 
 func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
 	message.From, message.To = uint64(from), uint64(r.self)
-	if !r.admitMessage(from, message) || r.isBlockedByReadLease(message) || r.breakElectionTie(from, message) {
+	if !r.admitMessage(from, message) || !r.hasRoomFor(message) || r.isBlockedByReadLease(message) || r.breakElectionTie(from, message) {
 		return
 	}
 	switch {
@@ -231,7 +231,7 @@ func (r *replica) send(message *raftpb.Message) {
 		r.stampHeartbeat(message)
 	case raftpb.MsgHeartbeatResp:
 		r.stampHeartbeatResponse(message)
-		annotateHeartbeatResponse(message, r.getAdvertisedIndex(), r.group.host.options.Log.IsFull())
+		annotateHeartbeatResponse(message, r.getAdvertisedIndex(), r.group.host.options.Log.GetSpace().GetShortage())
 	}
 	r.loop.outbox.getFrame(r.group.id, to).writeMessage(r.group.id, message)
 }
@@ -245,7 +245,9 @@ func (r *replica) publishStatus() {
 		Learners:   r.applied.membership.learners,
 		Recovering: !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
 		IsStale:    r.state.isStale || r.confirmation.isGroupBehind,
-		IsDiskFull: r.leader != nil && r.leader.isDiskFull,
+	}
+	if r.leader != nil {
+		status.followerShortage = r.leader.followerShortage
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

@@ -172,7 +172,7 @@ func (n *Node) openRaftHost() error {
 	}
 
 	n.host, err = multiraft.Open(multiraft.Options{
-		CheckpointBytes:    segmentsPerCheckpoint * options.SegmentSize,
+		CheckpointBytes:    segmentsPerCheckpoint * n.log.GetSegmentSize(),
 		Node:               options.ID,
 		Log:                n.log,
 		Store:              n.store,
@@ -216,7 +216,7 @@ func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
 	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, IsDiskFull: n.log.IsFull})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host})
 	n.stopLater(server.Close)
 	n.startFragmentMaintenance(router, server)
 
@@ -228,7 +228,6 @@ func (n *Node) startDataPath() error {
 		Server:           server,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
-		IsDiskFull:       n.log.IsFull,
 		Logger:           n.options.Logger,
 	})
 	n.replication.Store(service)

@@ -9,6 +9,8 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 // receivedBatch is a batch of offers on its way into the receiver's log.
@@ -72,15 +74,21 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
 		return err
 	}
 	batch.merge.Offers, batch.bodies, batch.indexes = offers[:0], bodies[:0], make([]int, 0, len(offers))
-	epoch, isDiskFull := w.Shard.GetEpoch(), w.isDiskFull()
+	epoch, shortage := w.Shard.GetEpoch(), w.Group.GetShortage()
+	if len(offers) > 0 && !shortage.AdmitsDelete() {
+		return errDiskFull
+	}
 	for index := range offers {
 		offer, body := &offers[index], bodies[index]
-		offer.HasBody = offer.HasBody && !isDiskFull // Deletes and edits still merge.
+		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
 		if content := &offer.Record.Content; content.Version.Epoch < epoch || !offer.HasBody && !content.Deleted {
 			effect, err := w.Shard.EvaluateOffer(batch.merge, offer)
 			if err != nil {
 				return err
+			}
+			if effect.Changed != 0 && !content.Deleted && !admitsEdit(shortage, offer) {
+				effect.Outcome, effect.Changed = shard.OutcomeNeedContent, 0 // The sender defers the object.
 			}
 			if batch.outcomes[index] = byte(effect.Outcome); effect.Changed == 0 {
 				if effect.Outcome != shard.OutcomeNeedContent {
@@ -96,6 +104,10 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
 		batch.merge.Offers, batch.bodies, batch.indexes = append(batch.merge.Offers, *offer), append(batch.bodies, body), append(batch.indexes, index)
 	}
 	return nil
+}
+
+func admitsEdit(shortage segmentlog.Shortage, offer *shard.Offer) bool {
+	return shortage == segmentlog.ShortageNone || shortage.AdmitsEdit(len(shardrpc.EncodeMessage(offer)))
 }
 
 // moveBodies adds the bodies to target, and makes their offers refer to it.

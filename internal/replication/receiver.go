@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 var errDiskFull = errors.New("the receiver's disk is full")
@@ -64,9 +65,6 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	return binary.BigEndian.AppendUint32(reply, uint32(max(w.Shard.GetEpoch(), w.options.GetConfiguration().Epoch))), err
 }
 
-// isDiskFull reports whether the disk of this node, or of another live voter of the shard, is full.
-func (w *worker) isDiskFull() bool { return w.options.IsDiskFull() || w.Group.GetStatus().IsDiskFull }
-
 func (w *worker) findChunks(_ context.Context, _ *header, payload []byte) ([]byte, error) {
 	var query chunkQuery
 	if _, err := query.UnmarshalMsg(payload); err != nil {
@@ -94,7 +92,7 @@ func (w *worker) stageChunk(ctx context.Context, received *header, payload []byt
 		return nil, err
 	case object.ComputeCRC(data) != chunk.CRC:
 		return nil, fmt.Errorf("chunk %d of blob %x does not match its checksum", chunk.Index, chunk.Blob)
-	case w.isDiskFull():
+	case w.Group.GetShortage() != segmentlog.ShortageNone:
 		return nil, errDiskFull
 	case !received.UsesPacks:
 		_, err = w.Propose(ctx, payload)

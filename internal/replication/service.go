@@ -35,7 +35,6 @@ type Options struct {
 	Scheduler        *scheduler.Scheduler
 	Packs            packwriter.Store
 	GetConfiguration func() *control.Configuration
-	IsDiskFull       func() bool
 	Logger           *slog.Logger
 }
 

@@ -26,10 +26,7 @@ type WriteReply struct {
 
 // Write commits write at most once. body is the inline body of a put.
 func (r *Router) Write(ctx context.Context, address Address, write *shard.Write, body []byte) (result WriteReply, err error) {
-	method, lane := methodPropose, transport.LaneRequest
-	if write.Operation == shard.OperationPut && write.Record.Content.IsInline() || write.Operation == shard.OperationCreateUpload {
-		method = methodProposeUpload
-	}
+	method, lane := selectWriteMethod(write), transport.LaneRequest
 	var gracePeriod time.Duration
 	if len(body) > maxRequestLaneBody {
 		lane, gracePeriod = transport.LaneBulk, largeWriteGracePeriod

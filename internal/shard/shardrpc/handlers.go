@@ -27,10 +27,10 @@ func (r Request) replyToProposal(result any, err error) {
 	}
 }
 
-// handleProposeUpload is handlePropose for the commands that a full disk refuses.
+// handleProposeUpload is handlePropose for the commands that add content, which a full disk refuses first.
 func (s *Server) handleProposeUpload(request Request) {
 	switch {
-	case s.isDiskFull() || request.Group.GetStatus().IsDiskFull:
+	case !request.Group.GetShortage().AdmitsUpload(len(request.Payload)):
 		request.ReplyError(ErrDiskFull)
 	case len(request.Payload) >= minQueuedUploadSize:
 		s.uploadQueues.getQueue(request.ID).submitProposal(request)

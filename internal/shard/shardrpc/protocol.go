@@ -21,6 +21,8 @@ const (
 	methodAnnounceLeader
 	methodPropose
 	methodProposeUpload
+	methodProposeEdit
+	methodProposeDelete
 	methodReadObject
 	methodReadChunk
 	methodReadUpload

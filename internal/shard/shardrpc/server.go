@@ -25,16 +25,14 @@ const (
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
-	Transport  *transport.Transport
-	Host       *multiraft.Host
-	IsDiskFull func() bool
+	Transport *transport.Transport
+	Host      *multiraft.Host
 }
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
 	transport    *transport.Transport
 	host         *multiraft.Host
-	isDiskFull   func() bool
 	readWorkers  *workerPool
 	bulkWorkers  *workerPool
 	uploadQueues uploadQueues
@@ -48,7 +46,6 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		transport:    options.Transport,
 		host:         options.Host,
-		isDiskFull:   options.IsDiskFull,
 		readWorkers:  newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers:  newWorkerPool(bulkWorkerCount, bulkQueueSize),
 		uploadQueues: uploadQueues{queues: map[topology.ShardID]*uploadQueue{}},
@@ -56,6 +53,8 @@ func NewServer(options ServerOptions) *Server {
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.handleIfServing(methodPropose, handlePropose)
 	s.handleIfServing(methodProposeUpload, s.handleProposeUpload)
+	s.handleIfServing(methodProposeEdit, handleProposeEdit)
+	s.handleIfServing(methodProposeDelete, handleProposeDelete)
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)

@@ -39,7 +39,7 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	requireNoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.SkipMarks()
-	server := NewServer(ServerOptions{Transport: endpoint, Host: host, IsDiskFull: log.IsFull})
+	server := NewServer(ServerOptions{Transport: endpoint, Host: host})
 	server.HandleRead(methodTest, handler)
 	t.Cleanup(func() {
 		server.Close()

@@ -38,14 +38,13 @@ const (
 	// A disk is spacious while its free space is this multiple of the log's size.
 	spaciousFactor = 4
 
-	// One cycle relocates at most this many segments' worth of live bytes while
-	// the disk is full, because the copies must fit in the reserve.
-	maxRelocatedSegmentsWhenFull = 2
-	relocationBatchBytes         = 1 << 20
-	relocationBatchRowCount      = 128
-	minRelocationBytesPerSecond  = 4 << 20
+	relocationBatchBytes        = 1 << 20
+	relocationBatchRowCount     = 128
+	minRelocationBytesPerSecond = 4 << 20
 	// minRelocationCost is the size that a smaller body counts as, because each costs an update of its row.
 	minRelocationCost = 1 << 10
+	// On a full disk only space counts, and the copy of a body has a record header.
+	minRelocationCostWhenFull = 64
 )
 
 type segmentSet map[uint32]struct{}
@@ -216,10 +215,8 @@ func (c *compactor) selectVictims(ctx context.Context, segments []segmentlog.Seg
 		return float64(liveBytes[segment.ID]) / float64(segment.Size)
 	}
 	slices.SortFunc(segments, func(a, b segmentlog.Segment) int { return cmp.Compare(getLiveShare(a), getLiveShare(b)) })
-	budget := maxRelocatedSegmentsWhenFull * uint64(s.log.GetSegmentSize())
-	if !log.IsFull {
-		budget = max(budget, log.AvailableBytes/2)
-	}
+	// The copies exist beside the originals until the cycle ends. Other writes get half of any room beyond one segment.
+	budget := min(s.log.GetSpace().GetCompactionBudget(), max(log.AvailableBytes/2, uint64(s.log.GetSegmentSize())))
 	for _, segment := range segments {
 		if getLiveShare(segment) > getMaxLiveShare(log) || liveBytes[segment.ID] > budget {
 			break
@@ -253,6 +250,9 @@ func (c *compactor) relocateBodies(ctx context.Context, table *Table, tree *writ
 			}
 			bodies = append(bodies, data)
 			size += len(data)
+		}
+		if uint64(size) > s.log.GetSpace().GetCompactionBudget() {
+			return StopWalk // Other writes took the room. The segments that are empty by now make more.
 		}
 		batch := table.newTreeBatch(tree)
 		for index, data := range bodies {

@@ -77,12 +77,13 @@ func TestCompactionCopiesMoreAsSpaceRunsOut(t *testing.T) {
 		isCompacted     bool
 	}{
 		{1 << 30, 5000, true}, {1 << 30, 2000, false},
-		{100_000, 2000, true}, {100_000, 500, false},
-		{1000, 500, true}, {1000, 0, false},
+		{150_000, 2000, true}, {150_000, 500, false},
+		{80_000, 500, true}, {80_000, 0, false},
+		{1000, 2000, false}, // The copies would not fit.
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReplica(t)
-			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: test.availableBytes, TotalBytes: 1 << 20})
+			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: test.availableBytes, TotalBytes: 540_000}) // The reserve is 90,000 bytes.
 			rows := makeRows(0, 60, "v1")
 			for key, value := range rows {
 				r.putRows(map[string]string{key: value})

@@ -149,10 +149,25 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 	return missing, errors.Join(err, active.Close())
 }
 
+// mayUseReserve reports whether the import may continue on a full disk. One that replaces rows
+// may, because the bodies of the deleted ones are freed only when it is complete.
+func (i *Import) mayUseReserve() bool {
+	hasActiveRows, err := hasRows(i.table.active.Load())
+	return err == nil && hasActiveRows && i.table.store.log.GetSpace().HasRoomToCatchUp(2*importRequestBytes*importConcurrency)
+}
+
+func hasRows(tree *writeback.Tree) (found bool, err error) {
+	err = scanRows(tree, nil, nil, func([]byte, Row) bool {
+		found = true
+		return false
+	})
+	return found, err
+}
+
 // copyBodies fetches the bodies of rows and stages the rows.
 func (i *Import) copyBodies(ctx context.Context, rows []rowDescription) error {
 	s := i.table.store
-	if s.log.IsFull() {
+	if s.log.IsFull() && !i.mayUseReserve() {
 		return errors.New("the disk is full")
 	}
 	request := exportRequest{BodyKeys: make([][]byte, len(rows))}
@@ -226,12 +241,8 @@ func (t *Table) discardExpiredStaging() error {
 	if t.currentImport != nil || t.stagingExpiry.IsZero() || !time.Now().After(t.stagingExpiry) {
 		return nil
 	}
-	hasRows := false
-	err := scanRows(t.staging, nil, nil, func([]byte, Row) bool {
-		hasRows = true
-		return false
-	})
-	if t.stagingExpiry = (time.Time{}); hasRows {
+	hasStagedRows, err := hasRows(t.staging)
+	if t.stagingExpiry = (time.Time{}); hasStagedRows {
 		t.resetStagingLocked()
 	}
 	return err

@@ -21,9 +21,13 @@ func (s *Store) walkSegment(ctx context.Context, segment uint32, visit func(*Tab
 
 // measureLiveBytes returns the cost of relocating the bodies in segment. It stops counting above limit.
 func (s *Store) measureLiveBytes(ctx context.Context, segment uint32, limit uint64) (liveBytes uint64, err error) {
+	minCost := uint32(minRelocationCost)
+	if s.log.IsFull() {
+		minCost = minRelocationCostWhenFull
+	}
 	err = s.walkSegment(ctx, segment, func(_ *Table, _ *writeback.Tree, rows []KeyedRow) error {
 		for _, row := range rows {
-			liveBytes += uint64(max(row.Body.Location.Length, minRelocationCost))
+			liveBytes += uint64(max(row.Body.Location.Length, minCost))
 		}
 		if liveBytes > limit {
 			return StopWalk

@@ -118,6 +118,7 @@ func Open(options Options) (*Store, error) {
 		Directory:   options.Directory,
 		Logger:      options.Logger,
 		MemoryBytes: options.MemoryBytes,
+		MayCompact:  func() bool { return options.Log.GetSpace().GetCompactionBudget() > 0 },
 		BeforeFlush: options.Log.WaitDurable,
 		OnFatal: func(err error) {
 			cancel(err)
@@ -147,6 +148,7 @@ func Open(options Options) (*Store, error) {
 	}
 	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment(), minSegmentCount: len(s.log.ListSegments()) - 1}
 	s.workers.Go(func() { logCompactor.run(s.lifetime) })
+	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
 	return s, nil
 }

@@ -47,15 +47,14 @@ type Options struct {
 	// OnFatal is called once if a write or an fsync fails. Nothing becomes
 	// durable afterwards. It may call Close.
 	OnFatal func(error)
-	// SegmentSize is the length at which a new segment starts. Default 64 MiB.
+	// SegmentSize is the length at which a new segment starts. Default 64 MiB. A small reserve lowers it.
 	SegmentSize int
 	// CacheBytes is the amount of recently appended data that stays in memory.
 	CacheBytes int
 	// SyncInterval is the longest interval to which the log paces its group
 	// commits. The pace follows the disk's latency. Default 5 ms.
 	SyncInterval time.Duration
-	// ReserveBytes is the free space below which IsFull reports true. The
-	// default is 5% of the file system, at most 2 GiB.
+	// ReserveBytes is the free space below which IsFull reports true. GetReserveBytes has the default.
 	ReserveBytes uint64
 }
 
@@ -120,11 +119,11 @@ func Open(options Options) (*Log, error) {
 	l := &Log{
 		options:       options,
 		lock:          lock,
-		space:         spaceMonitor{fs: options.FS, directory: options.Directory, reserveBytes: options.ReserveBytes},
 		wakeWriter:    make(chan struct{}, 1),
 		writerStopped: make(chan struct{}),
 		tail:          tailCache{bufferSize: min(maxBufferSize, options.SegmentSize), capacity: options.CacheBytes},
 	}
+	l.openSpace()
 	if err := l.recoverSegments(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", options.Directory, err), lock.Close())
 	}
@@ -272,27 +271,24 @@ func (l *Log) Remove(segment uint32) error {
 	if durableSegment, _ := splitPosition(l.durablePosition.Load()); segment >= durableSegment {
 		return fmt.Errorf("cannot remove segment %d while segment %d is being written", segment, durableSegment)
 	}
-	defer l.space.refresh()
+	defer l.measureSpace()
 	return l.segments.remove(segment)
 }
 
-// IsFull reports whether free space is below the reserve. Appends still
-// succeed: the reserve is for deletes and compaction, and the caller must refuse
-// new bodies.
-func (l *Log) IsFull() bool { return l.space.isBelowReserve() }
-
 // GetStatistics returns the current counters.
 func (l *Log) GetStatistics() Statistics {
+	space := l.GetSpace()
 	statistics := Statistics{
-		WrittenBytes:   l.writtenBytes.Load(),
-		SyncCount:      l.syncCount.Load(),
-		SyncDuration:   time.Duration(l.syncNanoseconds.Load()),
-		DiskReadCount:  l.segments.readCount.Load(),
-		DiskReadBytes:  l.segments.readBytes.Load(),
-		PendingBytes:   l.GetPendingBytes(),
-		IsFull:         l.IsFull(),
-		AvailableBytes: l.space.availableBytes.Load(),
-		FreeBytes:      l.space.freeBytes.Load(),
+		WrittenBytes:  l.writtenBytes.Load(),
+		SyncCount:     l.syncCount.Load(),
+		SyncDuration:  time.Duration(l.syncNanoseconds.Load()),
+		DiskReadCount: l.segments.readCount.Load(),
+		DiskReadBytes: l.segments.readBytes.Load(),
+		PendingBytes:  l.GetPendingBytes(),
+		IsFull:        space.GetShortage() != ShortageNone,
+	}
+	if space.ReserveBytes > 0 { // The file system reports its free space.
+		statistics.AvailableBytes, statistics.FreeBytes = space.AvailableBytes, space.GetFreeBytes()
 	}
 	statistics.SegmentCount, statistics.SizeBytes = l.segments.getTotals()
 	return statistics

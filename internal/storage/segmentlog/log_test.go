@@ -280,20 +280,6 @@ func TestFailedFsyncIsFatalAndNeverAcknowledged(t *testing.T) {
 	}
 }
 
-func TestIsFullFollowsFreeSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		log := openLog(t, makeOptions(t, disk))
-		for _, availableBytes := range []uint64{500, 49, 50} {
-			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1000})
-			time.Sleep(spaceCheckInterval)
-			if isFull := log.IsFull(); isFull != (availableBytes < 50) {
-				t.Errorf("IsFull = %t with %d of 1000 bytes available", isFull, availableBytes)
-			}
-		}
-	})
-}
-
 // FuzzRecovery overwrites part of a segment and truncates it. Recovery must deliver
 // a prefix of the original entries, or report damage and deliver only original entries.
 func FuzzRecovery(f *testing.F) {

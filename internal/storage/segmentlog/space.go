@@ -2,52 +2,139 @@ package segmentlog
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
+	"math"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	spaceCheckInterval     = 100 * time.Millisecond
-	maxDefaultReserveBytes = 2 << 30
+	spaceCheckInterval = 100 * time.Millisecond
+	// A segment is at most 1/segmentsPerReserve of the reserve, so that compaction has room for its copies.
+	segmentsPerReserve    = 8
+	minLimitedSegmentSize = 1 << 20
+	// ballastFileName holds space that the log releases when its file system has no other.
+	ballastFileName = "ballast"
 )
 
-// GetReserveBytes returns the reserve on a file system of totalBytes. A configured value of zero selects the default.
+// GetReserveBytes returns the reserve on a file system of totalBytes. A configured value of zero selects
+// the default: 5%, at most 2 GiB, and at least 128 MiB or a sixth. Less than 16 MiB could not keep a node running.
 func GetReserveBytes(configured, totalBytes uint64) uint64 {
-	return cmp.Or(configured, min(totalBytes/20, maxDefaultReserveBytes))
+	defaultBytes := min(max(totalBytes/20, min(totalBytes/6, 128<<20)), 2<<30)
+	return max(cmp.Or(configured, defaultBytes), min(defaultBytes, 16<<20))
+}
+
+// spaceSample is one measurement of the file system.
+type spaceSample struct {
+	takenAt                      time.Time
+	availableBytes, reserveBytes uint64
+	writtenBytes                 uint64 // Log.writtenBytes at that time.
 }
 
 // spaceMonitor caches the free space of the log's file system. It measures on
 // demand, so an idle log costs nothing.
 type spaceMonitor struct {
-	fs           vfs.FS
-	directory    string
-	reserveBytes uint64 // Zero selects the default.
+	sample     atomic.Pointer[spaceSample]
+	indexBytes atomic.Uint64
 
-	checkedAt      atomic.Pointer[time.Time]
-	availableBytes atomic.Uint64
-	freeBytes      atomic.Uint64 // Beyond the reserve.
-	isFull         atomic.Bool
+	mutex      sync.Mutex // Held during a measurement.
+	hasBallast bool
 }
 
-func (m *spaceMonitor) isBelowReserve() bool {
-	if checkedAt := m.checkedAt.Load(); checkedAt == nil || time.Since(*checkedAt) >= spaceCheckInterval {
-		m.refresh()
+// GetSpace returns the present free space. It subtracts what was appended since the last measurement.
+func (l *Log) GetSpace() Space {
+	if time.Since(l.space.sample.Load().takenAt) >= spaceCheckInterval {
+		l.measureSpace()
 	}
-	return m.isFull.Load()
+	sample := l.space.sample.Load()
+	appendedBytes := uint64(l.pendingBytes.Load()) + l.writtenBytes.Load() - sample.writtenBytes
+	return Space{
+		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
+		ReserveBytes:   sample.reserveBytes,
+		IndexBytes:     l.space.indexBytes.Load(),
+		segmentSize:    uint64(l.options.SegmentSize),
+	}
 }
 
-// refresh measures the free space. A file system that cannot report it keeps
-// its previous state.
-func (m *spaceMonitor) refresh() {
-	m.checkedAt.Store(new(time.Now()))
-	usage, err := m.fs.GetDiskUsage(m.directory)
-	if err != nil {
+// IsFull reports whether free space is below the reserve. Appends still succeed, and the
+// caller must refuse what Space.GetShortage does not admit.
+func (l *Log) IsFull() bool { return l.GetSpace().GetShortage() != ShortageNone }
+
+// SetIndexBytes sets Space.IndexBytes.
+func (l *Log) SetIndexBytes(byteCount uint64) { l.space.indexBytes.Store(byteCount) }
+
+// openSpace takes the first measurement, which may release the ballast for the recovery, and limits the segment size.
+func (l *Log) openSpace() {
+	_, err := l.options.FS.Stat(l.getBallastPath())
+	l.space.hasBallast = err == nil
+	l.space.sample.Store(&spaceSample{availableBytes: math.MaxInt64})
+	l.measureSpace()
+	if reserveBytes := l.space.sample.Load().reserveBytes; reserveBytes > 0 {
+		l.options.SegmentSize = int(min(uint64(l.options.SegmentSize), max(reserveBytes/segmentsPerReserve, minLimitedSegmentSize)))
+	}
+}
+
+// measureSpace takes a sample, unless another goroutine is taking one. A file system that
+// cannot report its free space keeps its previous state.
+func (l *Log) measureSpace() {
+	if !l.space.mutex.TryLock() {
 		return
 	}
-	m.availableBytes.Store(usage.AvailBytes)
-	reserveBytes := GetReserveBytes(m.reserveBytes, usage.TotalBytes)
-	m.freeBytes.Store(usage.AvailBytes - min(usage.AvailBytes, reserveBytes))
-	m.isFull.Store(usage.AvailBytes < reserveBytes)
+	defer l.space.mutex.Unlock()
+	sample := *l.space.sample.Load()
+	sample.takenAt, sample.writtenBytes = time.Now(), l.writtenBytes.Load()
+	if usage, err := l.options.FS.GetDiskUsage(l.options.Directory); err == nil {
+		sample.reserveBytes = GetReserveBytes(l.options.ReserveBytes, usage.TotalBytes)
+		sample.availableBytes = l.adjustBallastLocked(usage.AvailBytes, sample.reserveBytes)
+	}
+	l.space.sample.Store(&sample)
+}
+
+func (l *Log) getBallastPath() string {
+	return l.options.FS.PathJoin(l.options.Directory, ballastFileName)
+}
+
+// adjustBallastLocked allocates the ballast if there is room, or releases it if the disk
+// is nearly exhausted. It returns the space that is then available. The next call repeats a step that fails.
+func (l *Log) adjustBallastLocked(availableBytes, reserveBytes uint64) uint64 {
+	floorBytes := getFloorBytes(reserveBytes)
+	ballastBytes := 2 * floorBytes
+	switch {
+	case l.space.hasBallast && availableBytes < floorBytes:
+		if err := l.options.FS.Remove(l.getBallastPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
+			l.space.hasBallast = false
+			return availableBytes + ballastBytes
+		}
+	case !l.space.hasBallast && subtractOrZero(availableBytes, ballastBytes) >= reserveBytes:
+		if file, err := l.options.FS.Create(l.getBallastPath(), vfs.WriteCategoryUnspecified); err == nil {
+			_ = file.Preallocate(0, int64(ballastBytes)) // A file system without preallocation has no ballast.
+			l.space.hasBallast = file.Close() == nil
+			return availableBytes - ballastBytes
+		}
+	}
+	return availableBytes
+}
+
+// retryWhileNoSpace repeats write for as long as it fails with ENOSPC and the log is open. Unlike a
+// failed fsync, such a write has lost nothing. Meanwhile the node acknowledges nothing, and serves reads.
+func (l *Log) retryWhileNoSpace(write func() error) error {
+	for {
+		err := write()
+		if !errors.Is(err, syscall.ENOSPC) || l.durablePosition.Load() == 0 { // Open does not wait.
+			return err
+		}
+		l.mutex.Lock()
+		isClosing := l.isClosing
+		l.mutex.Unlock()
+		if isClosing {
+			return err
+		}
+		l.measureSpace()
+		time.Sleep(spaceCheckInterval)
+	}
 }

@@ -129,7 +129,11 @@ func (w *writer) writeExtents() error {
 			}
 		}
 		w.preallocate(int64(offset) + int64(len(extent.data)))
-		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
+		err := l.retryWhileNoSpace(func() error {
+			_, err := w.file.WriteAt(extent.data, int64(offset))
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		l.segments.setSize(segment, offset+uint32(len(extent.data)))
@@ -144,7 +148,7 @@ func (w *writer) writeExtents() error {
 }
 
 func (w *writer) preallocate(size int64) {
-	if size <= w.allocatedSize {
+	if size <= w.allocatedSize || w.log.IsFull() { // The index needs its share of the reserve.
 		return
 	}
 	step := int64(w.log.options.SegmentSize)
@@ -166,9 +170,10 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 		}
 	}
 	w.segment, w.allocatedSize = segment, 0
-	file, err := w.log.segments.create(segment, header)
-	w.file = file
-	return err
+	return w.log.retryWhileNoSpace(func() (err error) {
+		w.file, err = w.log.segments.create(segment, header)
+		return err
+	})
 }
 
 func (w *writer) closeFile() error {

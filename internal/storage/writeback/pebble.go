@@ -27,7 +27,7 @@ const (
 // journal/row-store.md has the measurements.
 func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    &pebbleFS{FS: s.options.FS, pause: s.pauseCompaction, onDamage: onError},
+		FS:                    &pebbleFS{FS: s.options.FS, wrapCompactionFile: s.wrapCompactionFile, onDamage: onError},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		DisableWAL:            true,
 		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
@@ -68,8 +68,8 @@ func removeUnusedFiles(fs vfs.FS, directory string) error {
 // pebbleFS adapts the files that Pebble creates.
 type pebbleFS struct {
 	vfs.FS
-	pause    func()
-	onDamage func(error)
+	wrapCompactionFile func(vfs.File) vfs.File
+	onDamage           func(error)
 }
 
 func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -86,7 +86,7 @@ func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	case err != nil:
 		return nil, err
 	case category == compactionCategory:
-		return newPausingFile(file, f.pause), nil
+		return f.wrapCompactionFile(file), nil
 	case category == manifestCategory:
 		// Pebble syncs the directory only after it has created the marker that names this
 		// file, so a power loss could keep the marker and lose the manifest.

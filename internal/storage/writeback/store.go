@@ -37,7 +37,7 @@ const (
 // ErrClosed reports the use of a dropped tree or a closed store.
 var ErrClosed = errors.New("table is closed")
 
-// Options configures a Store. All fields are required.
+// Options configures a Store. All fields but MayCompact are required.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -48,6 +48,8 @@ type Options struct {
 	// BeforeFlush is called once the batches of a flush are fixed, and before any
 	// of them reaches the disk. An error ends the flush.
 	BeforeFlush func() error
+	// MayCompact reports whether a compaction may use more disk space.
+	MayCompact func() bool
 	// OnFatal is called once if a file is corrupt or cannot be written. It may call Close.
 	OnFatal func(error)
 }
@@ -64,9 +66,10 @@ type Store struct {
 	chunkPool     chunkPool
 	rowCache      *rowCache
 
-	flushBytes     int64
-	unflushedBytes atomic.Int64
-	sublevelCount  atomic.Int32 // Of level 0, after the latest flush.
+	flushBytes          int64
+	unflushedBytes      atomic.Int64
+	sublevelCount       atomic.Int32 // Of level 0, after the latest flush.
+	hasCompactionFailed atomic.Bool  // For lack of space.
 
 	lifetime context.Context // Ends with Close or a fatal error.
 	cancel   context.CancelCauseFunc
@@ -102,7 +105,7 @@ func Open(options Options) (*Store, error) {
 		metadata:          map[string][]byte{},
 	}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
-	pebbleOptions := s.makePebbleOptions(s.fail)
+	pebbleOptions := s.makePebbleOptions(s.handleBackgroundError)
 	var err error
 	if s.database, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
 		s.cancel(err)

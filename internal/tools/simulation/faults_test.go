@@ -205,7 +205,7 @@ func (i *injector) failFsync() {
 func (m *machine) setDiskFull(isFull bool) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}
 	if isFull {
-		usage.AvailBytes = 1 << 20
+		usage.AvailBytes = 48 << 20 // Below half of the reserve.
 	}
 	m.deployment.logEvent("the disk of %s is full: %t", m.id, isFull)
 	m.disk.TestingSetDiskUsage(usage)

@@ -1,0 +1,44 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+const (
+	// An append above maxDeleteAppendBytes carries bodies, or more deletes than need to arrive at once.
+	maxDeleteAppendBytes = 128 << 10
+	// An append up to maxElectionAppendBytes is always stored, so that a new leader can commit and serve reads.
+	maxElectionAppendBytes = 1 << 10
+)
+
+// GetShortage returns the worst lack of space on this node and, on a leader, on the group's live voters.
+// The proposer must refuse what it does not admit.
+func (g *Group) GetShortage() segmentlog.Shortage {
+	return max(g.host.options.Log.GetSpace().GetShortage(), g.status.Load().followerShortage)
+}
+
+// findFollowerShortage never refuses deletes, which a quorum can commit without the follower.
+func (r *replica) findFollowerShortage() (shortage segmentlog.Shortage) {
+	for node, peer := range r.leader.followers {
+		if r.isActive(node) && r.applied.membership.isVoter(node) {
+			shortage = max(shortage, min(peer.shortage, segmentlog.ShortageNoEdits))
+		}
+	}
+	return shortage
+}
+
+// hasRoomFor reports whether a shard's follower may store the entries of message. The leader
+// learns of a shortage only with the next heartbeat, and admitted the entries of a catch-up long before.
+func (r *replica) hasRoomFor(message *raftpb.Message) bool {
+	byteCount := 0
+	for index := range message.Entries {
+		byteCount += len(message.Entries[index].Data)
+	}
+	if byteCount <= maxElectionAppendBytes || r.group.id.IsControl() {
+		return true
+	}
+	space := r.group.host.options.Log.GetSpace()
+	return space.HasRoomToCatchUp(byteCount) || byteCount <= maxDeleteAppendBytes && space.GetShortage().AdmitsDelete()
+}

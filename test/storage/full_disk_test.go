@@ -1,0 +1,132 @@
+//go:build long
+
+package storage
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/tags"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const smallDiskBytes = 96 << 20
+
+func isInsufficientStorage(err error) bool {
+	return minio.ToErrorResponse(err).StatusCode == http.StatusInsufficientStorage
+}
+
+// writeUntilRefused calls write from concurrent clients, with indexes below limit, until each gets a 507. It returns the accepted indexes.
+func (f *fixture) writeUntilRefused(limit int, write func(index int) error) (accepted []int) {
+	var clients sync.WaitGroup
+	var mutex sync.Mutex
+	var issuedCount atomic.Int64
+	for range 16 {
+		clients.Go(func() {
+			for index := int(issuedCount.Add(1)) - 1; index < limit; index = int(issuedCount.Add(1)) - 1 {
+				if err := write(index); err != nil {
+					if !isInsufficientStorage(err) {
+						f.t.Errorf("write %d: %v", index, err)
+					}
+					return
+				}
+				mutex.Lock()
+				accepted = append(accepted, index)
+				mutex.Unlock()
+			}
+		})
+	}
+	clients.Wait()
+	f.RequireNoError(f.FindCrashes())
+	return accepted
+}
+
+func (f *fixture) deleteObject(index int) error {
+	return f.client.RemoveObject(f.t.Context(), bucket, fmt.Sprint(index), minio.RemoveObjectOptions{})
+}
+
+// waitUntilUploadShips returns when both clusters have accepted a body of the size that a full disk refuses first.
+func (f *fixture) waitUntilUploadShips() {
+	f.WaitUntil("a large upload succeeds", func() bool {
+		f.RequireNoError(f.FindCrashes())
+		return f.putObject("large", makeBody(0, 1<<20)) == nil
+	})
+	f.WaitUntilDrained()
+}
+
+func TestDeletingAThirdFreesFullDisks(t *testing.T) {
+	const bodySize = 200 << 10
+	f := startFixture(t, 0)
+	f.RestartWithDiskCapacity(smallDiskBytes)
+	const limit = 2 * smallDiskBytes / bodySize
+	accepted := f.writeUntilRefused(limit, func(index int) error { return f.putObject(fmt.Sprint(index), makeBody(index, bodySize)) })
+	if len(accepted) == limit || len(accepted)*bodySize < smallDiskBytes/3 {
+		t.Fatalf("disks of %d bytes accepted %d bodies of %d bytes", smallDiskBytes, len(accepted), bodySize)
+	}
+	f.RestartWithDiskCapacity(smallDiskBytes)
+	f.RequireNoError(f.putObject("lock", makeBody(0, 200)))
+	for _, index := range accepted {
+		if index%3 == 0 {
+			f.RequireNoError(f.deleteObject(index))
+		}
+	}
+	f.waitUntilUploadShips()
+	for _, index := range accepted {
+		if index%3 != 0 {
+			f.requireContent(f.openObject(fmt.Sprint(index)), makeBody(index, bodySize))
+		}
+	}
+}
+
+func TestTagEditsDoNotUseUpTheReserve(t *testing.T) {
+	const limit = 30_000
+	f := startFixture(t, 0)
+	f.RestartWithDiskCapacity(smallDiskBytes / 2)
+	values := map[string]string{}
+	for index := range 10 {
+		values[strings.Repeat(fmt.Sprint(index), 128)] = strings.Repeat("v", 256)
+	}
+	largeTags, err := tags.NewTags(values, true)
+	f.RequireNoError(err)
+	tagged := f.writeUntilRefused(limit, func(index int) error {
+		if err := f.putObject(fmt.Sprint(index), nil); err != nil {
+			return err
+		}
+		return f.client.PutObjectTagging(t.Context(), bucket, fmt.Sprint(index), largeTags, minio.PutObjectTaggingOptions{})
+	})
+	if len(tagged) == limit {
+		t.Fatalf("all %d edits were accepted", limit)
+	}
+	f.RestartWithDiskCapacity(smallDiskBytes / 2)
+	if deleted := f.writeUntilRefused(len(tagged), f.deleteObject); len(deleted) != len(tagged) {
+		t.Fatalf("%d of %d deletes were accepted", len(deleted), len(tagged))
+	}
+	f.waitUntilUploadShips()
+}
+
+func TestNodesStartAndDeleteOnDisksThatAnotherProgramFilled(t *testing.T) {
+	const keyCount, bodySize = 200, 200 << 10
+	f := startFixture(t, 0)
+	f.RestartWithDiskCapacity(smallDiskBytes)
+	for index := range keyCount {
+		f.RequireNoError(f.putObject(fmt.Sprint(index), makeBody(index, bodySize)))
+	}
+	f.StopCluster(topology.ClusterA)
+	for _, node := range f.nodes {
+		disk := f.GetFileSystem(node)
+		disk.Faults.SetCapacity(disk.MeasureUsage())
+	}
+	f.BootCluster(topology.ClusterA)
+	f.RequireNoError(f.WaitUntilWritable(f.NewContext(), topology.ClusterA))
+	for index := range keyCount {
+		f.requireContent(f.openObject(fmt.Sprint(index)), makeBody(index, bodySize))
+		f.RequireNoError(f.deleteObject(index))
+	}
+	f.waitUntilUploadShips()
+}

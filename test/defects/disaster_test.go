@@ -22,6 +22,11 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 			"len(collected.Deletes.Keys) > 0",
 			"false",
 		}, "TestSeededShardRestore", "the clusters differ"},
+		"a restore trusts its packs": {patch{
+			"internal/replication/restore/bodies.go",
+			"if len(lost) > 0 {",
+			"if false {",
+		}, "TestSeededShardRestore", "read the final state"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, _ := test.runGo(t, "test", "-vet=off", "-run", "^"+test.testName+"$", "./internal/tools/simulation")

@@ -21,6 +21,11 @@ misses deletes whose tombstones are collected: the survivor would show those obj
 the peer has no record of, and merges a tombstone at the peer's stable version into them. Unshipped objects are above that version and stay.
 Prefix tombstones are left alone, since raising one would delete later objects.
 
+The survivor's pack table can be older than the disks, and the lost nodes take fragments with them. Equal versions hide that from the copy. So the shard
+last probes each data fragment of its packs, and fetches the bodies of the unreadable ones from the peer. In the simulation, 3 of 20 seeds then still
+reported unreadable packs. They held only chunks of replaced content, and copies that were retained when the cluster's own later writes came back.
+The former are now dropped, and the latter not made.
+
 Starting from an empty shard would need none of this, but would discard the survivor's unshipped changes and send every body over the link.
 
 ## Write-off

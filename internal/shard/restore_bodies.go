@@ -32,6 +32,14 @@ func (b *StoredBody) GetReference() BodyReference {
 	return BodyReference{RowKey: b.Key, Version: b.Version, CRC: b.Body.CRC}
 }
 
+// GetBlob returns the blob of a chunk's row. It reports false for any other row.
+func (k BodyKey) GetBlob() (object.BlobID, bool) {
+	if k[0] != prefixChunk {
+		return object.BlobID{}, false
+	}
+	return object.BlobID(k[1:]), true
+}
+
 // ReadQueriedBodies answers query from the applied state.
 func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyReply, error) {
 	var matches []StoredBody

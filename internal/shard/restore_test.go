@@ -31,3 +31,13 @@ func TestCollectedDeletesSpareUnshippedObjectsAndPrefixTombstones(t *testing.T) 
 		}
 	}
 }
+
+func TestOwnDeleteThatReturnsAfterARestoreRetainsNothing(t *testing.T) {
+	r, key := newTestReplica(t, topology.ClusterA), object.Key{Bucket: 1, Name: "photo"}
+	deleted := r.put(key, "body").Version
+	deleted.Sequence++
+	r.run(&Merge{Offers: []Offer{{Key: key, Record: object.NewTombstone(deleted)}}})
+	if record, _ := r.read(key); record.IsVisible() || len(r.ListRetentionPeriods()) > 0 {
+		t.Errorf("the record is %+v and the retention %+v, expected a tombstone and none", record, r.ListRetentionPeriods())
+	}
+}

@@ -26,7 +26,7 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 			"internal/replication/restore/bodies.go",
 			"if len(lost) > 0 {",
 			"if false {",
-		}, "TestSeededShardRestore", "read the final state"},
+		}, "TestSeededShardRestore", "not known to be at full strength"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, _ := test.runGo(t, "test", "-vet=off", "-run", "^"+test.testName+"$", "./internal/tools/simulation")

@@ -30,9 +30,11 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			cluster.RunCommand("settings", "--repair-delay", "5s")
 			cluster.KillNode(lost)
 			time.Sleep(12 * time.Second)
-			expectOutput(t, cluster.RunCommand("status"), "no space for another replica")
-			if count := getMember(cluster, lost).ReplicaCount; count != replicaCount {
-				t.Errorf("the lost node has %d replicas, expected %d", count, replicaCount)
+			if packAgeSeconds > 1 { // Replicas without bodies are small enough to move.
+				expectOutput(t, cluster.RunCommand("status"), "no space for another replica")
+				if count := getMember(cluster, lost).ReplicaCount; count != replicaCount {
+					t.Errorf("the lost node has %d replicas, expected %d", count, replicaCount)
+				}
 			}
 			onA.putObjects(expected, "during", 10, body)
 

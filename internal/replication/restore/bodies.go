@@ -97,18 +97,34 @@ func (r *reconciler) copyFromPeer(ctx context.Context, lost []shard.StoredBody) 
 	}
 	defer func() { err = errors.Join(err, target.Close(ctx)) }()
 	var relocations []shard.Relocation
+	var missing []shard.BodyKey
 	for index, content := range reply.Bodies {
 		if body := &lost[index]; len(content) > 0 && object.ComputeCRC(content) == body.Body.CRC {
 			relocations = append(relocations, body.MakeRelocation(target.Add(body.Key, content)))
 		} else {
-			r.Logger.Warn("a body of the restored shard is unreadable, and the other cluster has no copy", "row", string(body.Key))
+			missing = append(missing, body.Key)
 		}
 	}
-	if len(relocations) == 0 {
-		return nil
+	if err := r.dropUnreferencedBlobs(ctx, missing); err != nil || len(relocations) == 0 {
+		return err
 	}
 	if err := target.Commit(ctx, pack.FullStrength); err != nil {
 		return err
 	}
 	return r.CommitRelocations(ctx, relocations)
+}
+
+// dropUnreferencedBlobs keeps replaced content among missing from holding on to a lost pack. Any other
+// body stays in its pack, whose disks may yet return, and which the status reports as unreadable.
+func (r *reconciler) dropUnreferencedBlobs(ctx context.Context, missing []shard.BodyKey) error {
+	var command shard.DropBlobs
+	for _, key := range missing {
+		if blob, isChunk := key.GetBlob(); isChunk {
+			command.Blobs = append(command.Blobs, blob)
+		}
+	}
+	if len(command.Blobs) == 0 {
+		return nil
+	}
+	return r.Commit(ctx, &command)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/congestion"
 )
 
@@ -22,6 +23,8 @@ const (
 
 	minBufferSize = 4 << 10
 	maxSmallBody  = 64 << 10
+	// manifestSize is the spare capacity of a larger buffer, for the manifest of the pack that is built in it.
+	manifestSize = 4 << 10
 
 	// Each use of memory has its own budget, so that slow clients of one kind
 	// cannot starve those of another.
@@ -30,19 +33,23 @@ const (
 	downloadBudget    = 128 << 20 // Inline bodies.
 	streamBudget      = 128 << 20 // One buffer for each download of a larger body.
 	readAheadBudget   = 128 << 20 // Chunks that only make such a download faster.
-	pipelineBudget    = 64 << 20  // Further chunks, which only make an upload faster.
+	pipelineBudget    = 192 << 20 // Packs of several chunks, which only make an upload faster.
 	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
 
 	// memoryTimeout is how long a request waits for its first buffer.
 	memoryTimeout = time.Second
 	// uploadRefusalPeriod is how long after such a timeout no large upload waits.
 	uploadRefusalPeriod = 5 * time.Second
-	// These outlast an election, during which requests hold fetchBudget and sendBudget.
+	// These outlast an election, during which requests hold fetchBudget and their buffers.
 	fetchTimeout = 5 * time.Second
 	sendTimeout  = 5 * time.Second
 	// maxUploadDelay is the expected wait for the shards at which a large upload is
 	// refused before its body is read.
-	maxUploadDelay = 2 * time.Second
+	maxUploadDelay   = 2 * time.Second
+	minUploadBacklog = 8 << 20
+	// These bound the queue that users' packs add to the network and to disks that also hold a log.
+	minPackBacklog, maxPackBacklog = 128 << 10, 64 << 20
+	maxPackDelay                   = 300 * time.Millisecond
 )
 
 // admission bounds the requests of a node and the memory of their bodies.
@@ -62,7 +69,8 @@ type admission struct {
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
 	streams, readAhead                               *semaphore.Weighted
 	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
-	sends                                            *sendQueue
+	uploads                                          *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
+	packWrites                                       *scheduler.Backlog
 
 	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
 }
@@ -78,8 +86,9 @@ func newAdmission() *admission {
 		pipelines:     semaphore.NewWeighted(pipelineBudget),
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
-		sends:         newSendQueue(),
-		pools:         make([]sync.Pool, findSizeClass(object.ChunkSize)+1),
+		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
+		packWrites:    &scheduler.Backlog{MinBytes: minPackBacklog, InitialBytes: 1 << 20, MaxBytes: maxPackBacklog, MaxDelay: maxPackDelay},
+		pools:         make([]sync.Pool, findSizeClass(maxUploadPackSize)+1),
 	}
 }
 
@@ -128,7 +137,7 @@ func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBuf
 func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, error) {
 	class, budget := findSizeClass(size), a.smallUploads
 	if size > maxSmallBody {
-		if a.sends.estimateDelay() > maxUploadDelay {
+		if a.uploads.IsFull() {
 			return nil, a.refuseRequest()
 		}
 		budget = a.largeUploads
@@ -177,7 +186,11 @@ func (a *admission) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buf
 func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
 	pooled, found := a.pools[class].Get().(*buffer)
 	if !found {
-		pooled = &buffer{data: make([]byte, minBufferSize<<class)}
+		size, capacity := minBufferSize<<class, minBufferSize<<class
+		if size > maxSmallBody {
+			capacity += manifestSize
+		}
+		pooled = &buffer{data: make([]byte, size, capacity)}
 	}
 	pooled.budget = budget
 	return pooled

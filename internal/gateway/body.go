@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -17,7 +19,8 @@ type storedBody struct {
 	digests Digests
 
 	inline []byte
-	buffer *buffer // Holds inline.
+	buffer *buffer           // Holds inline.
+	packed *shard.PackedBody // A copy of inline in this node's cluster, if one was written.
 
 	blob     object.BlobID
 	stagedIn topology.Site // Zero for an inline body.
@@ -65,20 +68,27 @@ type chunkSource struct {
 	body       Body
 	offset     int64
 	isComplete bool
+	readTime   time.Duration // Of the last chunk.
 }
 
 // getNextSize returns an upper bound of the size of the next chunk.
-func (s *chunkSource) getNextSize() int {
-	if s.body.Size == UnknownSize {
-		return object.ChunkSize
+func (s *chunkSource) getNextSize() int { return s.getRemainingSize(object.ChunkSize) }
+
+// getRemainingSize returns an upper bound of the unread bytes, or limit if that is less.
+func (s *chunkSource) getRemainingSize(limit int) int {
+	switch {
+	case s.isComplete:
+		return 0
+	case s.body.Size == UnknownSize:
+		return limit
 	}
-	return int(min(s.body.Size-s.offset, object.ChunkSize))
+	return int(min(s.body.Size-s.offset, int64(limit)))
 }
 
 // readChunk reads the next chunk into target. Only the last chunk can be empty.
 func (s *chunkSource) readChunk(target *buffer) ([]byte, error) {
 	chunk := target.data[:s.getNextSize()]
-	length := 0
+	length, start := 0, time.Now()
 	var err error
 	// io.ReadFull would hide an error that comes with the last bytes, and make a
 	// truncated stream look like the end of a body of UnknownSize.
@@ -87,7 +97,7 @@ func (s *chunkSource) readChunk(target *buffer) ([]byte, error) {
 		count, err = s.body.Reader.Read(chunk[length:])
 		length += count
 	}
-	s.offset += int64(length)
+	s.offset, s.readTime = s.offset+int64(length), time.Since(start)
 	s.isComplete = s.offset == s.body.Size || s.body.Size == UnknownSize && errors.Is(err, io.EOF)
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF) && !s.isComplete:

@@ -53,26 +53,28 @@ func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write,
 	if body == nil || len(body.inline) <= maxSmallBody {
 		return g.sendUntilFinal(ctx, bucket, id, write, body)
 	}
-	var result WriteResult
-	err := g.sendLargeBody(ctx, body.size, func() (err error) {
-		result, err = g.sendUntilFinal(ctx, bucket, id, write, body)
+	return g.sendLargeBody(ctx, bucket, id, write, body)
+}
+
+// sendLargeBody sends an inline body through the shard's log, which costs least. While that log
+// is congested, as by a hot key, the body goes into a pack and the log gets only its location.
+func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (result WriteResult, err error) {
+	g.admission.exemptCount.Add(1)
+	defer g.admission.exemptCount.Add(-1)
+	defer g.admission.uploads.Charge(body.size)()
+	retries, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	target := &g.packTargets[id]
+	err = retryWhileOverloaded(retries, func() (err error) {
+		if body.packed == nil && g.shouldBypassLog(target) {
+			body.packed, _ = g.packInlineBody(retries, target, shard.MakeObjectBodyKey(write.Key), body.inline) // After a failure, the log remains.
+		}
+		if result, err = g.sendUntilFinal(ctx, bucket, id, write, body); errors.Is(err, shardrpc.ErrOverloaded) {
+			target.markLogCongested()
+		}
 		return err
 	})
 	return result, err
-}
-
-// sendLargeBody calls send in its turn, and again while the leader is overloaded, for up to sendTimeout.
-func (g *Gateway) sendLargeBody(ctx context.Context, size int64, send func() error) error {
-	g.admission.exemptCount.Add(1)
-	defer g.admission.exemptCount.Add(-1)
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
-	defer cancel()
-	endSend, err := g.admission.sends.beginSend(ctx, size)
-	if err != nil {
-		return g.admission.refuseRequest()
-	}
-	defer endSend()
-	return retryWhileOverloaded(ctx, send)
 }
 
 // sendUntilFinal repeats write after each failure that a fresh configuration can remove.
@@ -127,7 +129,9 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {
 			return WriteResult{}, errStagedElsewhere
 		}
-		inline = body.inline
+		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site {
+			inline, write.Packed = nil, body.packed
+		}
 	}
 
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
@@ -140,6 +144,12 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	shardTime := time.Since(sentAt)
 	if err != nil {
 		return WriteResult{}, convertError(err)
+	}
+	if len(inline) > maxSmallBody && shardTime > congestedLogLatency {
+		g.packTargets[id].markLogCongested()
+	}
+	if reply.Status == shard.StatusMissingChunks && write.Packed != nil {
+		g.packTargets[id].DiscardReservations()
 	}
 	if reply.Status == shard.StatusEpochSealed || reply.Status == shard.StatusBucketFenced {
 		return WriteResult{}, errStaleConfiguration

@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.
@@ -50,6 +51,7 @@ var causes = [...]struct{ cause, result error }{
 	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{shardrpc.ErrOverloaded, ErrOverloaded},
 	{shardrpc.ErrDiskFull, ErrDiskFull},
+	{packstore.ErrFull, ErrDiskFull},
 	{control.ErrNotPrimary, ErrNotPrimary},
 	{control.ErrNoSuchBucket, ErrNoSuchBucket},
 	{control.ErrUndrained, ErrUndrained},

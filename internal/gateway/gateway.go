@@ -57,16 +57,17 @@ type Statistics struct {
 
 // Gateway serves object operations. It is safe for concurrent use.
 type Gateway struct {
-	site       topology.Site
-	control    Control
-	router     *shardrpc.Router
-	packs      *packstore.Store
-	server     *shardrpc.Server
-	now        func() time.Time
-	shardCount int
-	sequencers []sequencer // By shard.
-	admission  *admission
-	purges     *semaphore.Weighted
+	site        topology.Site
+	control     Control
+	router      *shardrpc.Router
+	packs       *packstore.Store
+	server      *shardrpc.Server
+	now         func() time.Time
+	shardCount  int
+	packTargets []packTarget // By shard.
+	sequencers  []sequencer  // By shard.
+	admission   *admission
+	purges      *semaphore.Weighted
 
 	deletionFences  singleflight.Group
 	fencedRevisions [topology.Witness + 1]atomic.Uint64 // By cluster: a catalog revision that all its shards have logged.
@@ -89,6 +90,7 @@ func New(options Options) *Gateway {
 		purges:     semaphore.NewWeighted(maxConcurrentPurges),
 		stages:     options.Stages,
 	}
+	g.packTargets = g.newPackTargets()
 	g.sequencers = make([]sequencer, g.shardCount)
 	session := shard.RequestID{Node: options.Node, Session: rand.Uint64()}
 	for index := range g.sequencers {

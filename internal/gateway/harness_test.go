@@ -40,14 +40,15 @@ var gatewayNode, peerGatewayNode = topology.NewNodeID(topology.ClusterA, 3), top
 // scripted control client and no replication.
 type harness struct {
 	*Gateway
-	t          *testing.T
-	ctx        context.Context //nolint:containedctx // It is the test's.
-	network    *transporttest.Network
-	control    *scriptedControl
-	bucket     Bucket
-	disks      []*vfs.MemFS
-	writeDelay atomic.Int64 // Nanoseconds for each write to a log, which is at most 256 KiB.
-	nodes      map[topology.NodeID]testNode
+	t                   *testing.T
+	ctx                 context.Context //nolint:containedctx // It is the test's.
+	network             *transporttest.Network
+	control             *scriptedControl
+	bucket              Bucket
+	disks               []*vfs.MemFS
+	arePackDisksFailing atomic.Bool
+	writeDelay          atomic.Int64 // Nanoseconds for each write to a disk, which is at most 256 KiB.
+	nodes               map[topology.NodeID]testNode
 }
 
 type testNode struct {
@@ -78,15 +79,17 @@ func runHarness(t *testing.T, test func(*harness)) {
 		for _, node := range nodes {
 			h.startNode(node, configuration.Clusters[node.GetSite()].Placement)
 		}
-		router := shardrpc.NewRouter(h.network.StartTransport(gatewayNode), h.control.GetConfiguration)
-		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, Router: router, Now: time.Now})
+		endpoint := h.network.StartTransport(gatewayNode)
+		router := shardrpc.NewRouter(endpoint, h.control.GetConfiguration)
+		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, Router: router, Packs: h.startPackStore(endpoint, nil), Now: time.Now})
 		h.bucket = requireValue(h.ResolveBucket(h.ctx, testBucketName))
 		time.Sleep(5 * time.Second) // For the elections.
 		test(h)
 		time.Sleep(time.Second) // For abandoned chunk reads.
 		if pendingCount := h.GetStatistics().PendingRequests; pendingCount != 0 ||
 			!h.admission.smallUploads.TryAcquire(smallUploadBudget) || !h.admission.largeUploads.TryAcquire(largeUploadBudget) ||
-			h.admission.sends.addQueuedBytes(0) != 0 || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
+			!h.admission.streams.TryAcquire(streamBudget) || !h.admission.readAhead.TryAcquire(readAheadBudget) ||
+			h.admission.uploads.GetByteCount() != 0 || !h.admission.downloads.TryAcquire(downloadBudget) || !h.admission.pipelines.TryAcquire(pipelineBudget) || h.control.heldCount.Load() != 0 {
 			t.Errorf("the test leaked memory, one of %d requests or one of %d leases", pendingCount, h.control.heldCount.Load())
 		}
 	})
@@ -96,9 +99,12 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
 	h.disks = append(h.disks, files)
 	endpoint := requireValue(transport.New(h.network.NewOptions(node)))
+	device := make(chan struct{}, 1) // The log and the packs share it.
 	slowFiles := errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWriteAt {
+		if operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite {
+			device <- struct{}{}
 			time.Sleep(time.Duration(h.writeDelay.Load()))
+			<-device
 		}
 		return nil
 	}))
@@ -109,6 +115,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host})
+	h.startPackStore(endpoint, slowFiles)
 	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
 	var assignments []multiraft.Assignment
 	for id, replicas := range placement {

@@ -26,6 +26,7 @@ func (h *harness) attachFollower(name string) (leader, follower testNode, id mul
 
 func TestLocalReplicaSuppliesLargeBodies(t *testing.T) {
 	runHarness(t, func(h *harness) {
+		h.arePackDisksFailing.Store(true) // So that the chunks are in the log too.
 		for name, size := range localReadSizes {
 			leader, _, _ := h.attachFollower(name)
 			data := makeData(size)

@@ -74,7 +74,7 @@ func TestUploadsThatTheDiskKeepsUpWithAreNotRefused(t *testing.T) {
 		h.writeDelay.Store(int64(4 * time.Millisecond))
 		data := makeData(object.ChunkSize)
 		var uploads sync.WaitGroup
-		for range 2 * sendBudget / object.ChunkSize { // More than the shard's leader queues.
+		for range 64 { // More than the shard's leader queues.
 			uploads.Go(func() {
 				if _, err := h.putData("key", data, Condition{}); err != nil {
 					h.t.Errorf("upload failed: %v", err)

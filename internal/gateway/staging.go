@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxChunksInFlight is the number of chunks that one transfer overlaps.
+	// maxChunksInFlight is the number of chunks that restageBlob overlaps.
 	maxChunksInFlight = 6
 
 	// Refusing a chunk or a large body would waste the transfer so far, so an overloaded
@@ -26,63 +26,24 @@ const (
 
 // stageBlob stages chunk, which was read into first, and then the rest of
 // source. It frees first, and returns the cluster that holds the blob.
-//
-// Further buffers are taken only if the budget has room; otherwise the transfer
-// waits for one of its own. So it never fails for memory once it has started.
 func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.BlobID, source *chunkSource, first *buffer, chunk []byte) (topology.Site, error) {
-	idle, bufferCount := make(chan *buffer, maxChunksInFlight), 1
-	defer func() {
-		for range bufferCount {
-			g.admission.freeBuffer(<-idle)
-		}
-	}()
+	defer g.admission.freeBuffer(first)
 	cluster, err := g.findWritableCluster(ctx)
 	if err != nil {
-		idle <- first
 		return 0, err
 	}
-	address := g.findAddress(cluster, key)
-	transfers, ctx := errgroup.WithContext(ctx)
-	current := first
-	for index := uint32(0); len(chunk) > 0; index++ {
-		sentBuffer, sentChunk := current, chunk
-		transfers.Go(func() error {
-			defer func() { idle <- sentBuffer }()
-			return g.stageChunk(ctx, address, blob, index, sentChunk)
-		})
-		if current = nil; source.isComplete || ctx.Err() != nil {
-			break
-		}
-		if len(idle) == 0 && bufferCount < maxChunksInFlight {
-			current = g.admission.tryAllocateBuffer(g.admission.pipelines, object.ChunkSize)
-		}
-		if current != nil {
-			bufferCount++
-		} else {
-			current = <-idle
-		}
-		chunk, err = source.readChunk(current)
-	}
-	if current != nil {
-		idle <- current
-	}
-	if transferError := transfers.Wait(); err == nil {
-		err = transferError
-	}
-	if err == nil && !source.isComplete {
-		err = newUnavailableError(context.Cause(ctx))
-	}
-	return cluster, err
+	upload := blobUpload{gateway: g, address: g.findAddress(cluster, key), blob: blob, source: source, first: first, chunk: chunk}
+	return cluster, upload.stageChunks(ctx)
 }
 
+// stageChunk sends a chunk through the shard's log.
 func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
-	endSend, err := g.admission.sends.beginSend(ctx, int64(len(chunk)))
-	if err != nil {
-		return newUnavailableError(err)
-	}
-	defer endSend()
 	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
-	err = retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) })
+	return convertStagingError(retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) }))
+}
+
+// convertStagingError is convertError for a step that the client cannot observe, whatever its outcome.
+func convertStagingError(err error) error {
 	if errors.Is(err, shardrpc.ErrOutcomeUnknown) {
 		return newUnavailableError(err)
 	}

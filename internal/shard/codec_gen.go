@@ -2835,6 +2835,100 @@ func (z *PackUsage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PackedBody) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Pack.Layout.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pack", "Layout")
+		return
+	}
+	o, err = z.Pack.Manifest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pack", "Manifest")
+		return
+	}
+	o, err = z.Extent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Extent")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PackedBody) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pack")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Pack.Layout.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "Layout")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Pack.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "Manifest")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Extent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PackedBody) Msgsize() (s int) {
+	s = 1 + 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + z.Extent.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PackedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -4396,8 +4490,8 @@ func (z *UploadedPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -4451,6 +4545,15 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.EditFlags))
 	o = msgp.AppendBool(o, z.IsLegacy)
+	if z.Packed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Packed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
 	return
 }
 
@@ -4627,6 +4730,25 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Packed = nil
+		} else {
+			if z.Packed == nil {
+				z.Packed = new(PackedBody)
+			}
+			bts, err = z.Packed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4664,6 +4786,11 @@ func (z *Write) Msgsize() (s int) {
 		s += z.Part.Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.BoolSize
+	if z.Packed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Packed.Msgsize()
+	}
 	return
 }
 

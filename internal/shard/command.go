@@ -157,6 +157,7 @@ func (d *commandDecoder) getTarget(kind commandKind) Command {
 	}
 	switch command := (*target).(type) {
 	case *Write:
+		command.Packed = nil
 		command.Condition, command.EditFlags, command.IsLegacy = nil, 0, true
 	case *Merge:
 		command.IsLegacy = true
@@ -227,7 +228,8 @@ type Write struct {
 	UploadID  *object.UploadID
 	Part      *UploadedPart
 	EditFlags EditFlags
-	IsLegacy  bool // See commandDecoder.getTarget.
+	IsLegacy  bool        // See commandDecoder.getTarget.
+	Packed    *PackedBody // Replaces the inline body that would follow the command.
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns

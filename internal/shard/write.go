@@ -33,6 +33,9 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 	}
 	switch w.Operation {
 	case OperationPut, OperationDelete, OperationEdit:
+		if w.Packed != nil {
+			return w.putPackedBody(tx, result)
+		}
 		return w.changeRecord(tx, result)
 	case OperationDeletePrefix:
 		var err error
@@ -69,7 +72,7 @@ func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus,
 	if w.Operation == OperationPut {
 		change = *w.Record
 		var status WriteStatus
-		if body, status, err = tx.attachContent(w.Key, &change.Content); err != nil || status != StatusApplied {
+		if body, status, err = tx.attachContent(w.Key, &change.Content, w.Packed); err != nil || status != StatusApplied {
 			return status, err
 		}
 	}
@@ -111,7 +114,10 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, change *object.R
 
 // attachContent takes ownership of the bytes of an uploaded body: the inline
 // body, the parts of a multipart upload, or staged blobs.
-func (tx *transaction) attachContent(key object.Key, content *object.Content) (rowstore.Body, WriteStatus, error) {
+func (tx *transaction) attachContent(key object.Key, content *object.Content, packed *PackedBody) (rowstore.Body, WriteStatus, error) {
+	if packed != nil {
+		return tx.attachPackedBody(packed.Extent)
+	}
 	if content.IsInline() {
 		body, err := tx.takeBody(content.Size, content.InlineCRC)
 		return body, StatusApplied, err

@@ -51,8 +51,17 @@ func (r *Router) StageChunk(ctx context.Context, address Address, command *shard
 }
 
 // ProposePackCommand commits a command whose result is a PackResult. A full disk refuses it.
-func (r *Router) ProposePackCommand(ctx context.Context, address Address, command shard.Command) (result shard.PackResult, err error) {
-	reply, err := r.Call(ctx, address, transport.LaneRequest, methodProposeUpload, shard.EncodeCommand(command))
+func (r *Router) ProposePackCommand(ctx context.Context, address Address, command shard.Command) (shard.PackResult, error) {
+	return r.callForPackResult(ctx, address, methodProposeUpload, shard.EncodeCommand(command))
+}
+
+// ReservePacks commits command, in at least the incarnation of the shard's leader.
+func (r *Router) ReservePacks(ctx context.Context, address Address, command *shard.ReservePacks) (shard.PackResult, error) {
+	return r.callForPackResult(ctx, address, methodReservePacks, EncodeMessage(command))
+}
+
+func (r *Router) callForPackResult(ctx context.Context, address Address, method transport.Method, payload []byte) (result shard.PackResult, err error) {
+	reply, err := r.Call(ctx, address, transport.LaneRequest, method, payload)
 	if len(reply) > 0 {
 		_, err = result.UnmarshalMsg(reply)
 	}

@@ -32,8 +32,8 @@ func (s *Server) handleProposeUpload(request Request) {
 	switch {
 	case !request.Group.GetShortage().AdmitsUpload(len(request.Payload)):
 		request.ReplyError(ErrDiskFull)
-	case len(request.Payload) >= minQueuedUploadSize:
-		s.uploadQueues.getQueue(request.ID).submitProposal(request)
+	case len(request.Payload) >= minLargeCommandSize:
+		go s.proposeLargeCommand(request)
 	default:
 		handlePropose(request)
 	}

@@ -28,6 +28,7 @@ const (
 	methodReadUpload
 	methodList
 	methodConnectToStandby
+	methodReservePacks
 )
 
 // codeNotLeader is the code of a refusal whose message is the name of the

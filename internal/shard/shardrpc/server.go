@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -31,11 +32,11 @@ type ServerOptions struct {
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	transport    *transport.Transport
-	host         *multiraft.Host
-	readWorkers  *workerPool
-	bulkWorkers  *workerPool
-	uploadQueues uploadQueues
+	transport   *transport.Transport
+	host        *multiraft.Host
+	readWorkers *workerPool
+	bulkWorkers *workerPool
+	uploads     uploadBacklogs
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -44,17 +45,18 @@ type Server struct {
 // NewServer registers the handlers of this package.
 func NewServer(options ServerOptions) *Server {
 	s := &Server{
-		transport:    options.Transport,
-		host:         options.Host,
-		readWorkers:  newWorkerPool(readWorkerCount, readQueueSize),
-		bulkWorkers:  newWorkerPool(bulkWorkerCount, bulkQueueSize),
-		uploadQueues: uploadQueues{queues: map[topology.ShardID]*uploadQueue{}},
+		transport:   options.Transport,
+		host:        options.Host,
+		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
+		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.handleIfServing(methodPropose, handlePropose)
 	s.handleIfServing(methodProposeUpload, s.handleProposeUpload)
 	s.handleIfServing(methodProposeEdit, handleProposeEdit)
 	s.handleIfServing(methodProposeDelete, handleProposeDelete)
+	s.handleIfServing(methodReservePacks, handleReservePacks)
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// startPackStore starts the pack store of a node, with one disk on files unless that is nil.
+func (h *harness) startPackStore(endpoint *transport.Transport, files vfs.FS) *packstore.Store {
+	node, logger, nodeScheduler := endpoint.GetSelf(), slog.New(slog.DiscardHandler), scheduler.New()
+	options := disk.Options{Node: node, DeploymentID: "test", Now: time.Now, Scheduler: nodeScheduler, Logger: logger, GetReserveBytes: func(uint64) (uint64, uint64) { return 1, 1 }}
+	options.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if h.arePackDisksFailing.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	disks := disk.NewSet(options)
+	if files != nil {
+		requireValue(disks.Open("/packs", true))
+	}
+	store, members := packstore.New(packstore.Options{Transport: endpoint, Disks: disks, Scheduler: nodeScheduler, Logger: logger}), packstore.Members{RepairDelay: time.Hour}
+	for _, id := range h.control.GetConfiguration().GetReplicas(node.GetSite(), 0) {
+		members.Nodes = append(members.Nodes, topology.Node{ID: id, FailureDomain: id.String()})
+	}
+	store.SetMembers(members)
+	h.t.Cleanup(func() {
+		_ = endpoint.Close()
+		store.Close()
+		disks.Close()
+	})
+	return store
+}
+
+func TestLargeUploadBypassesLog(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		data := makeData(2*maxUploadPackSize + object.ChunkSize/2)
+		for name, expectedCount := range map[string]uint64{"spare memory": 3, "no spare memory": uint64(object.CountChunks(int64(len(data))))} {
+			heldBytes := map[string]int64{"no spare memory": pipelineBudget}[name]
+			h.admission.pipelines.TryAcquire(heldBytes)
+			previousCount := h.packs.GetStatistics().WrittenPacks
+			requireValue(h.putData(name, data, Condition{}))
+			h.admission.pipelines.Release(heldBytes)
+			if count := h.packs.GetStatistics().WrittenPacks - previousCount; count != expectedCount {
+				t.Errorf("with %s the upload wrote %d packs, expected %d", name, count, expectedCount)
+			}
+			h.requireRange(name, data, 0, len(data))
+		}
+
+		h.admission.readAhead.TryAcquire(readAheadBudget)
+		defer h.admission.readAhead.Release(readAheadBudget)
+		h.requireRange("spare memory", data, object.ChunkSize-7, 3*streamBufferSize)
+	})
+}
+
+func TestLargeUploadUsesLogWhilePackDisksFail(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.arePackDisksFailing.Store(true)
+		data := makeData(3*object.ChunkSize + 100)
+		requireValue(h.putData("key", data, Condition{}))
+		h.requireRange("key", data, 0, len(data))
+	})
+}
+
+func TestPhotosOfHotKeyBypassLog(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const uploadCount = 200
+		h.writeDelay.Store(int64(10 * time.Millisecond))
+		var uploads sync.WaitGroup
+		var bodies sync.Map // By version.
+		for index := range uploadCount {
+			time.Sleep(5 * time.Millisecond)
+			uploads.Go(func() {
+				data := fmt.Append(makeData(200<<10), index)
+				bodies.Store(requireValue(h.putData("hot", data, Condition{})).Version, data)
+			})
+		}
+		uploads.Wait()
+		if count := h.packs.GetStatistics().WrittenPacks; count < uploadCount/4 {
+			t.Errorf("%d of %d uploads bypassed the log, expected at least a quarter", count, uploadCount)
+		}
+		latest, _ := bodies.Load(requireValue(h.HeadObject(h.ctx, h.bucket, "hot")).Content.Version)
+		h.requireRange("hot", latest.([]byte), 0, len(latest.([]byte)))
+	})
+}

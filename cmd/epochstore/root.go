@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	// Operation.
 	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
 	root.AddCommand(newNodeCommand(), newDiskCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
-	root.AddCommand(newStatusCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
+	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

@@ -26,6 +26,7 @@ const (
 	methodPurgePrefix
 	methodListRetained
 	methodRestoreObject
+	methodReadUsage
 )
 
 var errNotLeader = transport.NewError(500, "node does not lead the shard")

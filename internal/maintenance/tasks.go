@@ -7,6 +7,7 @@ func (w *worker) listTasks() []Task {
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
+		{"count the usage of buckets", usageInterval, w.countUsage},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
 		{"convert local uploads", uploadInterval, w.convertLocalUploads},
 		{"remove the parts of ended uploads", uploadInterval, w.removeObsoleteParts},

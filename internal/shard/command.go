@@ -60,6 +60,7 @@ const (
 	kindStagePackedChunks
 	kindRelocateBodies
 	kindMarkDamaged
+	kindCountUsage
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -88,6 +89,7 @@ func (*MarkDamaged) getKind() commandKind           { return kindMarkDamaged }
 func (*ForgetPacks) getKind() commandKind           { return kindForgetPacks }
 func (*StagePackedChunks) getKind() commandKind     { return kindStagePackedChunks }
 func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies }
+func (*CountUsage) getKind() commandKind            { return kindCountUsage }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -116,6 +118,7 @@ var commandConstructors = [...]func() Command{
 	kindForgetPacks:           func() Command { return new(ForgetPacks) },
 	kindStagePackedChunks:     func() Command { return new(StagePackedChunks) },
 	kindRelocateBodies:        func() Command { return new(RelocateBodies) },
+	kindCountUsage:            func() Command { return new(CountUsage) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

@@ -10,6 +10,7 @@ import (
 // rows sort numerically. This layout is part of the storage format.
 const (
 	prefixState            = 'S' // -> state
+	prefixBucketUsage      = 'U' // bucket -> BucketUsage
 	prefixReferencedBlob   = 'b' // blob -> blobState
 	prefixChunk            = 'c' // blob, index -> the chunk as the body
 	prefixDirty            = 'd' // position -> a queue's page of DirtyEntry

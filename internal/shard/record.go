@@ -27,6 +27,7 @@ type recordRow struct {
 	// The content in the table. Record differs while a prefix tombstone awaits its sweep.
 	storedVersion object.Version
 	storedParts   []object.Part
+	storedUsage   BucketUsage
 	body          rowstore.Body
 }
 
@@ -51,8 +52,9 @@ func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
 	if r.exists, r.body = found, row.Body; found {
 		r.IsRetained = false // The first storage format lacks it.
 		err = decodeValue(r.rowKey, row, &r.storedRecord)
+		r.storedUsage = measureRecord(&r.Record)
 	} else {
-		r.storedRecord = storedRecord{}
+		r.storedRecord, r.storedUsage = storedRecord{}, BucketUsage{}
 	}
 	r.storedVersion, r.storedParts = r.Record.Content.Version, r.Record.Content.Parts
 	return err
@@ -96,6 +98,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
+	tx.setUsage(row, measureRecord(record))
 	switch {
 	case row.key.GetNamespace() == object.NamespacePrefixes:
 		return tx.restartSweep(row, record.Content.Version)
@@ -108,6 +111,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 // removeRecord deletes row without leaving a tombstone.
 func (tx *transaction) removeRecord(row *recordRow) error {
 	tx.batch.Delete(row.rowKey)
+	tx.setUsage(row, BucketUsage{})
 	return tx.releaseContent(row)
 }
 

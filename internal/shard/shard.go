@@ -95,7 +95,7 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 	tx.savePage(&s.buffers.dirtyPage)
 	tx.savePage(&s.buffers.tombstonePage)
 	tx.setValue(stateKey, &s.state)
-	return nil
+	return tx.saveUsage()
 }
 
 // Publish makes the state of the last Apply visible to readers.

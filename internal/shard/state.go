@@ -33,6 +33,8 @@ type state struct {
 
 	ReconciledIncarnation uint32 // Of the latest FinishRestore.
 
+	UsageCountedBelow []byte // Each BucketUsage covers the records below this row key. It is replaced, never modified.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -28,6 +28,7 @@ type buffers struct {
 	commands    commandDecoder
 	row         recordRow
 	replacement storedRecord
+	usage       usageChanges
 	// The last pages of the queues.
 	dirtyPage, tombstonePage queuePage
 }

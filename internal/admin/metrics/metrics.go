@@ -75,6 +75,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.withLabel("certificate", name).addGauge("certificate_expiry_timestamp_seconds", "When a certificate in use expires.", float64(expiry.Unix()))
 	}
 	if c.sources.S3 != nil {
+		collectBuckets(out, c.sources.Admin)
 		collectS3(out, c.sources.S3.GetStatistics())
 		collectDisks(out, c.sources.Disks.ListStatuses())
 		collectPackStore(out, c.sources.Packs.GetStatistics())

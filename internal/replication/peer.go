@@ -123,6 +123,9 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 // waitForPeer returns once the last heartbeat has succeeded. While the peer is
 // down, the lanes therefore read nothing from the disk.
 func (w *worker) waitForPeer(ctx context.Context) error {
+	if err := w.waitUntilReconciled(ctx); err != nil {
+		return err
+	}
 	if err := acquire(ctx, w.peerProbe); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			cluster.WaitUntilDrained()
 			for _, node := range cluster.ListNodes(a) {
 				disk := cluster.GetFileSystem(node)
-				disk.Faults.SetCapacity(disk.MeasureUsage() * 100 / 85)
+				disk.Faults.SetCapacity(disk.MeasureUsage() * 100 / 71) // 85% of what the reserve leaves.
 			}
 			replicaCount := getMember(cluster, lost).ReplicaCount
 			cluster.RunCommand("settings", "--repair-delay", "5s")

@@ -168,3 +168,40 @@ func TestSeededShardRestore(t *testing.T) {
 		i.checkHistory(driver)
 	})
 }
+
+func TestRestoreOfBothClustersKeepsTheSurvivorsUnshippedWrites(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+		driver := d.newDriver(drawBodySize)
+		heal := d.cutRoutes(func(r route) bool {
+			return r.from.GetSite() == topology.ClusterA && r.to.GetSite() == topology.ClusterB
+		})
+		for key := range uint32(20) {
+			if operation := driver.Execute(workload.Request{Kind: history.Put, Key: key, Cluster: topology.ClusterA}); !operation.IsAcknowledgedWrite() {
+				t.Fatalf("the primary failed a write: %v", &operation)
+			}
+		}
+		for _, site := range []topology.Site{topology.ClusterB, topology.ClusterA} {
+			time.Sleep(pastLease)
+			wiped := d.listMachines(site)[1:]
+			for _, m := range wiped {
+				m.stop(0)
+				m.disk = vfs.NewCrashableMem()
+			}
+			for _, m := range wiped {
+				m.start()
+			}
+			time.Sleep(pastLease)
+			if restored, err := d.operator.RestoreShards(newRecoveryContext(t), site, nil, true); err != nil || len(restored) != 1 {
+				t.Fatalf("the restore of cluster %s returned shards %v and %v, expected one shard", site, restored, err)
+			}
+		}
+		heal()
+		for _, site := range topology.Clusters {
+			_, err := d.operator.WaitUntilRestored(newRecoveryContext(t), site)
+			requireNoError(t, err)
+		}
+		d.checkHistory(driver)
+	})
+}

@@ -12,7 +12,7 @@ func TestChaosCatchesDefectsOfEdits(t *testing.T) {
 		"a merge ignores dates":          {"internal/shard/merge.go", "!m.IsLegacy && offer.Key.IsObject()", "false"},
 		"nothing is retained":            {"internal/shard/retained.go", "if superseded == 0 {", "if true {"},
 	} {
-		t.Run(name, func(t *testing.T) { defect.requireChaosViolation(t, []string{"failback"}) })
+		t.Run(name, func(t *testing.T) { defect.requireChaosViolation(t, []string{"failback", "jump-clock"}) })
 	}
 }
 

@@ -19,14 +19,19 @@ const (
 	maxRestoreCount = 50
 )
 
-// findDrainedUploads returns, by epoch, each cluster's last upload of a key, if the history proves that it was
-// unshipped when its epoch ended: the other cluster showed an older content in a later epoch.
-func findDrainedUploads(record *history.History) map[object.Epoch][]*history.Operation {
+// lastUpload is the last write of a key's content by one cluster.
+type lastUpload struct {
+	*history.Operation
+	wasUnshipped bool // The other cluster showed an older content in a later epoch.
+}
+
+// findLastUploads returns the last uploads by their epochs.
+func findLastUploads(record *history.History) map[object.Epoch][]lastUpload {
 	operationsByKey := map[uint32][]*history.Operation{}
 	for operation := range record.All() {
 		operationsByKey[operation.Key] = append(operationsByKey[operation.Key], operation)
 	}
-	uploads := map[object.Epoch][]*history.Operation{}
+	uploads := map[object.Epoch][]lastUpload{}
 	for _, operations := range operationsByKey {
 		for _, cluster := range topology.Clusters {
 			upload := findLastUpload(operations, cluster)
@@ -34,12 +39,11 @@ func findDrainedUploads(record *history.History) map[object.Epoch][]*history.Ope
 				continue
 			}
 			version := upload.GetLatestVersion()
-			if slices.ContainsFunc(operations, func(read *history.Operation) bool {
+			wasUnshipped := slices.ContainsFunc(operations, func(read *history.Operation) bool {
 				return !read.Kind.IsWrite() && read.Outcome == history.Succeeded && read.Cluster != cluster && read.IsPrimary &&
 					read.Epoch > version.GetEpoch() && read.Versions[history.ContentIndex] < version
-			}) {
-				uploads[version.GetEpoch()] = append(uploads[version.GetEpoch()], upload)
-			}
+			})
+			uploads[version.GetEpoch()] = append(uploads[version.GetEpoch()], lastUpload{upload, wasUnshipped})
 		}
 	}
 	return uploads
@@ -65,7 +69,7 @@ func findLastUpload(operations []*history.Operation, cluster topology.Site) (las
 // checkRetention compares the drain lists with the history, and restores superseded uploads.
 func (l *load) checkRetention(ctx context.Context, client *admin.Client, report *history.Report) error {
 	restoreCount := 0
-	for epoch, uploads := range findDrainedUploads(l.driver.GetHistory()) {
+	for epoch, uploads := range findLastUploads(l.driver.GetHistory()) {
 		listed := map[string]admin.DrainedKey{}
 		err := retryUntilSuccess(ctx, func() error {
 			_, err := client.ListDrainedKeys(ctx, admin.DrainQuery{Epoch: epoch, Bucket: bucketName}, func(key admin.DrainedKey) error {
@@ -79,6 +83,7 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 		}
 		for _, upload := range uploads {
 			switch key, found := listed[workload.GetScatteredKeyName(upload.Key)]; {
+			case !upload.wasUnshipped && len(key.Superseded) < object.RegisterCount:
 			case !found:
 				addViolation(report, ruleRetention, "the drain list of epoch %d lacks %v", epoch, upload)
 			case !slices.Contains(key.Superseded, object.RegisterNames[history.ContentIndex]):
@@ -94,7 +99,7 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 				if err != nil {
 					return fmt.Errorf("restore %v: %w", upload, err)
 				}
-				if expected := l.driver.ComputeETag(upload); restored.ETag != expected {
+				if expected := l.driver.ComputeETag(upload.Operation); restored.ETag != expected {
 					addViolation(report, ruleRetention, "%v was restored with the ETag %s, expected %s", upload, restored.ETag, expected)
 				}
 			}

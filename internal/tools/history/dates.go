@@ -1,26 +1,42 @@
 package history
 
-import "slices"
+import (
+	"slices"
 
-// checkDates checks that the final Last-Modified is not before any date that a primary gave for another
-// content, and equal only if one epoch wrote both. A key that was ever deleted is exempt: its
-// dates are forgotten once the clock has passed them, and a clock may then be set back.
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// checkDates compares each Last-Modified with the one that its cluster gave before, and
+// the final one with every one that a primary gave.
 func (c *keyChecker) checkDates() {
-	if len(c.deletes) > 0 || slices.ContainsFunc(c.unknown, func(write *Operation) bool { return write.Kind.IsDelete() }) {
-		return
-	}
-	for _, final := range c.answered {
-		if !final.IsFinal || final.LastModified == 0 {
+	var previous [topology.ClusterB + 1]*Operation
+	for _, read := range c.answered {
+		if read.LastModified == 0 {
 			continue
 		}
-		content := final.Versions[ContentIndex]
-		for _, read := range c.answered {
-			isSameEpoch := read.Versions[HeadersIndex].GetEpoch() == content.GetEpoch()
-			if read.IsPrimary && read.Versions[ContentIndex] != content &&
-				(read.LastModified > final.LastModified || read.LastModified == final.LastModified && !isSameEpoch) {
-				c.addViolation(RuleLastModified, "%v has the date %d, but %v had %d", final, final.LastModified, read, read.LastModified)
-				return
+		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start {
+			c.checkDateOrder(earlier, read)
+		}
+		if previous[read.Cluster] = read; !read.IsFinal {
+			continue
+		}
+		for _, earlier := range c.answered {
+			if earlier.IsPrimary {
+				c.checkDateOrder(earlier, read)
 			}
 		}
+	}
+}
+
+// checkDateOrder checks that newer content has a later date, or the same if one epoch wrote both. A delete between
+// the two exempts them: a tombstone's date is forgotten once the clock has passed it, and a clock may be set back.
+func (c *keyChecker) checkDateOrder(earlier, later *Operation) {
+	from, to := earlier.Versions[ContentIndex], later.Versions[ContentIndex]
+	isSameEpoch := earlier.Versions[HeadersIndex].GetEpoch() == to.GetEpoch()
+	if from >= to || earlier.LastModified < later.LastModified || earlier.LastModified == later.LastModified && isSameEpoch {
+		return
+	}
+	if !c.hasUnknownDelete(later.End) && !slices.ContainsFunc(c.deletes, func(deletion *commit) bool { return from < deletion.version && deletion.version < to }) {
+		c.addViolation(RuleLastModified, "%v has the date %d, but %v had %d", later, later.LastModified, earlier, earlier.LastModified)
 	}
 }

@@ -52,6 +52,7 @@ Each cluster needs three failure domains; by default each host is its own.`,
 	flags.StringVar(&options.Directory, "dir", "", "output `directory`")
 	flags.IntVar(&options.ShardCount, "shards", 0, "shard count, which cannot change later (default: twice the nodes of a cluster)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data `directory` on the nodes (default /var/lib/epochstore)")
+	flags.StringArrayVar(&options.PackDirectories, "pack-dir", nil, "mount `point` of a pack disk on the nodes; repeat it for each disk (default: packs stay in the data directory)")
 	flags.StringVar(&options.Region, "region", "", "S3 region (default us-east-1)")
 	flags.StringVar(&options.Domain, "domain", "", "DNS name of the load balancer, for virtual-host addressing and HTTPS")
 	flags.BoolVar(&options.HTTPS, "https", true, "serve S3 over HTTPS, with a certificate from the deployment's authority")

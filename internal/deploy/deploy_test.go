@@ -54,11 +54,11 @@ func TestExamplesAreGenerated(t *testing.T) {
 
 func TestUnitsMayWriteConfiguredDirectories(t *testing.T) {
 	directory := t.TempDir()
-	if err := generateFiles(t, config.CreateOptions{DataDirectory: "/mnt/100% full", AccessLogDirectory: "logs"}, directory); err != nil {
+	if err := generateFiles(t, config.CreateOptions{DataDirectory: "/mnt/100% full", AccessLogDirectory: "logs", PackDirectories: []string{"/srv/disks/1", "/disk2"}}, directory); err != nil {
 		t.Fatal(err)
 	}
 	text := readFile(t, directory, "epochstore@.service")
-	for _, expected := range []string{`ReadWritePaths="-/mnt/100%% full/%i"`, `ReadWritePaths="-/etc/epochstore/logs/%i"`} {
+	for _, expected := range []string{`ReadWritePaths="-/mnt/100%% full/%i"`, `ReadWritePaths="-/etc/epochstore/logs/%i"`, `"-/srv/disks"`, `"-/disk2"`} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the unit lacks %s:\n%s", expected, text)
 		}

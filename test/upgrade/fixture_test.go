@@ -36,6 +36,7 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 			checkObjects(c, expected)
 		}
 		cluster.RunCommand("verify")
+		checkUsage(t, cluster, expected)
 	}
 	finishUpload := func(c client, path string) {
 		t.Helper()

@@ -14,14 +14,15 @@ import (
 )
 
 // NewTransport returns an HTTP transport that trusts the cluster's certificate authority.
-func (c *Cluster) NewTransport() *http.Transport { return newTransport(c.t, c.GetConfig()) }
+func (c *Cluster) NewTransport() *http.Transport { return NewTransport(c.t, c.GetConfig()) }
 
 // NewClient returns an S3 client of the root user for endpoint. It does not retry.
 func (c *Cluster) NewClient(endpoint string) *minio.Client {
 	return NewClient(c.t, c.GetConfig(), endpoint)
 }
 
-func newTransport(t testing.TB, file *config.File) *http.Transport {
+// NewTransport is Cluster.NewTransport for any deployment.
+func NewTransport(t testing.TB, file *config.File) *http.Transport {
 	t.Helper()
 	roots, err := pki.LoadRoots(file.GetCertificateDirectory())
 	if err != nil {
@@ -47,7 +48,7 @@ func NewClient(t testing.TB, file *config.File, endpoint string) *minio.Client {
 		Creds:      credentials.NewStaticV4(file.Root.AccessKey, file.Root.SecretKey, ""),
 		Secure:     address.Scheme == "https",
 		Region:     file.S3.Region,
-		Transport:  newTransport(t, file),
+		Transport:  NewTransport(t, file),
 		MaxRetries: 1,
 	})
 	if err != nil {

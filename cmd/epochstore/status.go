@@ -110,6 +110,8 @@ func formatStatus(status *admin.Status) string {
 		fmt.Fprintf(&text, "; undrained epochs: %s", strings.Trim(fmt.Sprint(status.UndrainedEpochs), "[]"))
 	}
 
+	text.WriteString("\n" + formatReleases(status))
+
 	text.WriteString("\n\nCLUSTER\tROLE\tNODES UP\tSHARDS UP\tDEGRADED SHARDS\n")
 	for _, site := range topology.Clusters {
 		cluster := status.Clusters[site]

@@ -37,11 +37,11 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 	}
 	var mutex sync.Mutex
 	sums := usageSums{}
-	reads, ctx := errgroup.WithContext(ctx)
+	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentUsageReads)
 	for id := range topology.ShardID(taken.deployment.ShardCount) {
 		reads.Go(func() error {
-			return c.readUsagePages(ctx, shardAddress{cluster, id}, func(page *shard.UsagePage) {
+			return c.readUsagePages(readContext, shardAddress{cluster, id}, func(page *shard.UsagePage) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				sums.addPage(page)
@@ -51,8 +51,12 @@ func (c *Client) GetBucketUsage(ctx context.Context, cluster topology.Site) (*Us
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
+	buckets, err := c.fetchBucketNames(ctx, taken)
+	if err != nil {
+		return nil, err
+	}
 	report := &UsageReport{Cluster: cluster, Buckets: map[string]shard.BucketUsage{}}
-	for name, id := range taken.deployment.Buckets {
+	for id, name := range buckets {
 		report.Buckets[name] = sums[id]
 	}
 	return report, nil

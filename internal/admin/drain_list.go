@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -76,14 +75,14 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 		return DrainListSummary{}, err
 	}
 	owner, filter := topology.GetOwner(record.Epoch), shard.KeyFilter{Prefix: query.Prefix, OnlySuperseded: query.OnlySuperseded}
-	if filter.Bucket = taken.deployment.Buckets[query.Bucket]; filter.Bucket == 0 && query.Bucket != "" {
-		return DrainListSummary{}, fmt.Errorf("bucket %q does not exist", query.Bucket)
+	buckets, err := c.fetchBucketNames(ctx, taken)
+	if err == nil && query.Bucket != "" {
+		filter.Bucket, err = buckets.findID(query.Bucket)
+	}
+	if err != nil {
+		return DrainListSummary{}, err
 	}
 	summary := DrainListSummary{Epoch: record.Epoch, BacklogObjects: sumCounters(taken.shards[owner])[record.Epoch].BacklogObjects}
-	bucketNames := map[object.BucketID]string{}
-	for name, id := range taken.deployment.Buckets {
-		bucketNames[id] = name
-	}
 
 	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
@@ -99,11 +98,7 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 			defer mutex.Unlock()
 			summary.HasExpired = summary.HasExpired || hasExpired
 			for _, key := range keys {
-				bucket := key.GetObjectKey().Bucket
-				if bucketNames[bucket] == "" {
-					bucketNames[bucket] = taken.deployment.getBucketName(bucket)
-				}
-				if err := visit(results[key].describeKey(bucketNames[bucket], key)); err != nil {
+				if err := visit(results[key].describeKey(buckets.getName(key.GetObjectKey().Bucket), key)); err != nil {
 					return err
 				}
 			}

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -51,9 +50,13 @@ func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection,
 	if err != nil {
 		return nil, err
 	}
-	bucketID, found := taken.deployment.Buckets[bucket]
-	if !found {
-		return nil, fmt.Errorf("bucket %q does not exist", bucket)
+	buckets, err := c.fetchBucketNames(ctx, taken)
+	if err != nil {
+		return nil, err
+	}
+	bucketID, err := buckets.findID(bucket)
+	if err != nil {
+		return nil, err
 	}
 	key := object.Key{Bucket: bucketID, Name: name}
 	inspection := &Inspection{

@@ -7,11 +7,11 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,6 +27,7 @@ const (
 	methodListRetained
 	methodRestoreObject
 	methodReadUsage
+	methodListBuckets
 )
 
 var errNotLeader = transport.NewError(500, "node does not lead the shard")
@@ -43,17 +44,17 @@ func (r revision) isAfter(other revision) bool {
 
 // deployment is the part of a control.Configuration that admin needs. It holds no secret.
 type deployment struct {
-	Revision   revision
-	Epoch      object.Epoch
-	Pending    *control.EpochRecord
-	Epochs     []control.EpochRecord
-	ShardCount int
-	Nodes      []topology.Node
-	Voters     []topology.NodeID
-	Leaving    []topology.NodeID
-	Disks      []control.Disk
-	Clusters   map[topology.Site]*control.Cluster
-	Buckets    map[string]object.BucketID
+	Revision       revision
+	Epoch          object.Epoch
+	Pending        *control.EpochRecord
+	Epochs         []control.EpochRecord
+	ShardCount     int
+	Nodes          []topology.Node
+	Voters         []topology.NodeID
+	Leaving        []topology.NodeID
+	Disks          []control.Disk
+	Clusters       map[topology.Site]*control.Cluster
+	ClusterVersion release.ClusterVersion
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -61,33 +62,19 @@ func getRevision(configuration *control.Configuration) revision {
 }
 
 func describeDeployment(configuration *control.Configuration) *deployment {
-	buckets := map[string]object.BucketID{}
-	for bucket := range configuration.IterateBuckets() {
-		buckets[bucket.Name] = bucket.ID
-	}
 	return &deployment{
-		Revision:   getRevision(configuration),
-		Epoch:      configuration.Epoch,
-		Pending:    configuration.Pending,
-		Epochs:     configuration.Epochs,
-		ShardCount: configuration.ShardCount,
-		Nodes:      configuration.Nodes,
-		Voters:     configuration.Voters,
-		Leaving:    configuration.Leaving,
-		Disks:      configuration.Disks,
-		Clusters:   configuration.Clusters,
-		Buckets:    buckets,
+		Revision:       getRevision(configuration),
+		Epoch:          configuration.Epoch,
+		Pending:        configuration.Pending,
+		Epochs:         configuration.Epochs,
+		ShardCount:     configuration.ShardCount,
+		Nodes:          configuration.Nodes,
+		Voters:         configuration.Voters,
+		Leaving:        configuration.Leaving,
+		Disks:          configuration.Disks,
+		Clusters:       configuration.Clusters,
+		ClusterVersion: configuration.ClusterVersion,
 	}
-}
-
-// getBucketName returns "#ID" for a bucket that no longer exists.
-func (d *deployment) getBucketName(id object.BucketID) string {
-	for name, candidate := range d.Buckets {
-		if candidate == id {
-			return name
-		}
-	}
-	return fmt.Sprintf("#%d", id)
 }
 
 // reportRequest is the input of methodGetReport.

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -54,6 +55,7 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{options: options}
 	// Nodes may ask for reports, because each node's console shows the whole deployment.
 	transport.HandleJSON(options.Transport, methodGetReport, transport.AccessAll, s.getReport)
+	transport.HandleJSON(options.Transport, methodListBuckets, transport.AccessOperator, s.listBuckets)
 	handleShard(s, methodGetRecord, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
 		return led.GetRecord(key)
 	})
@@ -163,7 +165,7 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 
 // GetUsage describes this node's replicas and resources.
 func (s *Server) GetUsage() NodeUsage {
-	usage := NodeUsage{IsDiskFull: s.options.IsDiskFull()}
+	usage := NodeUsage{Release: release.GetName(), IsDiskFull: s.options.IsDiskFull()}
 	if s.options.Disks != nil {
 		usage.Disks = s.options.Disks.ListStatuses()
 	}

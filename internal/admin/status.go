@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -30,6 +31,7 @@ type Status struct {
 	AbandonedEpochs []object.Epoch                   `json:"abandoned_epochs"`
 	Epochs          []control.EpochRecord            `json:"epochs"`
 	ShardCount      int                              `json:"shard_count"`
+	ClusterVersion  release.ClusterVersion           `json:"cluster_version"`
 	Clusters        map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes           []NodeStatus                     `json:"nodes"`
 }
@@ -101,6 +103,7 @@ type NodeStatus struct {
 
 // NodeUsage is what a node reports about itself.
 type NodeUsage struct {
+	Release            string  `json:"release"`
 	Replicas           int     `json:"replicas"`
 	RecoveringReplicas int     `json:"recovering_replicas"`
 	IsControlLeader    bool    `json:"is_control_leader"`
@@ -149,6 +152,7 @@ func buildStatus(recent []*snapshot) *Status {
 		AbandonedEpochs: epochs.ListEpochs(control.EpochAbandoned),
 		Epochs:          current.Epochs,
 		ShardCount:      current.ShardCount,
+		ClusterVersion:  current.ClusterVersion,
 		Clusters:        map[topology.Site]*ClusterStatus{},
 	}
 	for _, node := range current.Nodes {

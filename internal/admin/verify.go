@@ -69,7 +69,11 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	if err != nil {
 		return nil, err
 	}
-	v := &verification{client: c, options: options, deployment: shipped.deployment, result: VerifyResult{
+	buckets, err := c.fetchBucketNames(ctx, shipped)
+	if err != nil {
+		return nil, err
+	}
+	v := &verification{client: c, options: options, buckets: buckets, result: VerifyResult{
 		ShardCount:  shipped.deployment.ShardCount,
 		Objects:     map[topology.Site]int64{},
 		Differences: []Difference{},
@@ -128,9 +132,9 @@ func (s *snapshot) countUnshippedShards(earlier *snapshot) (count int) {
 
 // verification is the state of one Verify.
 type verification struct {
-	client     *Client
-	options    VerifyOptions
-	deployment *deployment
+	client  *Client
+	options VerifyOptions
+	buckets bucketNames
 
 	mutex  sync.Mutex
 	result VerifyResult
@@ -270,7 +274,7 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 	if len(s.result.Differences) < MaxListedDifferences {
 		classified := pair.classifyDifference(s.bounds)
 		s.result.Differences = append(s.result.Differences, Difference{
-			Bucket:     s.deployment.getBucketName(key.Bucket),
+			Bucket:     s.buckets.getName(key.Bucket),
 			Key:        key.Name,
 			Kind:       classified.kind,
 			Registers:  listRegisterNames(classified.registers),

@@ -104,6 +104,9 @@ func startMemoryClusters(t *testing.T, records [2]map[string]*object.Record) *Cl
 		transport.HandleJSON(server, methodGetReport, transport.AccessAll, func(context.Context, topology.NodeID, reportRequest) (nodeReport, error) {
 			return report, nil
 		})
+		transport.HandleJSON(server, methodListBuckets, transport.AccessAll, func(context.Context, topology.NodeID, revision) (bucketNames, error) {
+			return nil, nil
+		})
 		transport.HandleJSON(server, methodDigestRange, transport.AccessAll, func(ctx context.Context, _ topology.NodeID, request shardRequest[keyRange]) (*rangeDigest, error) {
 			return digestRange(ctx, source, request.Input)
 		})

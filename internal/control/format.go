@@ -2,7 +2,6 @@ package control
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,16 +11,12 @@ import (
 // FormatVersion identifies the encoding of a Configuration on disk and on the wire.
 const FormatVersion = 2
 
-// errUnsupportedFormat stops a node, because it could misread what the others write.
-var errUnsupportedFormat = errors.New("the control configuration needs another release")
-
 func (c *Configuration) checkFormat() error {
 	switch {
 	case c.FormatVersion != FormatVersion:
-		return fmt.Errorf("%w: it has format_version %d, expected %d", errUnsupportedFormat, c.FormatVersion, FormatVersion)
+		return fmt.Errorf("the control configuration has format_version %d, expected %d", c.FormatVersion, FormatVersion)
 	case c.ClusterVersion > release.MaxClusterVersion:
-		return fmt.Errorf("%w: the cluster version is %d, but release %s supports at most %d",
-			errUnsupportedFormat, c.ClusterVersion, release.GetName(), release.MaxClusterVersion)
+		return fmt.Errorf("the cluster version is %d, but release %s supports at most %d", c.ClusterVersion, release.GetName(), release.MaxClusterVersion)
 	}
 	return nil
 }
@@ -64,19 +59,14 @@ func (r RaiseClusterVersion) apply(c *Configuration, _ time.Time) error {
 	return err
 }
 
-// versionedCommand is a Command that older supported releases cannot apply.
-type versionedCommand interface {
-	getClusterVersion() release.ClusterVersion
-}
-
 // validateSubmission returns ErrInvalid unless every replica can apply request and read its result.
 func (c *Configuration) validateSubmission(request *submission) error {
 	command, err := request.decodeCommand()
 	if err != nil {
 		return newInvalidError("%v", err)
 	}
-	if versioned, ok := command.(versionedCommand); ok && versioned.getClusterVersion() > c.ClusterVersion {
-		return newInvalidError("control command %q needs cluster version %d, but it is %d; upgrade every node first", request.Name, versioned.getClusterVersion(), c.ClusterVersion)
+	if err := c.ClusterVersion.CheckCommand(command); err != nil {
+		return newInvalidError("%v", err)
 	}
 	if raise, ok := command.(*RaiseClusterVersion); ok && raise.Version > release.MaxClusterVersion {
 		return newInvalidError("cluster version %d exceeds the leader's maximum of %d", raise.Version, release.MaxClusterVersion)

@@ -120,6 +120,8 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	switch current := configuration.GetBucket(bucket.Name); {
 	case current == nil || current.ID != bucket.ID:
 		return WriteResult{}, errStaleConfiguration
+	case bucket.AccessKeyID != "" && configuration.GetAccessKey(bucket.AccessKeyID) == nil:
+		return WriteResult{}, ErrKeyRevoked
 	case current.Deleting:
 		return WriteResult{}, errBucketDeleting
 	}

@@ -21,6 +21,7 @@ var (
 	ErrInvalidPartOrder   = errors.New("the parts are not in ascending order of part number")
 	ErrPartTooSmall       = errors.New("a part other than the last is smaller than 5 MiB")
 	ErrBodyTooLarge       = errors.New("the body is larger than 5 GiB")
+	ErrKeyRevoked         = errors.New("the access key was revoked during the request")
 	ErrIncompleteBody     = errors.New("the body is shorter than its declared size")
 
 	// ErrRecordChanged reports that Condition.Observed no longer holds. The

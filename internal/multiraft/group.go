@@ -123,6 +123,11 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	if len(next.data) > MaxCommandBytes {
 		return false, fmt.Errorf("multiraft: command of %d bytes exceeds the limit of %d", len(next.data), MaxCommandBytes)
 	}
+	if validate := g.host.options.ValidateCommand; validate != nil {
+		if err := validate(g.id, next.data); err != nil {
+			return false, err
+		}
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.leaderTerm == 0 || next.term != 0 && next.term != g.leaderTerm {

@@ -38,6 +38,8 @@ type Options struct {
 	NewStateMachine func(id GroupID) StateMachine
 	// ListBodies describes the bodies with which a command ends. The command may be damaged. It may be nil.
 	ListBodies func(id GroupID, command []byte) []CommandBody
+	// ValidateCommand runs on the proposer's goroutine, and its error refuses the proposal. It may be nil.
+	ValidateCommand func(id GroupID, data []byte) error
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must

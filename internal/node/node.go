@@ -179,6 +179,7 @@ func (n *Node) openRaftHost() error {
 		Transport:          n.transport,
 		NewStateMachine:    n.newStateMachine,
 		ListBodies:         listCommandBodies,
+		ValidateCommand:    n.validateCommand,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,

@@ -1,7 +1,10 @@
 // Package release identifies this build and the formats that it supports.
 package release
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime/debug"
+)
 
 // name is set by the linker in release builds.
 var name string
@@ -31,3 +34,17 @@ const (
 	MinClusterVersion = VersionExtensible
 	MaxClusterVersion = VersionExtensible
 )
+
+// VersionedCommand is a shard or control command that an older release could not apply, or would apply differently.
+type VersionedCommand interface {
+	// GetClusterVersion returns the lowest version that has the command's kind and every field that it sets.
+	GetClusterVersion() ClusterVersion
+}
+
+// CheckCommand returns an error if command is a VersionedCommand that may not be proposed under v.
+func (v ClusterVersion) CheckCommand(command any) error {
+	if versioned, ok := command.(VersionedCommand); ok && versioned.GetClusterVersion() > v {
+		return fmt.Errorf("command %T needs cluster version %d, but it is %d; upgrade every node first", command, versioned.GetClusterVersion(), v)
+	}
+	return nil
+}

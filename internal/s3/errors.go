@@ -24,6 +24,7 @@ var errorCodes = []struct {
 
 	{gateway.ErrNoSuchKey, s3error.NoSuchKey},
 	{gateway.ErrNoSuchBucket, s3error.NoSuchBucket},
+	{gateway.ErrKeyRevoked, s3error.InvalidAccessKeyID},
 	{gateway.ErrNoSuchUpload, s3error.NoSuchUpload},
 	{gateway.ErrBucketNotEmpty, s3error.BucketNotEmpty},
 	{gateway.ErrPreconditionFailed, s3error.PreconditionFailed},

@@ -38,7 +38,7 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.identity = auth.Identity{User: permit.User}
+	r.identity, r.bucket.AccessKeyID = auth.Identity{User: permit.User}, permit.AccessKeyID
 	if !r.hasBucketPermission(r.bucket, object.PermissionWrite) {
 		return errAccessDenied
 	}

@@ -162,7 +162,7 @@ func (s *Server) findCredential(accessKeyID string) (_ auth.Credential, err erro
 	switch key := configuration.GetAccessKey(accessKeyID); {
 	case key != nil:
 		secret, err := s.control.DecryptSecret(key)
-		return auth.Credential{User: key.User, Secret: secret}, err
+		return auth.Credential{User: key.User, AccessKeyID: key.ID, Secret: secret}, err
 	case configuration.IsRetired(s.options.Node): // Its catalog is stale, so the key may be valid.
 		return auth.Credential{}, s3error.New(s3error.ServiceUnavailable, "Node %s was removed from the deployment.", s.options.Node)
 	default: // The ID is not quoted, because it may be a misplaced secret.

@@ -135,52 +135,6 @@ func EncodeCommand(command Command, bodies ...[]byte) []byte {
 	return data
 }
 
-// DecodeCommand returns the command in data and the bodies that follow it,
-// which alias data.
-func DecodeCommand(data []byte) (command Command, bodies []byte, err error) {
-	return new(commandDecoder).decode(data)
-}
-
-// commandDecoder reuses the memory of the previous Write or Merge, which is then no longer valid.
-type commandDecoder struct{ write, merge Command }
-
-// getTarget returns the command to decode into. Decoding leaves the fields that the first storage
-// format lacks as they are set here. IsLegacy thus marks a command of that format, which must have
-// the effect that it had on the replicas that applied it before the upgrade.
-func (d *commandDecoder) getTarget(kind commandKind) Command {
-	target := new(Command)
-	switch kind { //nolint:exhaustive // The other kinds are rare.
-	case kindWrite:
-		target = &d.write
-	case kindMerge:
-		target = &d.merge
-	}
-	if *target == nil {
-		*target = commandConstructors[kind]()
-	}
-	switch command := (*target).(type) {
-	case *Write:
-		command.Packed = nil
-		command.Condition, command.EditFlags, command.IsLegacy = nil, 0, true
-	case *Merge:
-		command.IsLegacy = true
-	case *SettleDeferred:
-		command.IsLegacy = true
-	}
-	return *target
-}
-
-func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, err error) {
-	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
-		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
-	}
-	command = d.getTarget(commandKind(data[0]))
-	if bodies, err = command.UnmarshalMsg(data[1:]); err != nil {
-		return nil, nil, fmt.Errorf("decode command of kind %d: %w", data[0], err)
-	}
-	return command, bodies, nil
-}
-
 // appendValue appends the encoding of value to buffer.
 func appendValue(buffer []byte, value msgp.Marshaler) []byte {
 	buffer, err := value.MarshalMsg(buffer)

@@ -66,8 +66,10 @@ func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command)
 		commands = append(commands, multiraft.Command{Data: data, Location: r.log.Append(1, data)})
 	}
 	batch := r.table.Load().NewBatch()
-	requireNoError(r.t, r.Apply(batch, commands))
-	requireNoError(r.t, batch.Commit())
+	func() {
+		defer func() { requireNoError(r.t, batch.Commit()) }() // An open batch would block the cleanup of a failed test.
+		requireNoError(r.t, r.Apply(batch, commands))
+	}()
 	r.Publish()
 	return commands
 }

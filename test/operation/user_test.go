@@ -1,6 +1,8 @@
 package operation
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,25 @@ import (
 type issuedKey struct {
 	ID     string `json:"access_key_id"`
 	Secret string `json:"secret_access_key"`
+}
+
+func TestRevocationStopsAnUploadInProgress(t *testing.T) {
+	cluster := testcluster.Start(t, devcluster.Options{})
+	client := cluster.NewClient(cluster.GetEndpoints(a)[2])
+	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
+	const size = 32 << 20 // More than the sockets buffer, so the node has authenticated the request.
+	body, writer := io.Pipe()
+	defer body.Close()
+	go func() {
+		_, err := writer.Write(make([]byte, size-1))
+		_, revokeErr := cluster.TryCommand("user", "revoke", cluster.GetConfig().Root.AccessKey)
+		_, lastErr := writer.Write([]byte{0})
+		writer.CloseWithError(errors.Join(err, revokeErr, lastErr))
+	}()
+	_, err := client.PutObject(t.Context(), "photos", "key", body, size, minio.PutObjectOptions{DisableMultipart: true})
+	if minio.ToErrorResponse(err).Code != "InvalidAccessKeyId" {
+		t.Errorf("PutObject returned %v, expected InvalidAccessKeyId", err)
+	}
 }
 
 func TestKeyChangesTakeEffectOnEveryNodeAtOnce(t *testing.T) {

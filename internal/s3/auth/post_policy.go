@@ -18,6 +18,7 @@ import (
 // FormPermit is what the policy of a browser upload allows.
 type FormPermit struct {
 	User             object.UserID // Empty for an anonymous upload.
+	AccessKeyID      string
 	MinSize, MaxSize int64
 }
 
@@ -58,7 +59,7 @@ func (v *Verifier) AuthenticateForm(form Fields, bucket string) (FormPermit, err
 	if err := policy.checkForm(form, bucket); err != nil {
 		return permit, err
 	}
-	return FormPermit{User: identity.User, MinSize: policy.minSize, MaxSize: policy.maxSize}, nil
+	return FormPermit{User: identity.User, AccessKeyID: identity.AccessKeyID, MinSize: policy.minSize, MaxSize: policy.maxSize}, nil
 }
 
 type postPolicy struct {

@@ -79,7 +79,7 @@ func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Iden
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
 		return Identity{}, newSignatureError()
 	}
-	return Identity{User: credential.User}, nil
+	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID}, nil
 }
 
 func formatSubresourcesV2(query Fields) string {

@@ -144,7 +144,7 @@ func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*si
 	if !isCached {
 		v.signingKeys.addKey(key)
 	}
-	return Identity{User: credential.User, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
+	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID, key: key, timestamp: signature.timestamp, signature: signature.signature}, nil
 }
 
 // checkHeadersAreSigned stops the holder of a presigned URL from adding an

@@ -16,8 +16,9 @@ const (
 
 // Credential is the secret half of an access key and the user that it identifies.
 type Credential struct {
-	User   object.UserID
-	Secret string
+	User        object.UserID
+	AccessKeyID string
+	Secret      string
 }
 
 // FindCredential resolves an access key ID. It is called for every request, so
@@ -26,7 +27,8 @@ type FindCredential func(accessKeyID string) (Credential, error)
 
 // Identity is the result of authentication. The zero Identity is anonymous.
 type Identity struct {
-	User object.UserID
+	User        object.UserID
+	AccessKeyID string
 
 	// The rest is set by Signature Version 4, and seeds the chunk signatures.
 	key       *signingKey

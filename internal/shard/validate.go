@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+)
+
+// validatedCommand is a Command that can decode and still be impossible to apply.
+type validatedCommand interface {
+	// validate checks the fields, given the number of body bytes that follow them.
+	validate(bodySize int64) error
+}
+
+var validationDecoders = sync.Pool{New: func() any { return new(commandDecoder) }}
+
+// ValidateCommand returns an error unless every replica can apply data under the given cluster
+// version. It must precede each proposal, because a replica cannot skip a committed command.
+func ValidateCommand(data []byte, version release.ClusterVersion) error {
+	decoder := validationDecoders.Get().(*commandDecoder)
+	defer validationDecoders.Put(decoder)
+	command, bodies, err := decoder.decode(data)
+	if err != nil {
+		return err
+	}
+	if validated, ok := command.(validatedCommand); ok {
+		if err := validated.validate(int64(len(bodies))); err != nil {
+			return fmt.Errorf("invalid %T: %w", command, err)
+		}
+	}
+	return version.CheckCommand(command)
+}
+
+func (w *Write) validate(bodySize int64) error {
+	var isComplete bool
+	switch w.Operation {
+	case OperationDelete, OperationDeletePrefix:
+		isComplete = true
+	case OperationPut, OperationEdit:
+		isComplete = w.Record != nil
+	case OperationCreateUpload:
+		isComplete = w.Record != nil && w.UploadID != nil
+	case OperationPutPart:
+		isComplete = w.Part != nil && w.UploadID != nil
+	case OperationAbortUpload:
+		isComplete = w.UploadID != nil
+	default:
+		return fmt.Errorf("operation %d is unknown", w.Operation)
+	}
+	switch {
+	case !w.Key.IsObject():
+		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
+	case !isComplete:
+		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)
+	case w.Operation == OperationPut && w.Packed == nil && w.Record.Content.IsInline():
+		return checkBodySize(&w.Record.Content, bodySize)
+	}
+	return nil
+}
+
+func (m *Merge) validate(bodySize int64) error {
+	for index := range m.Offers {
+		if offer := &m.Offers[index]; offer.HasBody {
+			if err := checkBodySize(&offer.Record.Content, bodySize); err != nil {
+				return fmt.Errorf("offer %d: %w", index, err)
+			}
+			bodySize -= offer.Record.Content.Size
+		}
+	}
+	return nil
+}
+
+func checkBodySize(content *object.Content, remainingSize int64) error {
+	if content.Size < 0 || content.Size > remainingSize {
+		return fmt.Errorf("the inline body has size %d, expected 0 to the %d bytes left in the command", content.Size, remainingSize)
+	}
+	return nil
+}
+
+func (s *SweepPrefixes) validate(int64) error {
+	for _, step := range s.Steps {
+		for _, rowKey := range step.RowKeys {
+			isRecord := len(rowKey) >= objectKeyHeaderSize && rowKey[0] == prefixRecord
+			isRetained := len(rowKey) >= objectKeyHeaderSize+retainedKeySuffixSize && rowKey[0] == prefixRetained
+			if !isRecord && !isRetained {
+				return fmt.Errorf("row key %q names no record", rowKey)
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Acknowledge) validate(int64) error {
+	if a.To >= a.From && uint64(len(a.Results)) > a.To-a.From {
+		return fmt.Errorf("it has %d results for the positions from %d to %d", len(a.Results), a.From, a.To)
+	}
+	return nil
+}

@@ -31,6 +31,8 @@ const (
 	incomingDirectory = "incoming"
 	// FragmentDirectory holds a subdirectory of fragment files for each shard.
 	FragmentDirectory = "fragments"
+	// maxOperationCount bounds the reads, and the writes, in progress on a disk. Each holds a thread while the disk is blocked.
+	maxOperationCount = 256
 )
 
 // Disk is one pack directory. It is safe for concurrent use.
@@ -44,6 +46,7 @@ type Disk struct {
 	lock      io.Closer         // Only the monitor uses it.
 
 	readBytes, writtenBytes atomic.Uint64
+	readerCount             atomic.Int32
 
 	mutex  sync.Mutex
 	health health

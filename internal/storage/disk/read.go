@@ -29,6 +29,10 @@ func (d *Disk) Read(ctx context.Context, id pack.FragmentID, offset int64, size 
 	if offset < 0 || size <= 0 || size > MaxReadSize {
 		return fmt.Errorf("read of %d bytes at offset %d: expected 1 to %d bytes at a non-negative offset", size, offset, MaxReadSize)
 	}
+	defer d.readerCount.Add(-1)
+	if d.readerCount.Add(1) > maxOperationCount {
+		return ErrOverloaded
+	}
 	file, err := d.fs.Open(d.getFragmentPath(id))
 	if err != nil {
 		return d.observeError(err)

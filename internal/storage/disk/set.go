@@ -28,6 +28,8 @@ const (
 var (
 	// ErrFull reports that every disk in service has reached its reserve.
 	ErrFull = errors.New("the pack disks are full")
+	// ErrOverloaded reports that a disk has maxOperationCount operations in progress.
+	ErrOverloaded = errors.New("the pack disk has too many operations in progress")
 	// ErrNoDisk reports that every disk is missing, failed or retiring.
 	ErrNoDisk = errors.New("no pack disk is in service")
 )
@@ -206,6 +208,9 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 	defer chosen.mutex.Unlock()
 	if chosen.health.isRetiring {
 		return nil, nil, ErrNoDisk
+	}
+	if chosen.health.writerCount >= maxOperationCount {
+		return nil, nil, ErrOverloaded
 	}
 	chosen.health.writerCount++
 	chosen.health.availableBytes -= min(chosen.health.availableBytes, request.Size)

@@ -105,7 +105,13 @@ func TestFailedStalledAndFullDisksReceiveNoFragments(t *testing.T) {
 		requireState(t, bad, StateHealthy)
 
 		isStalled.Store(true)
+		for range maxOperationCount {
+			go func() { _, _ = readRange(bad, newFragmentID(1), 0, 1) }()
+		}
 		time.Sleep(stallTimeout)
+		if _, err := readRange(bad, newFragmentID(1), 0, 1); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("a further read of the stalled disk returned %v, expected ErrOverloaded", err)
+		}
 		requireFailure()
 		isStalled.Store(false)
 

@@ -86,7 +86,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 
 func (r *columnRead) isResponsive(index int) bool {
 	fragment := r.layout.Fragments[index]
-	return !fragment.IsDamaged && r.store.peers.isResponsive(fragment.Disk)
+	return !fragment.IsDamaged && r.store.peers.isAvailable(fragment.Disk) && !r.store.slowReaders.isSlow(stragglerKey{fragment.Disk.GetNode(), fragment.Disk})
 }
 
 func (r *columnRead) countCells(state cellState) (count int) {
@@ -202,7 +202,8 @@ func (r *columnRead) observeTimings(latency time.Duration) {
 	}
 	for index, state := range r.states {
 		if state == cellReceived || state == cellLate {
-			r.store.peers.observeTiming(r.layout.Fragments[index].Disk.GetNode(), operationRead, state == cellLate)
+			id := r.layout.Fragments[index].Disk
+			r.store.slowReaders.observeTiming(stragglerKey{id.GetNode(), id}, state == cellLate)
 		}
 	}
 }

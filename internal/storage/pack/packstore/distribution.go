@@ -84,7 +84,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 			isLate = true
 			for _, index := range indexes {
 				if holders := d.placement.holders[index]; !d.isWritten(index) && len(holders) > 0 {
-					d.store.peers.observeTiming(holders[0].node, operationWrite, true)
+					d.store.slowWriters.observeTiming(stragglerKey{node: holders[0].node}, true)
 					if !d.isSufficient() {
 						startAttempt(index)
 					}
@@ -108,7 +108,7 @@ func (d *distribution) recordFragment(result sendResult, isLate bool) {
 	d.layout.Fragments[result.index] = pack.Fragment{Disk: result.disk, Reservation: d.layout.Revision}
 	d.placement.holders[result.index] = []candidate{result.target}
 	if !isLate {
-		d.store.peers.observeTiming(result.target.node, operationWrite, false)
+		d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, false)
 	}
 }
 

@@ -17,12 +17,6 @@ const (
 	reportInterval = 2 * time.Second
 	retryInterval  = 250 * time.Millisecond
 	reportTimeout  = 2 * time.Second
-
-	// A peer that is late maxLateCount times in a row is avoided for slowPeriod.
-	maxLateCount = 3
-	slowPeriod   = 10 * time.Second
-	// At most one peer in nodesPerSlowPeer is avoided. If more are late, the cluster is overloaded.
-	nodesPerSlowPeer = 10
 )
 
 // Members is what a Store needs to know of its cluster.
@@ -34,15 +28,6 @@ type Members struct {
 	// RepairDelay is how long a node is unreachable before its fragments are rebuilt.
 	RepairDelay time.Duration
 }
-
-// operation selects one of a peer's records of slowness: slow syncs do not imply slow reads.
-type operation uint8
-
-const (
-	operationRead operation = iota
-	operationWrite
-	operationCount
-)
 
 // peerTable is the node's view of its cluster, itself included. It is soft state:
 // it directs the work, but no result depends on it being current.
@@ -56,10 +41,8 @@ type peer struct {
 	stop    context.CancelFunc
 	pollNow chan struct{}
 
-	report     *nodeReport // Immutable; nil until the first answer.
-	downSince  time.Time   // Zero while the peer answers.
-	lateCounts [operationCount]int
-	slowUntil  [operationCount]time.Time
+	report    *nodeReport // Immutable; nil until the first answer.
+	downSince time.Time   // Zero while the peer answers.
 }
 
 // SetMembers replaces the store's list of the nodes of its cluster. It does not block.
@@ -68,6 +51,8 @@ func (s *Store) SetMembers(members Members) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.members = members
+	s.slowWriters.setNodeCount(len(members.Nodes))
+	s.slowReaders.setNodeCount(len(members.Nodes))
 	for id, p := range t.peers {
 		if !slices.ContainsFunc(members.Nodes, func(node topology.Node) bool { return node.ID == id }) {
 			p.stop()
@@ -122,8 +107,6 @@ func (p *peer) markDown() {
 	}
 }
 
-func (p *peer) isSlow(kind operation) bool { return time.Now().Before(p.slowUntil[kind]) }
-
 func (t *peerTable) updatePeer(node topology.NodeID, update func(*peer)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -142,29 +125,10 @@ func (t *peerTable) observeFailure(node topology.NodeID, err error) {
 	})
 }
 
-// observeTiming records whether node finished an operation much later than its peers.
-func (t *peerTable) observeTiming(node topology.NodeID, kind operation, isLate bool) {
-	t.updatePeer(node, func(p *peer) {
-		if !isLate {
-			p.lateCounts[kind] = 0
-			return
-		}
-		slowCount := 0
-		for _, other := range t.peers {
-			if other.isSlow(kind) {
-				slowCount++
-			}
-		}
-		if p.lateCounts[kind]++; p.lateCounts[kind] >= maxLateCount && slowCount*nodesPerSlowPeer < len(t.peers) {
-			p.slowUntil[kind] = time.Now().Add(slowPeriod)
-		}
-	})
-}
-
-// isResponsive reports whether a read from the disk is expected to succeed without delay.
-func (t *peerTable) isResponsive(id topology.DiskID) bool {
+// isAvailable reports whether the disk's node is up and has not reported the disk as lost.
+func (t *peerTable) isAvailable(id topology.DiskID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[id.GetNode()]
-	return p != nil && p.downSince.IsZero() && !p.isSlow(operationRead)
+	return p != nil && p.downSince.IsZero() && (p.report == nil || p.report.findDisk(id) != nil)
 }

@@ -42,8 +42,11 @@ type Options struct {
 // Store is one node's access to the packs of its cluster. It also serves the node's disks to
 // the others. Its methods are safe for concurrent use, and run in the scheduler class of their ctx.
 type Store struct {
-	options  Options
-	peers    peerTable
+	options Options
+	peers   peerTable
+	// Slow syncs do not imply slow reads. Writes are tracked by node and reads by disk.
+	slowWriters, slowReaders stragglerTable
+
 	hedging  hedgePolicy
 	incoming incomingTable
 	counters counters
@@ -75,6 +78,7 @@ func New(options Options) *Store {
 	s := &Store{options: options}
 	s.context, s.cancel = context.WithCancel(context.Background())
 	s.peers.peers = map[topology.NodeID]*peer{}
+	s.slowWriters.stragglers, s.slowReaders.stragglers = map[stragglerKey]straggler{}, map[stragglerKey]straggler{}
 	s.incoming.streams = map[uint64]*incomingStream{}
 	options.Transport.Handle(methodWrite, s.handleWrite)
 	options.Transport.Handle(methodAppend, s.handleAppend)

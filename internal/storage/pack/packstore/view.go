@@ -43,7 +43,8 @@ func (s *Store) newView(mayUseReserve bool) *View {
 		p := t.peers[member.ID]
 		node := nodeView{
 			id: member.ID, domain: member.FailureDomain, report: p.report,
-			isLeaving: slices.Contains(t.members.Leaving, member.ID), isDown: !p.downSince.IsZero(), isSlow: p.isSlow(operationWrite),
+			isLeaving: slices.Contains(t.members.Leaving, member.ID), isDown: !p.downSince.IsZero(),
+			isSlow: s.slowWriters.isSlow(stragglerKey{node: member.ID}),
 		}
 		node.isLost = node.isDown && time.Since(p.downSince) >= t.members.RepairDelay
 		if p.report == nil {

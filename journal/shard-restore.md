@@ -24,7 +24,8 @@ Prefix tombstones are left alone, since raising one would delete later objects.
 The survivor's pack table can be older than the disks, and the lost nodes take fragments with them. Equal versions hide that from the copy. So the shard
 last probes each data fragment of its packs, and fetches the bodies of the unreadable ones from the peer. In the simulation, 3 of 20 seeds then still
 reported unreadable packs. They held only chunks of replaced content, and copies that were retained when the cluster's own later writes came back.
-The former are now dropped, and the latter not made.
+The former are now dropped, and the latter not made. The same seeds showed that a copy was also retained in
+steady replication, whenever a later write overtook an offer of the same key.
 
 Starting from an empty shard would need none of this, but would discard the survivor's unshipped changes and send every body over the link.
 

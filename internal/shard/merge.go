@@ -62,7 +62,7 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 	}
 	local := &row.Record
 	merged = object.Merge(*local, offer.Record)
-	effect = OfferEffect{Outcome: Outcome(merged.FindDifferentRegisters(&offer.Record)), Changed: merged.FindDifferentRegisters(local)}
+	effect = OfferEffect{Outcome: Outcome(findSuperseded(&offer.Record, &merged)), Changed: merged.FindDifferentRegisters(local)}
 	if merged.Unbound != nil {
 		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
 	}
@@ -84,6 +84,18 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 		}
 	}
 	return effect, merged, err
+}
+
+// findSuperseded returns the registers of offered that merged does not show. It omits those with a
+// later write of the same epoch: that write is the sender's own, and has merely overtaken the offer.
+func findSuperseded(offered, merged *object.Record) object.Registers {
+	superseded, offeredVersions := merged.FindDifferentRegisters(offered), offered.GetVersions()
+	for index, version := range merged.GetVersions() {
+		if version.Epoch == offeredVersions[index].Epoch && version.After(offeredVersions[index]) {
+			superseded &^= 1 << index
+		}
+	}
+	return superseded
 }
 
 // EvaluateOffer returns the effect that an offer of merge would have on the

@@ -41,3 +41,13 @@ func TestOwnDeleteThatReturnsAfterARestoreRetainsNothing(t *testing.T) {
 		t.Errorf("the record is %+v and the retention %+v, expected a tombstone and none", record, r.ListRetentionPeriods())
 	}
 }
+
+func TestOfferThatItsSendersLaterWriteOvertookIsNotSuperseded(t *testing.T) {
+	r, key := newTestReplica(t, topology.ClusterB), object.Key{Bucket: 1, Name: "photo"}
+	for _, sequence := range []uint64{2, 1} {
+		outcomes := r.run(&Merge{Offers: []Offer{{Key: key, Record: object.NewTombstone(object.Version{Epoch: 1, Sequence: sequence})}}}).([]Outcome)
+		if superseded := outcomes[0].GetSuperseded(); superseded != 0 {
+			t.Errorf("version 1.%d has the superseded registers %04b, expected none", sequence, superseded)
+		}
+	}
+}

@@ -110,6 +110,14 @@ groups:
           summary: "The disk of node {{ $labels.node }} fills within three days."
           action: Add nodes.
 
+      - alert: EpochstoreLostBodies
+        expr: epochstore_lost_bodies > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} has corrupt bodies that no replica or cluster can supply."
+          action: Run "epochstore verify --bodies" to name the objects, and upload them again or delete them.
+
       - alert: EpochstoreCorruptBodies
         expr: increase(epochstore_corrupt_bodies_total[1h]) > 0
         labels: {severity: warning}

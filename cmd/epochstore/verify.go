@@ -23,12 +23,16 @@ It is safe under load: changes made after it starts are left out. It exits with
 status 0 only if every earlier change is in both clusters.
 
 An object of which one cluster has no record is "missing". It may have been
-deleted there, so --repair copies it only from a cluster named in --restore-from.`,
+deleted there, so --repair copies it only from a cluster named in --restore-from.
+
+--bodies also reads every body in both clusters, repairs the corrupt ones, and
+names the objects that a cluster cannot read.`,
 		Args: cobra.NoArgs,
 	}
 	var options admin.VerifyOptions
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
+	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable")
 	sources := command.Flags().StringSlice("restore-from", nil, "with --repair, also copy the objects that only this `cluster` has (a, b or a,b)")
 	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
@@ -51,6 +55,9 @@ deleted there, so --repair copies it only from a cluster named in --restore-from
 		}
 		if count := result.DifferenceCount - result.RepairedCount; count > 0 {
 			return fmt.Errorf("the clusters differ on %d keys", count)
+		}
+		if result.Bodies != nil && result.Bodies.UnreadableCount > 0 {
+			return errors.New("some objects are unreadable; upload them again or delete them, unless the other cluster can read them")
 		}
 		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
 	})
@@ -86,8 +93,25 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 		text.WriteString("A missing object was either lost or deleted. Delete the deleted ones again through S3,\n" +
 			"then copy the rest with --repair --restore-from CLUSTER.\n")
 	}
+	if result.Bodies != nil {
+		writeBodyResult(&text, result.Bodies)
+	}
 	if result.Agree {
 		text.WriteString("The clusters agree.\n")
 	}
 	return text.String()
+}
+
+func writeBodyResult(text *strings.Builder, result *admin.BodyResult) {
+	fmt.Fprintf(text, "Read %s copies of bodies (%s) and repaired %s.\n",
+		humanize.Comma(result.CopyCount), humanize.IBytes(uint64(result.ByteCount)), humanize.Comma(result.RepairedCount))
+	if result.UncheckedReplicaCount > 0 {
+		fmt.Fprintf(text, "%d replicas on unreachable nodes were not read.\n", result.UncheckedReplicaCount)
+	}
+	for _, unreadable := range result.Unreadable {
+		fmt.Fprintf(text, "Unreadable in %s: %s\n", unreadable.Cluster, quoteIfNeeded(unreadable.Bucket+"/"+unreadable.Key))
+	}
+	if unlisted := result.UnreadableCount - int64(len(result.Unreadable)); unlisted > 0 {
+		fmt.Fprintf(text, "and %s more\n", humanize.Comma(unlisted))
+	}
 }

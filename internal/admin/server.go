@@ -36,12 +36,13 @@ type ServerOptions struct {
 	// GetS3Statistics and Repair are nil on a witness.
 	GetS3Statistics func() s3.Statistics
 	// Repair ships the record of key to the other cluster.
-	Repair        func(ctx context.Context, id topology.ShardID, key object.Key) error
-	RestoreObject func(context.Context, gateway.Restoration) (gateway.WriteResult, error) // Nil on a witness.
-	Disks         *disk.Set                                                               // Nil on a witness.
-	Fragments     *fragments.Service                                                      // Nil on a witness.
-	IsDiskFull    func() bool
-	Now           func() time.Time
+	Repair          func(ctx context.Context, id topology.ShardID, key object.Key) error
+	RestoreObject   func(context.Context, gateway.Restoration) (gateway.WriteResult, error) // Nil on a witness.
+	Disks           *disk.Set                                                               // Nil on a witness.
+	Fragments       *fragments.Service                                                      // Nil on a witness.
+	CountLostBodies func() int
+	IsDiskFull      func() bool
+	Now             func() time.Time
 }
 
 // Server answers the requests of Clients. Its handlers read the row store and
@@ -71,6 +72,7 @@ func NewServer(options ServerOptions) *Server {
 	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
 		return struct{}{}, options.Repair(ctx, led.id, key)
 	})
+	s.handleBodyChecks()
 	return s
 }
 
@@ -165,7 +167,7 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 
 // GetUsage describes this node's replicas and resources.
 func (s *Server) GetUsage() NodeUsage {
-	usage := NodeUsage{Release: release.GetName(), IsDiskFull: s.options.IsDiskFull()}
+	usage := NodeUsage{Release: release.GetName(), IsDiskFull: s.options.IsDiskFull(), LostBodies: s.options.CountLostBodies()}
 	if s.options.Disks != nil {
 		usage.Disks = s.options.Disks.ListStatuses()
 	}

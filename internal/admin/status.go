@@ -108,6 +108,7 @@ type NodeUsage struct {
 	RecoveringReplicas int     `json:"recovering_replicas"`
 	IsControlLeader    bool    `json:"is_control_leader"`
 	IsDiskFull         bool    `json:"is_disk_full"`
+	LostBodies         int     `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
 	CPUSeconds         float64 `json:"cpu_seconds"`
 	PeakMemoryBytes    uint64  `json:"peak_memory_bytes"`
 	// Disks lists the pack disks. For an unreachable node it has their IDs and directories.

@@ -30,6 +30,8 @@ type VerifyOptions struct {
 	// ShippingTimeout is how long to wait for earlier changes to be shipped
 	// before the comparison starts.
 	ShippingTimeout time.Duration
+	// Bodies also reads every body, and repairs the corrupt ones.
+	Bodies bool
 	// Repair ships each diverged record from the cluster that has the higher version.
 	Repair bool
 	// RestoreFrom lists the clusters from which Repair also copies an object of
@@ -49,7 +51,8 @@ type VerifyResult struct {
 	Differences     []Difference            `json:"differences"` // At most MaxListedDifferences.
 	// UnshippedShardCount counts the shards of both clusters that had not shipped their earlier changes
 	// within ShippingTimeout. Differences omits such a change if a later write has replaced it.
-	UnshippedShardCount int `json:"unshipped_shard_count"`
+	UnshippedShardCount int         `json:"unshipped_shard_count"`
+	Bodies              *BodyResult `json:"bodies,omitempty"` // Nil without VerifyOptions.Bodies.
 }
 
 // Difference describes one key on which the clusters disagree.
@@ -62,8 +65,8 @@ type Difference struct {
 	IsRepaired bool                     `json:"is_repaired"`
 }
 
-// Verify compares the records of both clusters while writes continue. It reads
-// no bodies: a record carries its body's digests, and the scrub checks those.
+// Verify compares the records of both clusters while writes continue. Without
+// options.Bodies it reads no body: a record carries its body's digests, and the scrub checks those.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResult, error) {
 	started, shipped, err := c.waitForShipping(ctx, cmp.Or(options.ShippingTimeout, DefaultShippingTimeout))
 	if err != nil {
@@ -78,12 +81,18 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 		Objects:     map[topology.Site]int64{},
 		Differences: []Difference{},
 	}}
+	if options.Bodies {
+		v.result.Bodies = &BodyResult{Unreadable: []UnreadableObject{}}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(verifyConcurrency)
 	for id := range topology.ShardID(v.result.ShardCount) {
 		comparison := &shardComparison{verification: v, id: id, bounds: map[topology.Site]versionBounds{}}
 		for _, cluster := range topology.Clusters {
 			comparison.bounds[cluster] = versionBounds{started.shards[cluster][id].Status.Version, shipped.shards[cluster][id].Status.Shipped}
+			if options.Bodies {
+				group.Go(func() error { return v.checkBodies(ctx, shardAddress{cluster, id}, shipped) })
+			}
 		}
 		group.Go(func() error { return comparison.compareShard(ctx) })
 	}
@@ -94,7 +103,8 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key))
 	})
 	v.result.UnshippedShardCount = shipped.countUnshippedShards(started)
-	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount && v.result.UnshippedShardCount == 0
+	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount && v.result.UnshippedShardCount == 0 &&
+		(!options.Bodies || v.result.Bodies.UnreadableCount == 0)
 	return &v.result, nil
 }
 

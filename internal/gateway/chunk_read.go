@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
@@ -19,6 +20,7 @@ func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, reque
 			return data, nil
 		}
 	}
+	var located *pack.Address
 	data, err := pack.FetchBody(ctx, g.packs, buffer, func() (data []byte, packed *pack.Address, err error) {
 		if err := g.admission.chunkFetches.Acquire(ctx, int64(request.Length)); err != nil {
 			return nil, nil, err
@@ -28,7 +30,11 @@ func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, reque
 			data, packed, err = g.router.LocateChunk(ctx, address, request)
 			return err
 		})
+		located = packed
 		return data, packed, err
 	})
+	if err != nil && located != nil {
+		data, err = g.readPeerCopy(ctx, address, shard.BodyReference{RowKey: shard.MakeChunkBodyKey(request.Blob, request.Index)}, located, err)
+	}
 	return data, convertError(err)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
@@ -52,6 +53,8 @@ var causes = [...]struct{ cause, result error }{
 	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{shardrpc.ErrOverloaded, ErrOverloaded},
 	{shardrpc.ErrDiskFull, ErrDiskFull},
+	{packstore.ErrUnavailable, ErrUnavailable},
+	{pack.ErrBodyCorrupt, ErrUnavailable},
 	{packstore.ErrFull, ErrDiskFull},
 	{control.ErrNotPrimary, ErrNotPrimary},
 	{control.ErrNoSuchBucket, ErrNoSuchBucket},

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -131,7 +132,9 @@ func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, ma
 			return found, err
 		}
 		if packed.IsSameAs(failed) {
-			return Object{}, readError
+			body := shard.BodyReference{RowKey: shard.MakeObjectBodyKey(bucket.makeKey(name)), Version: found.Record.Content.Version}
+			found.inline, err = g.readPeerCopy(ctx, found.address, body, packed, readError)
+			return found, err
 		}
 		if err = found.readPackedBody(ctx, packed); err == nil {
 			return found, nil

@@ -80,7 +80,7 @@ func (l *loop) startCheckpointIfDue() {
 			replayStart = min(replayStart, unapplied.location.Segment)
 		}
 		for index, detached := range replica.salvage.entries {
-			if index > replica.log.getLastIndex() {
+			if index > replica.log.getLastIndex() && !replica.salvage.isSuperseded {
 				replayStart = min(replayStart, detached.location.Segment)
 			}
 		}

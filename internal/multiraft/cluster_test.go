@@ -115,6 +115,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		host, err := Open(Options{
 			Node: id, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, CheckpointBytes: testSegmentBytes,
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
+			ListBodies:      listItemBodies,
 			NewStateMachine: func(GroupID) StateMachine { return &listMachine{isStalled: &node.isApplyStalled} },
 		})
 		c.check(err)

@@ -67,3 +67,8 @@ func (m *listMachine) readItems() ([]string, error) {
 	}
 	return items, nil
 }
+
+// listItemBodies describes a command as one body. An item carries no checksum, so any damage costs its record.
+func listItemBodies(_ GroupID, command []byte) []CommandBody {
+	return []CommandBody{{Length: int64(len(command)), CRC: object.ComputeCRC(command)}}
+}

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"context"
 	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
 )
 
 // fetchBody asks the other replicas of a group for a body that is damaged on
@@ -31,5 +33,30 @@ func (h *Host) serveBody(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return group.table.ServeBody(input.remaining)
+	return group.table.ServeBody(input.remaining, func(length, crc uint32) []byte {
+		return h.findDetachedBody(group.id, CommandBody{Length: int64(length), CRC: crc})
+	})
+}
+
+// findDetachedBody returns the bytes of body from the detached entries of group id, or nil.
+// They may be the last copy, if the replica that applied those entries has a corrupt one.
+func (h *Host) findDetachedBody(id GroupID, body CommandBody) []byte {
+	var entries detachedEntries // Never modified after the replay.
+	err := h.runOnLoop(func() {
+		if r := h.loop.replicasByID[id]; r != nil {
+			entries = r.salvage.entries
+		}
+	})
+	if err != nil {
+		return nil
+	}
+	for _, entry := range entries {
+		data, _ := entry.loadData(h.options.Log) // The body has a checksum of its own.
+		for offset, candidate := range h.options.iterateBodies(id, data) {
+			if content := data[offset:][:candidate.Length]; candidate == body && object.ComputeCRC(content) == body.CRC {
+				return content
+			}
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,29 @@ import (
 type CommandBody struct {
 	Length int64
 	CRC    uint32
+}
+
+// iterateBodies yields the offset of each body in the data of an entry of group id. data may be damaged.
+func (o *Options) iterateBodies(id GroupID, data []byte) iter.Seq2[int, CommandBody] {
+	return func(yield func(int, CommandBody) bool) {
+		for input := (decoder{remaining: data}); len(input.remaining) > 0 && o.ListBodies != nil; {
+			command := input.readBytes()
+			bodies := o.ListBodies(id, command)
+			offset, unusedLength := len(data)-len(input.remaining), int64(len(command))
+			for _, body := range bodies {
+				if body.Length < 0 || body.Length > unusedLength {
+					return
+				}
+				offset, unusedLength = offset-int(body.Length), unusedLength-body.Length
+			}
+			for _, body := range bodies {
+				if !yield(offset, body) {
+					return
+				}
+				offset += int(body.Length)
+			}
+		}
+	}
 }
 
 // storedReplica is the result of replaying one group's records.
@@ -130,26 +154,12 @@ func (p *replayer) VisitEntry(entry segmentlog.Entry) error {
 //
 // A CRC is linear: replacing the last bytes of a message changes its CRC exactly as it changes theirs.
 func (p *replayer) isIntactOutsideBodies(decoded *record, entry segmentlog.Entry) bool {
-	if p.options.ListBodies == nil {
-		return false
-	}
-	table := crc32.MakeTable(crc32.Castagnoli)
+	table, dataOffset := crc32.MakeTable(crc32.Castagnoli), len(entry.Payload)-len(decoded.entry.Data)
 	crc, checkedLength := uint32(0), 0
-	for input := (decoder{remaining: decoded.entry.Data}); len(input.remaining) > 0; {
-		command := input.readBytes()
-		bodies := p.options.ListBodies(decoded.group, command)
-		offset, unusedLength := len(entry.Payload)-len(input.remaining), int64(len(command))
-		for _, body := range bodies {
-			if body.Length < 0 || body.Length > unusedLength {
-				return false
-			}
-			offset, unusedLength = offset-int(body.Length), unusedLength-body.Length
-		}
-		for _, body := range bodies {
-			end := offset + int(body.Length)
-			crc = crc32.Update(crc, table, entry.Payload[checkedLength:end]) ^ object.ComputeCRC(entry.Payload[offset:end]) ^ body.CRC
-			offset, checkedLength = end, end
-		}
+	for offset, body := range p.options.iterateBodies(decoded.group, decoded.entry.Data) {
+		end := dataOffset + offset + int(body.Length)
+		crc = crc32.Update(crc, table, entry.Payload[checkedLength:end]) ^ object.ComputeCRC(entry.Payload[dataOffset+offset:end]) ^ body.CRC
+		checkedLength = end
 	}
 	return crc32.Update(crc, table, entry.Payload[checkedLength:]) == entry.CRC
 }

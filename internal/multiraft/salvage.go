@@ -63,6 +63,8 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
+	// isSuperseded means that checkpoints no longer keep the entries, because a leader has every committed one.
+	isSuperseded bool
 }
 
 // tickSalvage runs on a confirmed replica.
@@ -71,7 +73,9 @@ func (r *replica) tickSalvage() {
 	if r.salvage.isPending || r.isSalvageDue() {
 		r.startSalvageFetch()
 	} else if r.leaderID != 0 && r.loop.tick-r.confirmation.confirmedTick > salvageRetentionTicks {
-		r.salvage.entries = nil // A leader has every committed entry.
+		if r.salvage.isSuperseded = true; !r.state.isDamaged {
+			r.salvage.entries = nil
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // serveAdmin answers the operator's commands, and serves the console and the metrics on admin_address.
 func (n *Node) serveAdmin() error {
-	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, Disks: n.disks, Fragments: n.fragments, IsDiskFull: n.log.IsFull, Now: n.options.Now}
+	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, Disks: n.disks, Fragments: n.fragments, CountLostBodies: n.store.CountLostBodies, IsDiskFull: n.log.IsFull, Now: n.options.Now}
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject
 		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics

@@ -220,6 +220,7 @@ func (n *Node) startDataPath() error {
 	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host})
 	n.stopLater(server.Close)
 	n.startFragmentMaintenance(router, server)
+	n.startHealing(router)
 
 	service := replication.Start(replication.Options{
 		Packs:            n.packs,

@@ -6,11 +6,12 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
 //msgp:tuple BodyQuery BodyReference BodyReply
 
-// BodyQuery asks the peer for its copies of bodies whose packs are gone.
+// BodyQuery asks the peer for its copies of bodies that this cluster cannot read.
 type BodyQuery struct {
 	Bodies []BodyReference
 }
@@ -40,9 +41,16 @@ func (k BodyKey) GetBlob() (object.BlobID, bool) {
 	return object.BlobID(k[1:]), true
 }
 
-// ReadQueriedBodies answers query from the applied state.
+// MakeBodyReference returns the BodyReference of the body of row.
+func MakeBodyReference(row rowstore.KeyedRow) (BodyReference, error) {
+	stored, err := describeBody(row.Key, row.Row)
+	return stored.GetReference(), err
+}
+
+// ReadQueriedBodies answers query from the applied state. It never asks the other cluster, which is the caller.
 func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyReply, error) {
-	var matches []StoredBody
+	var matches []rowstore.Row
+	var bodies []rowstore.Body
 	var indexes []int
 	for index, reference := range query.Bodies {
 		row, found, err := s.table.Load().Get(reference.RowKey)
@@ -54,13 +62,15 @@ func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyRe
 			return BodyReply{}, err
 		}
 		if !stored.Body.IsEmpty() && stored.Version == reference.Version && stored.Body.CRC == reference.CRC {
-			matches, indexes = append(matches, stored), append(indexes, index)
+			matches, bodies, indexes = append(matches, row), append(bodies, row.Body), append(indexes, index)
 		}
 	}
 	reply := BodyReply{Bodies: make([][]byte, len(query.Bodies))}
-	contents, _ := s.ReadStoredBodies(ctx, matches) // One damaged body must not withhold the others.
-	for match, index := range indexes {
-		reply.Bodies[index] = contents[match]
+	for match, content := range s.readBodies(ctx, bodies) {
+		if content == nil && bodies[match].IsInLog() {
+			content = s.table.Load().FetchReplicaCopy(query.Bodies[indexes[match]].RowKey, matches[match])
+		}
+		reply.Bodies[indexes[match]] = content
 	}
 	return reply, ctx.Err()
 }
@@ -68,6 +78,10 @@ func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyRe
 // ListPackedBodies returns the packed bodies among up to rowLimit rows. It starts
 // at from, which is nil at first, and returns a nil next at the end.
 func (s *Shard) ListPackedBodies(from BodyKey, rowLimit int) (bodies []StoredBody, next BodyKey, err error) {
+	return s.listBodies(from, rowLimit, rowstore.Body.IsPacked)
+}
+
+func (s *Shard) listBodies(from BodyKey, rowLimit int, isSelected func(rowstore.Body) bool) (bodies []StoredBody, next BodyKey, err error) {
 	iterator, err := s.table.Load().NewIterator(from, nil)
 	if err != nil {
 		return nil, nil, err
@@ -75,7 +89,7 @@ func (s *Shard) ListPackedBodies(from BodyKey, rowLimit int) (bodies []StoredBod
 	for valid := iterator.First(); valid && next == nil && err == nil; valid = iterator.Next() {
 		if rowLimit--; rowLimit < 0 {
 			next = bytes.Clone(iterator.Key())
-		} else if row := iterator.Row(); row.Body.IsPacked() {
+		} else if row := iterator.Row(); isSelected(row.Body) {
 			var stored StoredBody
 			stored, err = describeBody(bytes.Clone(iterator.Key()), row)
 			bodies = append(bodies, stored)

@@ -36,8 +36,13 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, segmentSize int) *fixture {
+	return startFixtureWith(t, devcluster.Options{SegmentSize: segmentSize})
+}
+
+func startFixtureWith(t *testing.T, options devcluster.Options) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.Start(t, devcluster.Options{SegmentSize: segmentSize, ManualFailover: true}), t: t}
+	options.ManualFailover = true
+	f := &fixture{Cluster: testcluster.Start(t, options), t: t}
 	f.client, f.nodes = f.NewClient(f.GetEndpoints(topology.ClusterA)[0]), f.ListNodes(topology.ClusterA)
 	f.RequireNoError(f.client.MakeBucket(t.Context(), bucket, minio.MakeBucketOptions{}))
 	return f
@@ -178,6 +183,7 @@ func TestCorruptBodyIsRepairedAndNeverServed(t *testing.T) {
 		f.RequireNoError(f.putObject(fmt.Sprint("filler", index), makeBody(1000+index, smallSegmentSize/8)))
 	}
 	f.WaitUntilDrained()
+	f.StopCluster(topology.ClusterB) // Only the replicas can supply a copy.
 	for index := range keyCount + 1 {
 		for nodeIndex, node := range f.nodes {
 			if index == keyCount || nodeIndex != index%len(f.nodes) {

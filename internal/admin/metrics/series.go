@@ -76,7 +76,8 @@ func collectStore(out output, statistics rowstore.Statistics) {
 	out.addCounter("compaction_removed_segments_total", "Segments that compaction removed.", statistics.RemovedSegmentCount)
 	out.addCounter("scrub_bytes_total", "Body bytes that the scrub verified.", statistics.ScrubbedBytes)
 	out.addCounter("corrupt_bodies_total", "Bodies that failed their checksum.", statistics.CorruptBodyCount)
-	out.addCounter("repaired_bodies_total", "Bodies restored from another replica.", statistics.RepairedBodyCount)
+	out.addCounter("repaired_bodies_total", "Bodies restored from another replica or the other cluster.", statistics.RepairedBodyCount)
+	out.addGauge("lost_bodies", "Corrupt bodies in the log of which no copy has been found.", float64(statistics.LostBodyCount))
 	out.addCounter("snapshot_imported_bytes_total", "Body bytes copied to catch up a replica.", statistics.ImportedBodyBytes)
 }
 

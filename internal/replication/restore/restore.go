@@ -30,12 +30,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const (
-	// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
-	methodFindCollected transport.Method = 470 + iota
-	// methodReadBodies carries a shard.BodyQuery. The reply is a shard.BodyReply.
-	methodReadBodies
-)
+// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
+const methodFindCollected transport.Method = 470
 
 var errNotReady = errors.New("the peer's copy or a second replica is incomplete")
 
@@ -63,7 +59,6 @@ type Service struct {
 // Start registers the handler and follows the node's leaderships.
 func Start(options Options) *Service {
 	options.Server.HandleBlocking(methodFindCollected, findCollected)
-	options.Server.HandleBlocking(methodReadBodies, readBodies)
 	return &Service{maintenance.StartRunner(maintenance.RunnerOptions[*reconciler]{
 		Host:      options.Host,
 		Logger:    options.Logger,

@@ -25,6 +25,7 @@ const (
 	methodProposeDelete
 	methodReadObject
 	methodReadChunk
+	methodReadCopies
 	methodReadUpload
 	methodList
 	methodConnectToStandby

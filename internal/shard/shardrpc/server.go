@@ -57,6 +57,7 @@ func NewServer(options ServerOptions) *Server {
 	s.handleIfServing(methodProposeEdit, handleProposeEdit)
 	s.handleIfServing(methodProposeDelete, handleProposeDelete)
 	s.handleIfServing(methodReservePacks, handleReservePacks)
+	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)

@@ -4,26 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
-	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
-const repairTimeout = 10 * time.Second
-
 var errChecksumMismatch = errors.New("checksum mismatch")
-
-// BodyFetcher sends request to the other replicas of a table, one after the
-// other, until accept returns true for a reply. A replica answers with
-// Table.ServeBody.
-type BodyFetcher func(ctx context.Context, tableID uint32, request []byte, accept func(reply []byte) bool)
-
-// SetBodyFetcher enables the repair of corrupt bodies.
-func (s *Store) SetBodyFetcher(fetchBody BodyFetcher) { s.fetchBody.Store(&fetchBody) }
 
 // readVerified returns the bytes of body from the local log.
 func (s *Store) readVerified(body Body, buffer []byte) ([]byte, error) {
@@ -39,7 +27,7 @@ func (s *Store) readVerified(body Body, buffer []byte) ([]byte, error) {
 
 // ReadBody returns the verified bytes of a body in the log that was read from the row at
 // key, in buffer if its capacity suffices. It follows a relocation and repairs
-// a corrupt body from another replica. If the bytes are gone because the row has
+// a corrupt body from another copy. If the bytes are gone because the row has
 // changed, it returns ErrBodyReplaced.
 func (t *Table) ReadBody(key []byte, body Body, buffer []byte) ([]byte, error) {
 	for {
@@ -58,63 +46,6 @@ func (t *Table) ReadBody(key []byte, body Body, buffer []byte) ([]byte, error) {
 		}
 		body = row.Body
 	}
-}
-
-// repairBody returns another replica's copy of the body that failed to read
-// with readError, and stores it if the row at key still has that body.
-func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error) {
-	if errors.Is(readError, segmentlog.ErrClosed) {
-		return nil, readError
-	}
-	s := t.store
-	s.counters.corruptBodies.Add(1)
-	logger := s.options.Logger.With("table", t.id, "location", row.Body.Location, "error", readError)
-	data := t.fetchCopy(describeRow(key, row))
-	if data == nil {
-		logger.Error("no replica supplied a copy of a corrupt body")
-		return nil, fmt.Errorf("%w: %v: %w", ErrBodyCorrupt, row.Body.Location, readError)
-	}
-	batch := t.NewBatch()
-	batch.relocateBody(key, row.Body, data)
-	if err := batch.Commit(); err != nil {
-		return nil, err
-	}
-	s.counters.repairedBodies.Add(1)
-	logger.Warn("repaired a corrupt body from another replica")
-	return data, nil
-}
-
-// fetchCopy returns a verified copy of a row's body, or nil.
-func (t *Table) fetchCopy(row rowDescription) (data []byte) {
-	fetchBody := t.store.fetchBody.Load()
-	if fetchBody == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(t.store.lifetime, repairTimeout)
-	defer cancel()
-	(*fetchBody)(ctx, t.id, encodeMessage(&row), func(reply []byte) bool {
-		if row.matchesBody(reply) {
-			data = reply
-		}
-		return data != nil
-	})
-	return data
-}
-
-// ServeBody answers the request of another replica's BodyFetcher.
-func (t *Table) ServeBody(request []byte) ([]byte, error) {
-	var requested rowDescription
-	if _, err := requested.UnmarshalMsg(request); err != nil {
-		return nil, fmt.Errorf("decode body request: %w", err)
-	}
-	row, _, err := t.Get(requested.Key)
-	if err != nil {
-		return nil, err
-	}
-	if !requested.matchesRow(row) {
-		return nil, ErrBodyReplaced
-	}
-	return t.store.readVerified(row.Body, nil)
 }
 
 // relocateBody appends data to the log and points the row at it, unless the row

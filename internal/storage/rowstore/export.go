@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -122,7 +123,10 @@ func (e *Export) readBodies(keys [][]byte) ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if bodies[index], err = e.table.ReadBody(key, row.Body, nil); err != nil {
+		if e.table.lostBodies.contains(key, row.Body) { // Another search could outlast the request.
+			continue
+		}
+		if bodies[index], err = e.table.ReadBody(key, row.Body, nil); err != nil && !errors.Is(err, ErrBodyCorrupt) {
 			return nil, fmt.Errorf("export the body of row %q: %w", key, err)
 		}
 	}

@@ -30,9 +30,10 @@ type ExportCaller func(ctx context.Context, request []byte) ([]byte, error)
 // Import is a complete copy of another replica's table, waiting in the staging
 // tree for Commit or Abort.
 type Import struct {
-	table *Table
-	call  ExportCaller
-	tree  *writeback.Tree
+	table        *Table
+	call         ExportCaller
+	tree         *writeback.Tree
+	absentBodies lostBodySet // Those that the export could not supply.
 }
 
 // Import copies an export into the table's staging tree, superseding any other
@@ -179,12 +180,18 @@ func (i *Import) copyBodies(ctx context.Context, rows []rowDescription) error {
 		return err
 	}
 	for index, row := range rows {
-		if index >= len(reply.Bodies) || !row.matchesBody(reply.Bodies[index]) {
+		if index >= len(reply.Bodies) || len(reply.Bodies[index]) > 0 && !row.matchesBody(reply.Bodies[index]) {
 			return fmt.Errorf("the exported body of row %q is missing or fails its checksum", row.Key)
 		}
 	}
 	batch := i.newBatch()
 	for index, row := range rows {
+		if len(reply.Bodies[index]) == 0 {
+			absent := newAbsentBody(row.BodyLength, row.BodyCRC)
+			batch.Set(row.Key, row.Value, absent)
+			i.absentBodies.add(row.Key, absent)
+			continue
+		}
 		body := Body{Location: s.log.AppendBody(reply.Bodies[index]), CRC: row.BodyCRC}
 		batch.Set(row.Key, row.Value, body)
 		s.counters.importedBodyBytes.Add(uint64(row.BodyLength))
@@ -211,6 +218,9 @@ func (i *Import) Commit() error {
 		return errImportCanceled
 	}
 	t.active.Store(i.tree)
+	for key, body := range i.absentBodies.clone() {
+		t.lostBodies.add([]byte(key), body)
+	}
 	t.store.trees.RenameTree(getStagingTreeID(t.id), getActiveTreeID(t.id))
 	t.resetStagingLocked()
 	return nil

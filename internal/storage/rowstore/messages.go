@@ -31,7 +31,7 @@ type exportRequest struct {
 type exportReply struct {
 	Rows    []rowDescription
 	HasMore bool
-	Bodies  [][]byte
+	Bodies  [][]byte // Empty for a body that is lost.
 }
 
 func describeRow(key []byte, row Row) rowDescription {

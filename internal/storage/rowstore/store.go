@@ -35,7 +35,7 @@ const (
 var (
 	// ErrBodyReplaced reports that a row no longer has the body being read.
 	ErrBodyReplaced = errors.New("the row's body was replaced")
-	// ErrBodyCorrupt reports a damaged body for which no replica supplied a copy.
+	// ErrBodyCorrupt reports a damaged body of which no copy was found.
 	ErrBodyCorrupt = errors.New("body is corrupt and was not repaired")
 	// ErrClosed reports the use of a dropped table or a closed store.
 	ErrClosed = writeback.ErrClosed
@@ -70,6 +70,7 @@ type Statistics struct {
 	ScrubPassCount      uint64
 	ScrubbedBytes       uint64
 	CorruptBodyCount    uint64
+	LostBodyCount       int
 	RepairedBodyCount   uint64
 	ImportedBodyBytes   uint64
 	ReusedBodyBytes     uint64
@@ -91,6 +92,7 @@ type Store struct {
 	retentionFloor atomic.Uint32
 	bodiesListed   chan struct{} // Closed once the body lists are complete.
 	scrubRequest   chan struct{}
+	fetchRemote    atomic.Pointer[RemoteFetcher]
 	fetchBody      atomic.Pointer[BodyFetcher]
 
 	lifetime context.Context // Ends with Close or a fatal error.
@@ -149,6 +151,7 @@ func Open(options Options) (*Store, error) {
 	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment(), minSegmentCount: len(s.log.ListSegments()) - 1}
 	s.workers.Go(func() { logCompactor.run(s.lifetime) })
 	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
+	s.workers.Go(func() { s.runLostBodyRepair(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
 	return s, nil
 }
@@ -224,6 +227,7 @@ func (s *Store) GetStatistics() Statistics {
 		ScrubPassCount:      s.counters.scrubPasses.Load(),
 		ScrubbedBytes:       s.counters.scrubbedBytes.Load(),
 		CorruptBodyCount:    s.counters.corruptBodies.Load(),
+		LostBodyCount:       s.CountLostBodies(),
 		RepairedBodyCount:   s.counters.repairedBodies.Load(),
 		ImportedBodyBytes:   s.counters.importedBodyBytes.Load(),
 		ReusedBodyBytes:     s.counters.reusedBodyBytes.Load(),

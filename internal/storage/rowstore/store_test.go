@@ -137,7 +137,7 @@ func (r *replica) corruptBody(key string) {
 func (r *replica) setPeers(peers ...*replica) {
 	r.store.SetBodyFetcher(func(_ context.Context, _ uint32, request []byte, accept func([]byte) bool) {
 		for _, peer := range peers {
-			if reply, err := peer.table.ServeBody(request); err == nil && accept(reply) {
+			if reply, err := peer.table.ServeBody(request, func(_, _ uint32) []byte { return nil }); err == nil && accept(reply) {
 				return
 			}
 		}

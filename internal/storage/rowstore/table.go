@@ -19,7 +19,8 @@ type Table struct {
 	store *Store
 	id    uint32
 	// active is replaced before the previous tree is closed.
-	active atomic.Pointer[writeback.Tree]
+	active     atomic.Pointer[writeback.Tree]
+	lostBodies lostBodySet
 
 	// pruneLock is a semaphore that is held to remove entries from the body lists, before writeLock.
 	pruneLock chan struct{}

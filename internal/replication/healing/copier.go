@@ -1,0 +1,84 @@
+package healing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	scanStepLength = 1024
+	// queryBytes is the size of the bodies at which a query ends. Each query gives one pack.
+	queryBytes = 4 << 20
+	// queryTimeout allows for a slow link.
+	queryTimeout = 2 * time.Minute
+)
+
+// Copier replaces the packed bodies of a shard by the other cluster's copies.
+type Copier struct {
+	*maintenance.Leader
+	Cluster topology.Site
+	Router  *shardrpc.Router
+	Writer  *packwriter.Writer
+}
+
+// FindLostBodies returns, from the next rows, as many bodies in unreadable packs as
+// ReplaceBodies should get at once. It starts at from, and returns a nil next at the end.
+func (c *Copier) FindLostBodies(from shard.BodyKey, isPackReadable func(number uint64) bool) (lost []shard.StoredBody, next shard.BodyKey, err error) {
+	bodies, next, err := c.Shard.ListPackedBodies(from, scanStepLength)
+	var lostBytes uint32
+	for _, body := range bodies {
+		if lostBytes >= queryBytes {
+			return lost, body.Key, err
+		}
+		if !isPackReadable(body.Body.Packed.Pack) {
+			lost, lostBytes = append(lost, body), lostBytes+body.Body.Packed.Length
+		}
+	}
+	return lost, next, err
+}
+
+// ReplaceBodies writes the peer's copies of lost to a new pack, and points their rows at it. It returns the keys of those without a copy.
+func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (missing []shard.BodyKey, err error) {
+	if len(lost) == 0 {
+		return missing, nil
+	}
+	references := make([]shard.BodyReference, len(lost))
+	for index := range lost {
+		references[index] = lost[index].GetReference()
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	copies, err := c.Router.ReadPeerCopies(ctx, shardrpc.Address{Cluster: c.Cluster, Shard: c.ID}, references...)
+	if err != nil {
+		return nil, err
+	}
+	target, err := c.Writer.Open(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, target.Close(ctx)) }()
+	var relocations []shard.Relocation
+	for index, content := range copies {
+		if body := &lost[index]; content != nil {
+			relocations = append(relocations, body.MakeRelocation(target.Add(body.Key, content)))
+		} else {
+			missing = append(missing, body.Key)
+		}
+	}
+	if len(relocations) == 0 {
+		return missing, nil
+	}
+	if err := target.Commit(ctx, pack.FullStrength); err != nil {
+		return nil, err
+	}
+	c.Logger.Warn("replacing unreadable packed bodies by the other cluster's copies", "count", len(relocations))
+	return missing, c.CommitRelocations(ctx, relocations)
+}

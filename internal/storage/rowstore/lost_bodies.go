@@ -1,0 +1,103 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+const (
+	lostBodyRetryInterval = 10 * time.Second
+	// maxRetriesPerRound bounds the work for a table whose bodies stay lost. Each round draws others.
+	maxRetriesPerRound = 256
+)
+
+// newAbsentBody returns a body that no read can find, for a row that was imported without its bytes.
+// It is repaired like a corrupt one. The random offset gives it an identity.
+func newAbsentBody(length, crc uint32) Body {
+	return Body{Location: segmentlog.Location{Segment: math.MaxUint32, Offset: rand.Uint32N(math.MaxInt32), Length: length}, CRC: crc}
+}
+
+// lostBodySet holds, by row key, the corrupt bodies for which the last repair found
+// no copy. After a restart, reads and the scrub fill it again.
+type lostBodySet struct {
+	mutex  sync.Mutex
+	bodies map[string]Body
+}
+
+// add reports whether body is new to the set.
+func (l *lostBodySet) add(key []byte, body Body) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.bodies == nil {
+		l.bodies = map[string]Body{}
+	}
+	isNew := l.bodies[string(key)] != body
+	l.bodies[string(key)] = body
+	return isNew
+}
+
+func (l *lostBodySet) remove(key []byte, body Body) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.bodies[string(key)] == body {
+		delete(l.bodies, string(key))
+	}
+}
+
+func (l *lostBodySet) contains(key []byte, body Body) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	lost, found := l.bodies[string(key)]
+	return found && lost == body
+}
+
+func (l *lostBodySet) getCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.bodies)
+}
+
+func (l *lostBodySet) clone() map[string]Body {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.bodies)
+}
+
+// CountLostBodies returns the number of corrupt bodies for which no copy has been found.
+func (s *Store) CountLostBodies() (count int) {
+	for _, table := range s.getTables() {
+		count += table.lostBodies.getCount()
+	}
+	return count
+}
+
+// runLostBodyRepair repeats the repair of lost bodies, because the holder of a copy may have been unreachable.
+func (s *Store) runLostBodyRepair(ctx context.Context) {
+	for wait.Sleep(ctx, lostBodyRetryInterval) == nil {
+		for _, table := range s.getTables() {
+			table.retryLostBodies(ctx)
+		}
+	}
+}
+
+func (t *Table) retryLostBodies(ctx context.Context) {
+	failureCount := 0
+	for key, body := range t.lostBodies.clone() {
+		if failureCount == maxRetriesPerRound || ctx.Err() != nil {
+			return
+		}
+		if _, err := t.ReadBody([]byte(key), body, nil); errors.Is(err, ErrBodyCorrupt) {
+			failureCount++
+		} else {
+			t.lostBodies.remove([]byte(key), body) // It was repaired or deleted.
+		}
+	}
+}

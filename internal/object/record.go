@@ -6,7 +6,7 @@ import (
 )
 
 //msgp:ignore Record
-//msgp:tuple Key Fields Content Part Checksum Headers Tags ACL Pair Grant
+//msgp:vartuple Key Fields Content Part Checksum Headers Tags ACL Pair Grant
 
 // BucketID identifies one incarnation of a bucket. IDs are never reused, so a
 // re-created bucket cannot show its predecessor's objects.

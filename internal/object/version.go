@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:tuple Version
+//msgp:vartuple Version
 
 // Epoch numbers a period in which one cluster accepts writes. Cluster a owns
 // the odd epochs and cluster b the even ones. Zero precedes every epoch.

@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace scheduler.Class with:uint8
-//msgp:tuple header chunkQuery chunkRun
+//msgp:vartuple header chunkQuery chunkRun
 
 // Every request is a header followed by the method's payload.
 const (

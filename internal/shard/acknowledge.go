@@ -5,8 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:vartuple Acknowledge
-//msgp:tuple EntryResult CoalescedEntry
+//msgp:vartuple Acknowledge EntryResult CoalescedEntry
 
 // EntryResult says what became of the registers that a dirty entry stood for.
 type EntryResult struct {

@@ -4,8 +4,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple DropBlobs
-//msgp:vartuple blobState
+//msgp:vartuple DropBlobs blobState
 //msgp:ignore UnreferencedBlob
 
 // A blob is unreferenced while it is staged, referenced while any record names

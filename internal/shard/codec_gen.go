@@ -3,11 +3,10 @@
 package shard
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization
@@ -101,23 +100,34 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Deferred", za0001)
 				return
 			}
-			if zb0003 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-				return
-			}
-			{
-				var zb0004 uint8
-				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			for zb0003 > 0 {
+				{
+					var zb0004 uint8
+					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Deferred", za0001, "Priority")
+						return
+					}
+					z.Deferred[za0001].Priority = Priority(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Deferred[za0001].Entry.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Deferred", za0001, "Priority")
+					err = msgp.WrapError(err, "Deferred", za0001, "Entry")
 					return
 				}
-				z.Deferred[za0001].Priority = Priority(zb0004)
-			}
-			bts, err = z.Deferred[za0001].Entry.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Deferred", za0001, "Entry")
-				return
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -177,24 +187,38 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Coalesced", za0002)
 				return
 			}
-			if zb0007 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0007}
-				return
-			}
-			bts, err = z.Coalesced[za0002].Key.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Coalesced", za0002, "Key")
-				return
-			}
-			z.Coalesced[za0002].Position, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Coalesced", za0002, "Position")
-				return
-			}
-			z.Coalesced[za0002].Into, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Coalesced", za0002, "Into")
-				return
+			for zb0007 > 0 {
+				bts, err = z.Coalesced[za0002].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Coalesced", za0002, "Key")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Coalesced[za0002].Position, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Coalesced", za0002, "Position")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Coalesced[za0002].Into, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Coalesced", za0002, "Into")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -242,18 +266,26 @@ func (z *AdvanceEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
 		}
-		z.Epoch = object.Epoch(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -377,66 +409,88 @@ func (z *BodyQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Bodies) >= int(zb0002) {
-		z.Bodies = (z.Bodies)[:zb0002]
-	} else {
-		z.Bodies = make([]BodyReference, zb0002)
-	}
-	for za0001 := range z.Bodies {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
+			err = msgp.WrapError(err, "Bodies")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001, "RowKey")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
+		if zb0002 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.Bodies[za0001].RowKey == nil || uint32(cap(z.Bodies[za0001].RowKey)) < zb0004 {
-			z.Bodies[za0001].RowKey = make([]byte, zb0004)
+		if cap(z.Bodies) >= int(zb0002) {
+			z.Bodies = (z.Bodies)[:zb0002]
 		} else {
-			z.Bodies[za0001].RowKey = z.Bodies[za0001].RowKey[:zb0004]
+			z.Bodies = make([]BodyReference, zb0002)
 		}
-		if uint32(len(bts)) < zb0004 {
-			err = msgp.ErrShortBytes
-			return
+		for za0001 := range z.Bodies {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bodies", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "RowKey")
+					return
+				}
+				if zb0004 > zf88ce922limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Bodies[za0001].RowKey == nil || uint32(cap(z.Bodies[za0001].RowKey)) < zb0004 {
+					z.Bodies[za0001].RowKey = make([]byte, zb0004)
+				} else {
+					z.Bodies[za0001].RowKey = z.Bodies[za0001].RowKey[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Bodies[za0001].RowKey, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Bodies[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bodies[za0001].CRC, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "CRC")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		copy(z.Bodies[za0001].RowKey, bts[:zb0004])
-		bts = bts[zb0004:]
-		bts, err = z.Bodies[za0001].Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001, "Version")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Bodies[za0001].CRC, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001, "CRC")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -475,40 +529,54 @@ func (z *BodyReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RowKey")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.RowKey == nil || uint32(cap(z.RowKey)) < zb0002 {
-		z.RowKey = make([]byte, zb0002)
-	} else {
-		z.RowKey = z.RowKey[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.RowKey, bts[:zb0002])
-	bts = bts[zb0002:]
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CRC")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKey")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.RowKey == nil || uint32(cap(z.RowKey)) < zb0002 {
+			z.RowKey = make([]byte, zb0002)
+		} else {
+			z.RowKey = z.RowKey[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.RowKey, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRC")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -540,47 +608,55 @@ func (z *BodyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Bodies) >= int(zb0002) {
-		z.Bodies = (z.Bodies)[:zb0002]
-	} else {
-		z.Bodies = make([][]byte, zb0002)
-	}
-	for za0001 := range z.Bodies {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
+			err = msgp.WrapError(err, "Bodies")
 			return
 		}
-		if zb0003 > zf88ce922limitArrays {
+		if zb0002 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.Bodies[za0001] == nil || uint32(cap(z.Bodies[za0001])) < zb0003 {
-			z.Bodies[za0001] = make([]byte, zb0003)
+		if cap(z.Bodies) >= int(zb0002) {
+			z.Bodies = (z.Bodies)[:zb0002]
 		} else {
-			z.Bodies[za0001] = z.Bodies[za0001][:zb0003]
+			z.Bodies = make([][]byte, zb0002)
 		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
+		for za0001 := range z.Bodies {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bodies", za0001)
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Bodies[za0001] == nil || uint32(cap(z.Bodies[za0001])) < zb0003 {
+				z.Bodies[za0001] = make([]byte, zb0003)
+			} else {
+				z.Bodies[za0001] = z.Bodies[za0001][:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.Bodies[za0001], bts[:zb0003])
+			bts = bts[zb0003:]
 		}
-		copy(z.Bodies[za0001], bts[:zb0003])
-		bts = bts[zb0003:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -670,19 +746,30 @@ func (z *ChangeStamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -717,24 +804,38 @@ func (z *CoalescedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	z.Into, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Into")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Into, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Into")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -835,56 +936,67 @@ func (z *Collected) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.IsCopied, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCopied")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deletes")
-		return
-	}
-	for zb0002 > 0 {
-		bts, err = z.Deletes.Stable.UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.IsCopied, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deletes", "Stable")
+			err = msgp.WrapError(err, "IsCopied")
 			return
 		}
-		if zb0002--; zb0002 == 0 {
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Deletes", "Keys")
+			err = msgp.WrapError(err, "Deletes")
 			return
 		}
-		if zb0003 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Deletes.Keys) >= int(zb0003) {
-			z.Deletes.Keys = (z.Deletes.Keys)[:zb0003]
-		} else {
-			z.Deletes.Keys = make([]object.Key, zb0003)
-		}
-		for za0001 := range z.Deletes.Keys {
-			bts, err = z.Deletes.Keys[za0001].UnmarshalMsg(bts)
+		for zb0002 > 0 {
+			bts, err = z.Deletes.Stable.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Deletes", "Keys", za0001)
+				err = msgp.WrapError(err, "Deletes", "Stable")
 				return
 			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletes", "Keys")
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Deletes.Keys) >= int(zb0003) {
+				z.Deletes.Keys = (z.Deletes.Keys)[:zb0003]
+			} else {
+				z.Deletes.Keys = make([]object.Key, zb0003)
+			}
+			for za0001 := range z.Deletes.Keys {
+				bts, err = z.Deletes.Keys[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletes", "Keys", za0001)
+					return
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		if zb0002--; zb0002 == 0 {
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		for ; zb0002 > 0; zb0002-- {
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
@@ -930,35 +1042,46 @@ func (z *CollectedQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Keys) >= int(zb0002) {
-		z.Keys = (z.Keys)[:zb0002]
-	} else {
-		z.Keys = make([]object.Key, zb0002)
-	}
-	for za0001 := range z.Keys {
-		bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
+			err = msgp.WrapError(err, "Incarnation")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([]object.Key, zb0002)
+		}
+		for za0001 := range z.Keys {
+			bts, err = z.Keys[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1237,29 +1360,46 @@ func (z *CopyProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PeerIncarnation")
-		return
-	}
-	z.IsScanning, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsScanning")
-		return
-	}
-	bts, err = z.NextKey.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NextKey")
-		return
-	}
-	z.EndPosition, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "EndPosition")
-		return
+	for zb0001 > 0 {
+		z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsScanning, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsScanning")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.NextKey.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EndPosition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndPosition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1367,80 +1507,105 @@ func (z *CounterUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Increments")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Increments) >= int(zb0002) {
-		z.Increments = (z.Increments)[:zb0002]
-	} else {
-		z.Increments = make([]EpochCounters, zb0002)
-	}
-	for za0001 := range z.Increments {
-		bts, err = z.Increments[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Increments", za0001)
+			err = msgp.WrapError(err, "Increments")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LegacyKeys")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.LegacyKeys) >= int(zb0003) {
-		z.LegacyKeys = (z.LegacyKeys)[:zb0003]
-	} else {
-		z.LegacyKeys = make([]legacySupersededKey, zb0003)
-	}
-	for za0002 := range z.LegacyKeys {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LegacyKeys", za0002)
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
+		if cap(z.Increments) >= int(zb0002) {
+			z.Increments = (z.Increments)[:zb0002]
+		} else {
+			z.Increments = make([]EpochCounters, zb0002)
 		}
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		for za0001 := range z.Increments {
+			bts, err = z.Increments[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LegacyKeys", za0002, "Epoch")
+				err = msgp.WrapError(err, "Increments", za0001)
 				return
 			}
-			z.LegacyKeys[za0002].Epoch = object.Epoch(zb0005)
 		}
-		bts, err = z.LegacyKeys[za0002].Key.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
+			err = msgp.WrapError(err, "LegacyKeys")
 			return
 		}
-		{
-			var zb0006 uint8
-			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.LegacyKeys) >= int(zb0003) {
+			z.LegacyKeys = (z.LegacyKeys)[:zb0003]
+		} else {
+			z.LegacyKeys = make([]legacySupersededKey, zb0003)
+		}
+		for za0002 := range z.LegacyKeys {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LegacyKeys", za0002, "Registers")
+				err = msgp.WrapError(err, "LegacyKeys", za0002)
 				return
 			}
-			z.LegacyKeys[za0002].Registers = object.Registers(zb0006)
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LegacyKeys", za0002, "Epoch")
+						return
+					}
+					z.LegacyKeys[za0002].Epoch = object.Epoch(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.LegacyKeys[za0002].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0006 uint8
+					zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LegacyKeys", za0002, "Registers")
+						return
+					}
+					z.LegacyKeys[za0002].Registers = object.Registers(zb0006)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1482,23 +1647,34 @@ func (z *DeferredEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+			z.Priority = Priority(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Priority")
+			err = msgp.WrapError(err, "Entry")
 			return
 		}
-		z.Priority = Priority(zb0002)
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1541,44 +1717,72 @@ func (z *DirtyEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.OldestChange.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange", "Version")
-		return
-	}
-	z.OldestChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange", "Time")
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
+	for zb0001 > 0 {
+		z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestChange")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.OldestChange.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestChange", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.OldestChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestChange", "Time")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1643,27 +1847,38 @@ func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Result", "Applied")
-				return
+		for zb0002 > 0 {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Applied")
+					return
+				}
+				z.Result.Applied = object.Registers(zb0003)
 			}
-			z.Result.Applied = object.Registers(zb0003)
-		}
-		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Result", "Superseded")
-				return
+			if zb0002--; zb0002 == 0 {
+				break
 			}
-			z.Result.Superseded = object.Registers(zb0004)
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Superseded")
+					return
+				}
+				z.Result.Superseded = object.Registers(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1710,30 +1925,38 @@ func (z *DropBlobs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blobs")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Blobs) >= int(zb0002) {
-		z.Blobs = (z.Blobs)[:zb0002]
-	} else {
-		z.Blobs = make([]object.BlobID, zb0002)
-	}
-	for za0001 := range z.Blobs {
-		bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Blobs")
 			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blobs) >= int(zb0002) {
+			z.Blobs = (z.Blobs)[:zb0002]
+		} else {
+			z.Blobs = make([]object.BlobID, zb0002)
+		}
+		for za0001 := range z.Blobs {
+			bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blobs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1795,27 +2018,38 @@ func (z *EntryResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied")
+				return
+			}
+			z.Applied = object.Registers(zb0002)
 		}
-		z.Applied = object.Registers(zb0002)
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Superseded")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Superseded = object.Registers(zb0003)
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Superseded")
+				return
+			}
+			z.Superseded = object.Registers(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1857,76 +2091,105 @@ func (z *EpochCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "BacklogObjects")
 			return
 		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogObjects")
-		return
-	}
-	z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogBytes")
-		return
-	}
-	z.SettledObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SettledObjects")
-		return
-	}
-	z.SettledBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SettledBytes")
-		return
-	}
-	z.SupersededObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SupersededObjects")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	if zb0003 != uint32(4) {
-		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0003}
-		return
-	}
-	for za0001 := range z.Applied {
-		z.Applied[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", za0001)
+			err = msgp.WrapError(err, "BacklogBytes")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Superseded")
-		return
-	}
-	if zb0004 != uint32(4) {
-		err = msgp.ArrayError{Wanted: uint32(4), Got: zb0004}
-		return
-	}
-	for za0002 := range z.Superseded {
-		z.Superseded[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SettledObjects, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Superseded", za0002)
+			err = msgp.WrapError(err, "SettledObjects")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SettledBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettledBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SupersededObjects, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SupersededObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0003 != uint32(4) {
+			err = msgp.ArrayError{Wanted: uint32(4), Got: zb0003}
+			return
+		}
+		for za0001 := range z.Applied {
+			z.Applied[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Superseded")
+			return
+		}
+		if zb0004 != uint32(4) {
+			err = msgp.ArrayError{Wanted: uint32(4), Got: zb0004}
+			return
+		}
+		for za0002 := range z.Superseded {
+			z.Superseded[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Superseded", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -2132,23 +2395,34 @@ func (z *FenceBucket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bucket")
+			err = msgp.WrapError(err, "Revision")
 			return
 		}
-		z.Bucket = object.BucketID(zb0002)
-	}
-	z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revision")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2405,46 +2679,63 @@ func (z *MarkForCopy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PeerIncarnation")
-		return
-	}
-	bts, err = z.From.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Entries) >= int(zb0002) {
-		z.Entries = (z.Entries)[:zb0002]
-	} else {
-		z.Entries = make([]DirtyEntry, zb0002)
-	}
-	for za0001 := range z.Entries {
-		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "PeerIncarnation")
 			return
 		}
-	}
-	z.IsLast, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLast")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]DirtyEntry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLast, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3553,33 +3844,50 @@ func (z *RequestID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = topology.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Session, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Node")
+			err = msgp.WrapError(err, "Session")
 			return
 		}
-		z.Node = topology.NodeID(zb0002)
-	}
-	z.Session, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Session")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.OldestPending, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestPending")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestPending, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestPending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3695,51 +4003,76 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Entries", za0001)
 				return
 			}
-			if zb0003 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-				return
-			}
-			{
-				var zb0004 uint8
-				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			for zb0003 > 0 {
+				{
+					var zb0004 uint8
+					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Entries", za0001, "Priority")
+						return
+					}
+					z.Entries[za0001].Priority = Priority(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Entries[za0001].Position, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Priority")
+					err = msgp.WrapError(err, "Entries", za0001, "Position")
 					return
 				}
-				z.Entries[za0001].Priority = Priority(zb0004)
-			}
-			z.Entries[za0001].Position, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Position")
-				return
-			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001, "Result")
-				return
-			}
-			if zb0005 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-				return
-			}
-			{
-				var zb0006 uint8
-				zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Result", "Applied")
+					err = msgp.WrapError(err, "Entries", za0001, "Result")
 					return
 				}
-				z.Entries[za0001].Result.Applied = object.Registers(zb0006)
-			}
-			{
-				var zb0007 uint8
-				zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Result", "Superseded")
-					return
+				for zb0005 > 0 {
+					{
+						var zb0006 uint8
+						zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001, "Result", "Applied")
+							return
+						}
+						z.Entries[za0001].Result.Applied = object.Registers(zb0006)
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					{
+						var zb0007 uint8
+						zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001, "Result", "Superseded")
+							return
+						}
+						z.Entries[za0001].Result.Superseded = object.Registers(zb0007)
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
-				z.Entries[za0001].Result.Superseded = object.Registers(zb0007)
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3793,51 +4126,76 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+			z.Priority = Priority(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Position, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Priority")
+			err = msgp.WrapError(err, "Position")
 			return
 		}
-		z.Priority = Priority(zb0002)
-	}
-	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Result", "Applied")
+			err = msgp.WrapError(err, "Result")
 			return
 		}
-		z.Result.Applied = object.Registers(zb0004)
-	}
-	{
-		var zb0005 uint8
-		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Result", "Superseded")
-			return
+		for zb0003 > 0 {
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Applied")
+					return
+				}
+				z.Result.Applied = object.Registers(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Superseded")
+					return
+				}
+				z.Result.Superseded = object.Registers(zb0005)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		z.Result.Superseded = object.Registers(zb0005)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3877,29 +4235,46 @@ func (z *StageChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Blob.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	bts, err = z.Anchor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Anchor")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CRC")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Blob.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Anchor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Anchor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CRC, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CRC")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4159,96 +4534,145 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Shipped.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shipped")
-		return
-	}
-	bts, err = z.Stable.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stable")
-		return
-	}
-	z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogObjects")
-		return
-	}
-	z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BacklogBytes")
-		return
-	}
-	z.DeferredObjects, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DeferredObjects")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.OldestChange.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange", "Version")
-		return
-	}
-	z.OldestChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestChange", "Time")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Counters")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Counters) >= int(zb0003) {
-		z.Counters = (z.Counters)[:zb0003]
-	} else {
-		z.Counters = make([]EpochCounters, zb0003)
-	}
-	for za0001 := range z.Counters {
-		bts, err = z.Counters[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Counters", za0001)
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-	}
-	z.Tombstones, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones")
-		return
-	}
-	z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PeerIncarnation")
-		return
-	}
-	z.IsCopying, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsCopying")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shipped.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Stable.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BacklogObjects, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BacklogBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BacklogBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeferredObjects, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeferredObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestChange")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.OldestChange.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestChange", "Version")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.OldestChange.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestChange", "Time")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counters")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Counters) >= int(zb0003) {
+			z.Counters = (z.Counters)[:zb0003]
+		} else {
+			z.Counters = make([]EpochCounters, zb0003)
+		}
+		for za0001 := range z.Counters {
+			bts, err = z.Counters[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counters", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tombstones, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PeerIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PeerIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCopying, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCopying")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4510,34 +4934,54 @@ func (z *Upload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.ID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedAt")
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	z.MaxPartNumber, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MaxPartNumber")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxPartNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxPartNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4572,24 +5016,38 @@ func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Part.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Part")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "MD5")
-		return
-	}
-	z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ModifiedAt")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Part.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5293,19 +5751,30 @@ func (z *epochRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Log")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Log.Head, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Log", "Head")
-			return
-		}
-		z.Log.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Log", "Tail")
-			return
+		for zb0003 > 0 {
+			z.Log.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Head")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Log.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Tail")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5316,19 +5785,30 @@ func (z *epochRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
-		}
-		z.Entries.Head, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", "Head")
-			return
-		}
-		z.Entries.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", "Tail")
-			return
+		for zb0004 > 0 {
+			z.Entries.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", "Head")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Entries.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", "Tail")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5398,32 +5878,46 @@ func (z *legacySupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-		z.Epoch = object.Epoch(zb0002)
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Registers")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Registers = object.Registers(zb0003)
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registers")
+				return
+			}
+			z.Registers = object.Registers(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5626,19 +6120,30 @@ func (z *queue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Head, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
-	}
-	z.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tail")
-		return
+	for zb0001 > 0 {
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5879,55 +6384,80 @@ func (z *session) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.OldestPending, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestPending")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Results")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Results) >= int(zb0002) {
-		z.Results = (z.Results)[:zb0002]
-	} else {
-		z.Results = make([]sessionResult, zb0002)
-	}
-	for za0001 := range z.Results {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestPending, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestPending")
 			return
 		}
-		z.Results[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Sequence")
+			err = msgp.WrapError(err, "Results")
 			return
 		}
-		bts, err = z.Results[za0001].Result.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Result")
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
+		}
+		if cap(z.Results) >= int(zb0002) {
+			z.Results = (z.Results)[:zb0002]
+		} else {
+			z.Results = make([]sessionResult, zb0002)
+		}
+		for za0001 := range z.Results {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Results[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", za0001, "Sequence")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Results[za0001].Result.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", za0001, "Result")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -5967,30 +6497,38 @@ func (z *sessionList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sessions")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Sessions) >= int(zb0002) {
-		z.Sessions = (z.Sessions)[:zb0002]
-	} else {
-		z.Sessions = make([]session, zb0002)
-	}
-	for za0001 := range z.Sessions {
-		bts, err = z.Sessions[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sessions", za0001)
+			err = msgp.WrapError(err, "Sessions")
 			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Sessions) >= int(zb0002) {
+			z.Sessions = (z.Sessions)[:zb0002]
+		} else {
+			z.Sessions = make([]session, zb0002)
+		}
+		for za0001 := range z.Sessions {
+			bts, err = z.Sessions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sessions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -6028,19 +6566,30 @@ func (z *sessionResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	bts, err = z.Result.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
+	for zb0001 > 0 {
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Result.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Result")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -6144,19 +6693,30 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Dirty")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Dirty", "Head")
-			return
-		}
-		z.Dirty.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Dirty", "Tail")
-			return
+		for zb0002 > 0 {
+			z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dirty", "Head")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Dirty.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dirty", "Tail")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6175,19 +6735,30 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OldestDirty")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OldestDirty", "Version")
-			return
-		}
-		z.OldestDirty.Time, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OldestDirty", "Time")
-			return
+		for zb0003 > 0 {
+			bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestDirty", "Version")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.OldestDirty.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestDirty", "Time")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6231,19 +6802,30 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Tombstones")
 			return
 		}
-		if zb0005 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-			return
-		}
-		z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Tombstones", "Head")
-			return
-		}
-		z.Tombstones.Tail, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Tombstones", "Tail")
-			return
+		for zb0005 > 0 {
+			z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", "Head")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Tombstones.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", "Tail")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6524,19 +7106,30 @@ func (z *tombstoneEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -17,8 +17,7 @@ import (
 //msgp:replace object.UserID with:string
 //msgp:limit arrays:1048576
 //msgp:ignore commandKind commandDecoder regex:^test
-//msgp:vartuple Write Condition WriteResult
-//msgp:tuple RequestID StageChunk FenceBucket AdvanceEpoch
+//msgp:vartuple Write Condition WriteResult RequestID StageChunk FenceBucket AdvanceEpoch
 
 // Command is one entry of a shard's log. Its encoding is a kind byte, the
 // fields in MessagePack, then any bodies as raw bytes.

@@ -4,7 +4,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple CopyProgress MarkForCopy
+//msgp:vartuple CopyProgress MarkForCopy
 
 // CopyProgress tracks the copy of every record to a peer that started empty.
 type CopyProgress struct {

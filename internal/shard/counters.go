@@ -7,7 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple EpochCounters CounterUpdate
+//msgp:vartuple EpochCounters CounterUpdate
 
 // MaxCountedEpochs is the number of epochs whose counters are kept. Those of an
 // epoch with a backlog are always kept.

@@ -2,8 +2,7 @@ package shard
 
 import "github.com/epochstore/epochstore/internal/object"
 
-//msgp:tuple DeferredEntry SettledEntry
-//msgp:vartuple SettleDeferred
+//msgp:vartuple DeferredEntry SettledEntry SettleDeferred
 
 // A dirty entry is deferred when its object cannot be settled by an offer
 // alone. It keeps its position, holds back the shipped version, and is cleared

@@ -4,7 +4,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple ChangeStamp DirtyEntry
+//msgp:vartuple ChangeStamp DirtyEntry
 
 // The dirty list is a queue of objects in the order of their oldest unshipped
 // change. It is cleared by cursor, in rounds: a worker claims every entry, then

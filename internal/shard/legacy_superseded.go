@@ -6,7 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple legacySupersededKey
+//msgp:vartuple legacySupersededKey
 
 // The first storage format had no drain log. It kept a row for each of the first
 // superseded keys of an epoch. Only its commands write such rows.

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple queue
+//msgp:vartuple queue
 //msgp:ignore queuePage
 
 // queue is a sequence of entries at consecutive positions, starting from 1. They

@@ -5,8 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple CollectedQuery Collected
-//msgp:vartuple ApplyCollectedDeletes FinishRestore
+//msgp:vartuple CollectedQuery Collected ApplyCollectedDeletes FinishRestore
 
 // CollectedQuery asks the peer of a restored shard which of Keys it has no record of.
 type CollectedQuery struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple BodyQuery BodyReference BodyReply
+//msgp:vartuple BodyQuery BodyReference BodyReply
 
 // BodyQuery asks the peer for its copies of bodies that this cluster cannot read.
 type BodyQuery struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-//msgp:tuple sessionList session sessionResult
+//msgp:vartuple sessionList session sessionResult
 
 // maxSessionsPerNode bounds the table of results. A request that outlives its
 // gateway process is still recognized after that node has restarted twice.

@@ -5,7 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:tuple Status
+//msgp:vartuple Status
 
 // Status summarizes a shard's replication state. Callers must not modify Counters.
 type Status struct {

@@ -6,8 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple tombstoneEntry
-//msgp:vartuple CollectTombstones
+//msgp:vartuple tombstoneEntry CollectTombstones
 
 // MaxTombstonesPerCommand limits how long one collection delays a user's write.
 const MaxTombstonesPerCommand = 256

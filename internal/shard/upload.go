@@ -5,7 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:tuple Upload UploadedPart
+//msgp:vartuple Upload UploadedPart
 
 // A multipart upload is a record without a body in object.NamespaceUploads, and each part is
 // a record with one blob in object.NamespaceParts. The completed object refers to the same blobs.

@@ -18,8 +18,8 @@ import (
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.Epoch with:uint32
 //msgp:replace object.UserID with:string
-//msgp:tuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
-//msgp:tuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
+//msgp:vartuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
+//msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
 
 type objectRequest struct {
 	Key           object.Key

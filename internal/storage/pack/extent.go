@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:tuple Extent Address
+//msgp:vartuple Extent Address
 
 // ErrBodyCorrupt reports packed bytes that do not decrypt to the body's CRC.
 var ErrBodyCorrupt = errors.New("packed body does not match its CRC")

@@ -36,49 +36,63 @@ func (z *exportReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rows")
-		return
-	}
-	if cap(z.Rows) >= int(zb0002) {
-		z.Rows = (z.Rows)[:zb0002]
-	} else {
-		z.Rows = make([]rowDescription, zb0002)
-	}
-	for za0001 := range z.Rows {
-		bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001)
+			err = msgp.WrapError(err, "Rows")
 			return
 		}
-	}
-	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasMore")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
-		return
-	}
-	if cap(z.Bodies) >= int(zb0003) {
-		z.Bodies = (z.Bodies)[:zb0003]
-	} else {
-		z.Bodies = make([][]byte, zb0003)
-	}
-	for za0002 := range z.Bodies {
-		z.Bodies[za0002], bts, err = msgp.ReadBytesBytes(bts, z.Bodies[za0002])
+		if cap(z.Rows) >= int(zb0002) {
+			z.Rows = (z.Rows)[:zb0002]
+		} else {
+			z.Rows = make([]rowDescription, zb0002)
+		}
+		for za0001 := range z.Rows {
+			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0002)
+			err = msgp.WrapError(err, "HasMore")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies")
+			return
+		}
+		if cap(z.Bodies) >= int(zb0003) {
+			z.Bodies = (z.Bodies)[:zb0003]
+		} else {
+			z.Bodies = make([][]byte, zb0003)
+		}
+		for za0002 := range z.Bodies {
+			z.Bodies[za0002], bts, err = msgp.ReadBytesBytes(bts, z.Bodies[za0002])
+			if err != nil {
+				err = msgp.WrapError(err, "Bodies", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -119,31 +133,42 @@ func (z *exportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.StartKey, bts, err = msgp.ReadBytesBytes(bts, z.StartKey)
-	if err != nil {
-		err = msgp.WrapError(err, "StartKey")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BodyKeys")
-		return
-	}
-	if cap(z.BodyKeys) >= int(zb0002) {
-		z.BodyKeys = (z.BodyKeys)[:zb0002]
-	} else {
-		z.BodyKeys = make([][]byte, zb0002)
-	}
-	for za0001 := range z.BodyKeys {
-		z.BodyKeys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.BodyKeys[za0001])
+	for zb0001 > 0 {
+		z.StartKey, bts, err = msgp.ReadBytesBytes(bts, z.StartKey)
 		if err != nil {
-			err = msgp.WrapError(err, "BodyKeys", za0001)
+			err = msgp.WrapError(err, "StartKey")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyKeys")
+			return
+		}
+		if cap(z.BodyKeys) >= int(zb0002) {
+			z.BodyKeys = (z.BodyKeys)[:zb0002]
+		} else {
+			z.BodyKeys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.BodyKeys {
+			z.BodyKeys[za0001], bts, err = msgp.ReadBytesBytes(bts, z.BodyKeys[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "BodyKeys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -188,44 +213,64 @@ func (z *rowDescription) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.BodyLength, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BodyLength")
-		return
-	}
-	z.BodyCRC, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BodyCRC")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadBytesBytes(bts, z.Key)
 		if err != nil {
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-		z.Packed = nil
-	} else {
-		if z.Packed == nil {
-			z.Packed = new(pack.Extent)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Packed.UnmarshalMsg(bts)
+		z.Value, bts, err = msgp.ReadBytesBytes(bts, z.Value)
 		if err != nil {
-			err = msgp.WrapError(err, "Packed")
+			err = msgp.WrapError(err, "Value")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BodyLength, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyLength")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BodyCRC, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyCRC")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Packed = nil
+		} else {
+			if z.Packed == nil {
+				z.Packed = new(pack.Extent)
+			}
+			bts, err = z.Packed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

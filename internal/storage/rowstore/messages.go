@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:tuple rowDescription exportRequest exportReply
+//msgp:vartuple rowDescription exportRequest exportReply
 
 // rowDescription is a row without its node-local body location.
 type rowDescription struct {

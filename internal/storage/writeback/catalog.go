@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file catalog.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:tuple catalog treeInfo filterInfo
+//msgp:vartuple catalog treeInfo filterInfo
 
 // formatVersion is the first byte of the catalog's row. The catalog follows in MessagePack.
 const formatVersion = 2

@@ -41,85 +41,116 @@ func (z *catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.HashSeed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HashSeed")
-		return
-	}
-	z.LastGeneration, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LastGeneration")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Metadata")
-		return
-	}
-	if z.Metadata == nil {
-		z.Metadata = make(map[string][]byte, zb0002)
-	} else if len(z.Metadata) > 0 {
-		clear(z.Metadata)
-	}
-	var field []byte
-	_ = field
-	for zb0002 > 0 {
-		var za0002 []byte
-		zb0002--
-		var za0001 string
-		za0001, bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		z.HashSeed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HashSeed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastGeneration, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Metadata")
 			return
 		}
-		za0002, bts, err = msgp.ReadBytesBytes(bts, za0002)
+		if z.Metadata == nil {
+			z.Metadata = make(map[string][]byte, zb0002)
+		} else if len(z.Metadata) > 0 {
+			clear(z.Metadata)
+		}
+		var field []byte
+		_ = field
+		for zb0002 > 0 {
+			var za0002 []byte
+			zb0002--
+			var za0001 string
+			za0001, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Metadata")
+				return
+			}
+			za0002, bts, err = msgp.ReadBytesBytes(bts, za0002)
+			if err != nil {
+				err = msgp.WrapError(err, "Metadata", za0001)
+				return
+			}
+			z.Metadata[za0001] = za0002
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Metadata", za0001)
+			err = msgp.WrapError(err, "Trees")
 			return
 		}
-		z.Metadata[za0001] = za0002
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Trees")
-		return
-	}
-	if cap(z.Trees) >= int(zb0003) {
-		z.Trees = (z.Trees)[:zb0003]
-	} else {
-		z.Trees = make([]treeInfo, zb0003)
-	}
-	for za0003 := range z.Trees {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trees", za0003)
-			return
+		if cap(z.Trees) >= int(zb0003) {
+			z.Trees = (z.Trees)[:zb0003]
+		} else {
+			z.Trees = make([]treeInfo, zb0003)
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
+		for za0003 := range z.Trees {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trees", za0003)
+				return
+			}
+			for zb0004 > 0 {
+				z.Trees[za0003].ID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trees", za0003, "ID")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Trees[za0003].Generation, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trees", za0003, "Generation")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Trees[za0003].Filter.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Trees", za0003, "Filter")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		z.Trees[za0003].ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trees", za0003, "ID")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Trees[za0003].Generation, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trees", za0003, "Generation")
-			return
-		}
-		bts, err = z.Trees[za0003].Filter.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Trees", za0003, "Filter")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -162,29 +193,46 @@ func (z *filterInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.WordCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WordCount")
-		return
-	}
-	z.KeyCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KeyCount")
-		return
-	}
-	z.DeletionCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DeletionCount")
-		return
-	}
-	z.DeltaCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DeltaCount")
-		return
+	for zb0001 > 0 {
+		z.WordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeletionCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletionCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DeltaCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeltaCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -219,24 +267,38 @@ func (z *treeInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Generation")
-		return
-	}
-	bts, err = z.Filter.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Filter")
-		return
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Filter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Filter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -2,10 +2,10 @@ package maintenance
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
@@ -17,8 +17,7 @@ const (
 	// On a full disk, uploads wait for the space of deleted objects.
 	releasedBlobTimeoutWhenFull = blobInterval / 2
 	// stagedBlobTimeout is how long an upload or a transfer may pause and still resume.
-	stagedBlobTimeout  = 15 * time.Minute
-	maxBlobsPerCommand = 64
+	stagedBlobTimeout = 15 * time.Minute
 )
 
 // blobCollector drops unreferenced blobs that nobody stages or reads. It
@@ -34,6 +33,14 @@ type blobActivity struct {
 }
 
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
+	if c.Group.GetShortage() != segmentlog.ShortageNone || c.options.ArePackDisksFull() {
+		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull)
+	}
+	return c.dropBlobs(ctx, releasedBlobTimeout)
+}
+
+func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout time.Duration) error {
 	blobs, err := c.Shard.ListUnreferencedBlobs()
 	if err != nil {
 		return err
@@ -42,11 +49,7 @@ func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	for _, blob := range blobs {
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount + blob.ChunkCount, idleSince: now}
 	}
-	releasedTimeout := releasedBlobTimeout
-	if c.Group.GetShortage() != segmentlog.ShortageNone {
-		releasedTimeout = releasedBlobTimeoutWhenFull
-	}
-	var idle []object.BlobID
+	var idle []shard.UnreferencedBlob
 	for _, blob := range blobs {
 		previous, isKnown := c.activities[blob.Anchor]
 		if !isKnown || blob.WasRead || previous.chunkCount < activities[blob.Anchor].chunkCount {
@@ -54,12 +57,12 @@ func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 		}
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount, idleSince: previous.idleSince}
 		if idleTime := now.Sub(previous.idleSince); idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedTimeout {
-			idle = append(idle, blob.ID)
+			idle = append(idle, blob)
 		}
 	}
 	c.activities = activities
-	for ids := range slices.Chunk(idle, maxBlobsPerCommand) {
-		if err := c.Commit(ctx, &shard.DropBlobs{Blobs: ids}); err != nil {
+	for _, command := range shard.PlanBlobDrops(idle) {
+		if err := c.Commit(ctx, command); err != nil {
 			return err
 		}
 	}

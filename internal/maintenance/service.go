@@ -22,6 +22,7 @@ type Options struct {
 	GetConfiguration func() *control.Configuration
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)
+	ArePackDisksFull func() bool
 	Scheduler        *scheduler.Scheduler
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger

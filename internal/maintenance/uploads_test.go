@@ -61,7 +61,8 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	s := &maintainedShard{t: t}
 	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})
 	service := Start(Options{
-		Host: host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
+		ArePackDisksFull: func() bool { return false },
+		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },
 		Now:              func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) },
 	})

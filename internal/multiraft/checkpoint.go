@@ -32,8 +32,9 @@ const (
 // checkpointer is the Raft loop's checkpoint state. A checkpoint flushes the row
 // store and advances the segment from which the next start replays the log.
 type checkpointer struct {
-	isRunning bool
-	lastTick  int
+	isRunning   bool
+	isRequested bool
+	lastTick    int
 	// replayStarts holds the replay starts of the latest checkpoints, oldest first.
 	replayStarts []uint32
 }
@@ -52,12 +53,17 @@ func loadReplayStart(log *segmentlog.Log, store *rowstore.Store) (uint32, error)
 	return 0, nil
 }
 
+// RequestCheckpoint starts a checkpoint soon. It takes several to release a segment.
+func (h *Host) RequestCheckpoint() {
+	h.loop.inbox.post(func() { h.loop.checkpointer.isRequested = true })
+}
+
 func (l *loop) isCheckpointDue() bool {
 	c, records := &l.checkpointer, &l.records
 	if c.isRunning {
 		return false
 	}
-	if records.writtenBytes >= l.host.options.CheckpointBytes || records.writtenEntries >= checkpointEntries {
+	if c.isRequested || records.writtenBytes >= l.host.options.CheckpointBytes || records.writtenEntries >= checkpointEntries {
 		return true
 	}
 	intervalTicks := checkpointTicks
@@ -86,7 +92,7 @@ func (l *loop) startCheckpointIfDue() {
 		}
 	}
 	l.records.writtenBytes, l.records.writtenEntries = 0, 0
-	l.checkpointer.isRunning, l.checkpointer.lastTick = true, l.tick
+	l.checkpointer.isRunning, l.checkpointer.isRequested, l.checkpointer.lastTick = true, false, l.tick
 	l.host.workers.start(func() {
 		if err := saveReplayStart(l.host.options.Store, replayStart); err != nil {
 			l.host.fail(fmt.Errorf("checkpoint at segment %d: %w", replayStart, err))

@@ -245,6 +245,7 @@ func (n *Node) startDataPath() error {
 	}).Close)
 
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
+		ArePackDisksFull: n.packs.IsFull,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
 		GetStableVersion: service.GetStableVersion,

@@ -20,6 +20,7 @@ func (n *Node) startPacking() error {
 		Logger:           n.options.Logger,
 	})
 	n.stopLater(n.packing.Close)
+	n.serveCompaction()
 	return nil
 }
 

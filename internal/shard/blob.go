@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -98,31 +101,73 @@ func makeBlobStateKey(id object.BlobID, isReferenced bool) []byte {
 // DropBlobs deletes those of Blobs that are unreferenced. It has no result.
 type DropBlobs struct {
 	Blobs []object.BlobID
+	// MaxChunkCount, unless zero, limits the chunks that are deleted of each blob.
+	MaxChunkCount uint32
+}
+
+// maxDroppedChunks limits how long one DropBlobs delays a user's write.
+const maxDroppedChunks = 128
+
+// PlanBlobDrops returns the commands that delete blobs.
+func PlanBlobDrops(blobs []UnreferencedBlob) (commands []*DropBlobs) {
+	var capacity uint32 // Of the last command, in chunks.
+	for _, blob := range blobs {
+		for remaining := blob.IndexLimit; remaining > 0; {
+			count := min(remaining, maxDroppedChunks)
+			if count > capacity {
+				commands, capacity = append(commands, &DropBlobs{MaxChunkCount: maxDroppedChunks}), maxDroppedChunks
+			}
+			last := commands[len(commands)-1]
+			last.Blobs, remaining, capacity = append(last.Blobs, blob.ID), remaining-count, capacity-count
+		}
+	}
+	return commands
 }
 
 func (d *DropBlobs) apply(tx *transaction) (any, error) {
 	for _, id := range d.Blobs {
-		var blob blobState
-		blobKey := makeBlobKey(prefixUnreferencedBlob, id)
-		if _, err := getValue(tx.batch, blobKey, &blob); err != nil {
+		if err := tx.dropChunks(id, cmp.Or(d.MaxChunkCount, math.MaxUint32)); err != nil {
 			return nil, err
 		}
-		for index := range blob.IndexLimit {
-			if err := tx.deleteRow(makeChunkKey(id, index)); err != nil {
-				return nil, err
-			}
-		}
-		tx.batch.Delete(blobKey)
 	}
 	return nil, nil
+}
+
+// dropChunks deletes up to maxCount chunks from the end of an unreferenced blob, and the blob with its first.
+func (tx *transaction) dropChunks(id object.BlobID, maxCount uint32) error {
+	var blob blobState
+	blobKey := makeBlobKey(prefixUnreferencedBlob, id)
+	if _, err := getValue(tx.batch, blobKey, &blob); err != nil {
+		return err
+	}
+	for range min(blob.IndexLimit, maxCount) {
+		blob.IndexLimit--
+		chunkKey := makeChunkKey(id, blob.IndexLimit)
+		row, found, err := tx.batch.Get(chunkKey)
+		if found {
+			tx.batch.Delete(chunkKey)
+			blob.ChunkCount, blob.Size = blob.ChunkCount-1, blob.Size-int64(row.Body.GetLength())
+			err = tx.releaseBody(row.Body)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if blob.IndexLimit == 0 {
+		tx.batch.Delete(blobKey)
+	} else {
+		tx.setValue(blobKey, &blob)
+	}
+	return nil
 }
 
 // UnreferencedBlob describes a blob that DropBlobs would delete.
 type UnreferencedBlob struct {
 	ID, Anchor object.BlobID
 	ChunkCount uint32
-	IsReleased bool // Its content was replaced; otherwise it is being staged, or was abandoned.
-	WasRead    bool // Its anchor was read since the previous listing.
+	IndexLimit uint32 // Above the index of every chunk.
+	IsReleased bool   // Its content was replaced; otherwise it is being staged, or was abandoned.
+	WasRead    bool   // Its anchor was read since the previous listing.
 }
 
 // ListUnreferencedBlobs returns every unreferenced blob.
@@ -136,7 +181,8 @@ func (s *Shard) ListUnreferencedBlobs() ([]UnreferencedBlob, error) {
 	err := scanValues(s.table.Load(), []byte{prefixUnreferencedBlob}, []byte{prefixUnreferencedBlob + 1}, func(rowKey []byte, blob *blobState) bool {
 		_, wasRead := readAnchors[blob.Anchor]
 		blobs = append(blobs, UnreferencedBlob{
-			ID: object.BlobID(rowKey[1:]), Anchor: blob.Anchor, ChunkCount: blob.ChunkCount, IsReleased: blob.IsReleased, WasRead: wasRead,
+			ID: object.BlobID(rowKey[1:]), Anchor: blob.Anchor, ChunkCount: blob.ChunkCount, IndexLimit: blob.IndexLimit,
+			IsReleased: blob.IsReleased, WasRead: wasRead,
 		})
 		return true
 	})

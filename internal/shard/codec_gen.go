@@ -1904,8 +1904,8 @@ func (z *DrainedKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DropBlobs) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
 	for za0001 := range z.Blobs {
 		o, err = z.Blobs[za0001].MarshalMsg(o)
@@ -1914,6 +1914,7 @@ func (z *DropBlobs) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.MaxChunkCount)
 	return
 }
 
@@ -1951,6 +1952,14 @@ func (z *DropBlobs) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MaxChunkCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxChunkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1969,6 +1978,7 @@ func (z *DropBlobs) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 

@@ -136,25 +136,12 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 }
 
 func TestReadSurvivesCompaction(t *testing.T) {
-	// The last chunk shares its segment only with dead bytes.
-	const bodySize, segmentSize, fillerCount = 20 << 20, 6 << 20, 10
+	// The last part is small enough for the log, and shares its segment only with dead bytes.
+	const partSize, segmentSize = 20 << 20, 6 << 20
 	f := startFixture(t, segmentSize)
-	body, filler := makeBody(1, bodySize), makeBody(2, 1<<20)
-	upload, uploader := io.Pipe()
-	uploaded := make(chan error, 1)
-	go func() {
-		options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
-		_, err := f.client.PutObject(t.Context(), bucket, "video", upload, int64(len(body)), options)
-		uploaded <- errors.Join(err, upload.Close())
-	}()
-	for chunk := range slices.Chunk(body, bodySize-len(filler)) {
-		_, err := uploader.Write(chunk)
-		f.RequireNoError(err)
-		for range fillerCount {
-			f.RequireNoError(f.putObject("filler", filler))
-		}
-	}
-	f.RequireNoError(errors.Join(uploader.Close(), <-uploaded))
+	body, filler := makeBody(1, partSize+1000), makeBody(2, 1<<20)
+	_, err := f.client.PutObject(t.Context(), bucket, "video", bytes.NewReader(body), int64(len(body)), minio.PutObjectOptions{PartSize: partSize})
+	f.RequireNoError(err)
 
 	lastSegments := f.findSegments(body[len(body)-64:])
 	download := f.openObject("video")

@@ -57,8 +57,8 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
 	position, class, minCost := p.agedPosition, scheduler.ClassIngest, p.getPackSize()/minPackDivisor
-	if log := p.options.Log.GetStatistics(); log.AvailableBytes < spaciousFactor*log.SizeBytes {
-		position = p.options.Log.GetEndPosition()
+	if log := p.options.Log; log.GetSpace().GetFreeBytes() < spaciousFactor*log.GetStatistics().SizeBytes {
+		position = log.GetEndPosition()
 	} else if p.options.GetConfiguration().HasUndrainedEpoch() {
 		class = scheduler.ClassMaintenance
 	}

@@ -27,6 +27,9 @@ type WriteReply struct {
 // Write commits write at most once. body is the inline body of a put.
 func (r *Router) Write(ctx context.Context, address Address, write *shard.Write, body []byte) (result WriteReply, err error) {
 	method, lane := selectWriteMethod(write), transport.LaneRequest
+	if write.Packed != nil {
+		method = methodProposePacked
+	}
 	var gracePeriod time.Duration
 	if len(body) > maxRequestLaneBody {
 		lane, gracePeriod = transport.LaneBulk, largeWriteGracePeriod
@@ -52,7 +55,7 @@ func (r *Router) StageChunk(ctx context.Context, address Address, command *shard
 
 // ProposePackCommand commits a command whose result is a PackResult. A full disk refuses it.
 func (r *Router) ProposePackCommand(ctx context.Context, address Address, command shard.Command) (shard.PackResult, error) {
-	return r.callForPackResult(ctx, address, methodProposeUpload, shard.EncodeCommand(command))
+	return r.callForPackResult(ctx, address, methodProposePacked, shard.EncodeCommand(command))
 }
 
 // ReservePacks commits command, in at least the incarnation of the shard's leader.

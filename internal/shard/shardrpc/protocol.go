@@ -30,6 +30,7 @@ const (
 	methodList
 	methodConnectToStandby
 	methodReservePacks
+	methodProposePacked
 )
 
 // codeNotLeader is the code of a refusal whose message is the name of the

@@ -56,6 +56,7 @@ func NewServer(options ServerOptions) *Server {
 	s.handleIfServing(methodProposeUpload, s.handleProposeUpload)
 	s.handleIfServing(methodProposeEdit, handleProposeEdit)
 	s.handleIfServing(methodProposeDelete, handleProposeDelete)
+	s.handleIfServing(methodProposePacked, handleProposePacked)
 	s.handleIfServing(methodReservePacks, handleReservePacks)
 	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)

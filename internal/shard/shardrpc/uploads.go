@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -54,6 +55,15 @@ func (s *Server) proposeLargeCommand(request Request) {
 		release()
 		request.replyToProposal(result, err)
 	})
+}
+
+// handleProposePacked is handlePropose for a small command that stands for a large body.
+func handleProposePacked(request Request) {
+	if !request.Group.GetShortage().AdmitsUpload(object.ChunkSize) {
+		request.ReplyError(ErrDiskFull)
+		return
+	}
+	handlePropose(request)
 }
 
 // handleReservePacks raises the incarnation of the command, because its sender may not know of a restore.

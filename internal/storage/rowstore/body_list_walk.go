@@ -29,10 +29,8 @@ type KeyedRow struct {
 // segment first. visit owns the rows and may block.
 func (t *Table) WalkLogBodies(ctx context.Context, visit func([]KeyedRow) error) error {
 	s := t.store
-	select {
-	case <-s.bodiesListed:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := s.waitUntilBodiesListed(ctx); err != nil {
+		return err
 	}
 	var ids []uint32
 	for _, segment := range s.log.ListSegments() {
@@ -182,6 +180,15 @@ func (s *Store) listOldBodies(ctx context.Context) error {
 		}
 	}
 	s.markBodiesListed()
+	return nil
+}
+
+func (s *Store) waitUntilBodiesListed(ctx context.Context) error {
+	select {
+	case <-s.bodiesListed:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -54,6 +55,7 @@ type segmentSet map[uint32]struct{}
 // and relocates those of the emptiest ones.
 type compactor struct {
 	store   *Store
+	lock    *semaphore.Weighted // Guards the rest.
 	limiter *rate.Limiter
 
 	// The state at the start of the last cycle.
@@ -70,15 +72,26 @@ type compactor struct {
 	blockingExports []*Export
 }
 
+func newCompactor(s *Store) *compactor {
+	return &compactor{
+		store:   s,
+		lock:    semaphore.NewWeighted(1),
+		limiter: rate.NewLimiter(minRelocationBytesPerSecond, relocationBatchBytes),
+		// After a start, the first cycle waits for growth or for idleCycleInterval like any other.
+		lastStart:         time.Now(),
+		lastFloor:         s.log.GetActiveSegment(),
+		lastMutationCount: math.MaxUint64,
+		minSegmentCount:   len(s.log.ListSegments()) - 1,
+	}
+}
+
 func (c *compactor) run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
-	c.limiter = rate.NewLimiter(minRelocationBytesPerSecond, relocationBatchBytes)
-	// After a start, the first cycle waits for growth or for idleCycleInterval like any other.
-	c.lastStart, c.lastMutationCount = time.Now(), math.MaxUint64
-	for wait.Sleep(ctx, compactionPollInterval) == nil {
+	for wait.Sleep(ctx, compactionPollInterval) == nil && c.lock.Acquire(ctx, 1) == nil {
 		if err := c.step(ctx); err != nil && ctx.Err() == nil {
 			c.store.options.Logger.Error("log compaction failed", "error", err)
 		}
+		c.lock.Release(1)
 	}
 }
 
@@ -173,10 +186,7 @@ func (c *compactor) runCycle(ctx context.Context, floor uint32, segments []segme
 		return nil, err
 	}
 	for _, segment := range victims {
-		err := s.walkSegment(ctx, segment, func(table *Table, tree *writeback.Tree, rows []KeyedRow) error {
-			return c.relocateBodies(ctx, table, tree, rows)
-		})
-		if err != nil {
+		if err := c.relocateSegment(ctx, segment); err != nil {
 			return nil, err
 		}
 	}
@@ -233,6 +243,12 @@ func ignoreClosed(err error) error {
 		return nil
 	}
 	return err
+}
+
+func (c *compactor) relocateSegment(ctx context.Context, segment uint32) error {
+	return c.store.walkSegment(ctx, segment, func(table *Table, tree *writeback.Tree, rows []KeyedRow) error {
+		return c.relocateBodies(ctx, table, tree, rows)
+	})
 }
 
 // relocateBodies copies bodies to the end of the log. It reads outside the

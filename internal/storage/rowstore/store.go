@@ -84,10 +84,11 @@ type counters struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	options  Options
-	log      *segmentlog.Log
-	trees    *writeback.Store
-	counters counters
+	options   Options
+	log       *segmentlog.Log
+	trees     *writeback.Store
+	compactor *compactor
+	counters  counters
 
 	retentionFloor atomic.Uint32
 	bodiesListed   chan struct{} // Closed once the body lists are complete.
@@ -148,8 +149,8 @@ func Open(options Options) (*Store, error) {
 	if len(s.tables) == 0 || s.areBodiesListed() {
 		s.markBodiesListed()
 	}
-	logCompactor := &compactor{store: s, lastFloor: s.log.GetActiveSegment(), minSegmentCount: len(s.log.ListSegments()) - 1}
-	s.workers.Go(func() { logCompactor.run(s.lifetime) })
+	s.compactor = newCompactor(s)
+	s.workers.Go(func() { s.compactor.run(s.lifetime) })
 	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
 	s.workers.Go(func() { s.runLostBodyRepair(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })

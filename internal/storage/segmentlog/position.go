@@ -7,3 +7,12 @@ func (l *Log) GetEndPosition() uint64 {
 	defer l.mutex.Unlock()
 	return l.tail.endPosition
 }
+
+// Rotate ends the active segment unless it is empty, and returns the segment that then receives appends.
+func (l *Log) Rotate() uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.rotateLocked()
+	segment, _ := splitPosition(l.tail.endPosition)
+	return segment
+}

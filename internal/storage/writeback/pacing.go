@@ -33,6 +33,10 @@ func (s *Store) pauseFlush() {
 
 // pauseCompaction halves its pause for each sublevel beyond those that start a compaction.
 func (s *Store) pauseCompaction() {
+	if s.manualCompactionCount.Load() > 0 { // An operator is waiting.
+		s.pause(minPause)
+		return
+	}
 	s.pause(maxCompactionPause >> max(0, s.sublevelCount.Load()-level0CompactionThreshold/2))
 }
 

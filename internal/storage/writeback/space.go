@@ -76,5 +76,7 @@ func (s *Store) Compact(ctx context.Context) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	s.manualCompactionCount.Add(1)
+	defer s.manualCompactionCount.Add(-1)
 	return s.database.Compact(ctx, []byte{treeNamespace}, catalogKey, false)
 }

@@ -66,10 +66,11 @@ type Store struct {
 	chunkPool     chunkPool
 	rowCache      *rowCache
 
-	flushBytes          int64
-	unflushedBytes      atomic.Int64
-	sublevelCount       atomic.Int32 // Of level 0, after the latest flush.
-	hasCompactionFailed atomic.Bool  // For lack of space.
+	flushBytes            int64
+	unflushedBytes        atomic.Int64
+	manualCompactionCount atomic.Int32
+	sublevelCount         atomic.Int32 // Of level 0, after the latest flush.
+	hasCompactionFailed   atomic.Bool  // For lack of space.
 
 	lifetime context.Context // Ends with Close or a fatal error.
 	cancel   context.CancelCauseFunc

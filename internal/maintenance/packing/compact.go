@@ -1,0 +1,22 @@
+package packing
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// CompactShard reclaims the dead bytes of a shard's packs and packs every body in its log, whatever its age.
+func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
+	w := s.runner.GetWorker(id)
+	if w == nil {
+		return multiraft.ErrNotLeader
+	}
+	// Reclaiming comes first, because it makes room on a full cluster.
+	if _, err := w.reclaimer.runRound(ctx, thoroughPolicy); err != nil {
+		return err
+	}
+	_, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0)
+	return err
+}

@@ -22,6 +22,26 @@ type Backlog struct {
 type Backlogs struct {
 	Sequence uint64                      `json:"sequence"` // Rises with every change.
 	Shards   map[topology.Site][]Backlog `json:"shards"`
+	// Peaks holds the highest Objects and Bytes of each cluster since its Age was last
+	// below SteadyBacklogAge. The progress of a drain is measured against them.
+	Peaks map[topology.Site]Backlog `json:"peaks,omitempty"`
+}
+
+// SteadyBacklogAge is the Age below which replication keeps up with the writes.
+const SteadyBacklogAge = 2 * time.Second
+
+// computePeaks returns the Peaks of b, given those of its predecessor.
+func (b Backlogs) computePeaks(previous map[topology.Site]Backlog) map[topology.Site]Backlog {
+	peaks := map[topology.Site]Backlog{}
+	for cluster := range b.Shards {
+		total, _ := b.GetTotal(cluster)
+		var peak Backlog
+		if total.Age >= SteadyBacklogAge {
+			peak = previous[cluster]
+		}
+		peaks[cluster] = Backlog{Objects: max(peak.Objects, total.Objects), Bytes: max(peak.Bytes, total.Bytes)}
+	}
+	return peaks
 }
 
 // GetTotal returns the sum of the backlogs of cluster, with the highest Age and the latest
@@ -46,11 +66,12 @@ func GetBacklogs(group *multiraft.Group) Backlogs {
 	return getState(group).backlogs
 }
 
-// CommitBacklogs replaces the replicated Backlogs.
+// CommitBacklogs replaces the replicated Backlogs, and derives their Peaks.
 func (s *Server) CommitBacklogs(ctx context.Context, backlogs Backlogs) error {
 	group := s.GetGroup()
 	if group == nil {
 		return errNotLeader
 	}
+	backlogs.Peaks = backlogs.computePeaks(GetBacklogs(group).Peaks)
 	return propose(ctx, group, logEntry{Backlogs: &backlogs})
 }

@@ -28,6 +28,13 @@ func (s *leaseState) hasUsableCatalog(now time.Time) bool {
 // IsRefusingReads reports whether the node's catalog is older than MaxCatalogAge, with no operator's exemption.
 func (c *Client) IsRefusingReads() bool { return !c.lease.Load().hasUsableCatalog(time.Now()) }
 
+// GetConfigurationAge returns the time since the control group last confirmed the node's
+// Configuration. It reports false if it has not done so since the node started.
+func (c *Client) GetConfigurationAge() (age time.Duration, isKnown bool) {
+	expiresAt := c.lease.Load().catalogExpiresAt
+	return time.Since(expiresAt.Add(-MaxCatalogAge)), !expiresAt.IsZero()
+}
+
 // AllowStaleReads lifts MaxCatalogAge on node until it restarts or reaches the control group.
 func (r *Remote) AllowStaleReads(ctx context.Context, node topology.NodeID) error {
 	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodAllowStaleReads, struct{}{})

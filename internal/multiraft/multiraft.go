@@ -103,6 +103,8 @@ type Status struct {
 	// IsStale is true if the whole group has lost committed entries, as after a
 	// restore of every replica from old disks. A stale replica takes no part in Raft.
 	IsStale bool `json:"is_stale,omitempty"`
+	// IsImporting is true while the replica copies a snapshot.
+	IsImporting bool `json:"is_importing,omitempty"`
 
 	followerShortage segmentlog.Shortage
 }

@@ -238,13 +238,14 @@ func (r *replica) send(message *raftpb.Message) {
 
 func (r *replica) publishStatus() {
 	status := &Status{
-		Leader:     r.leaderID,
-		IsLeader:   r.leader != nil,
-		Term:       r.node.BasicStatus().Term,
-		Voters:     r.applied.membership.voters,
-		Learners:   r.applied.membership.learners,
-		Recovering: !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
-		IsStale:    r.state.isStale || r.confirmation.isGroupBehind,
+		Leader:      r.leaderID,
+		IsLeader:    r.leader != nil,
+		Term:        r.node.BasicStatus().Term,
+		Voters:      r.applied.membership.voters,
+		Learners:    r.applied.membership.learners,
+		Recovering:  !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
+		IsStale:     r.state.isStale || r.confirmation.isGroupBehind,
+		IsImporting: r.snapshot.isRunning,
 	}
 	if r.leader != nil {
 		status.followerShortage = r.leader.followerShortage

@@ -40,13 +40,20 @@ func (r *replica) startSnapshotImport(source topology.NodeID) {
 	if r.snapshot.isRunning {
 		return
 	}
-	r.snapshot.isRunning = true
+	r.setImporting(true)
 	r.group.workers.start(func() {
 		if err := r.importSnapshot(source); err != nil && r.ctx.Err() == nil {
 			r.logger.Warn("snapshot import failed", "source", source, "error", err)
 		}
-		r.loop.inbox.post(func() { r.snapshot.isRunning = false })
+		r.loop.inbox.post(func() { r.setImporting(false) })
 	})
+}
+
+func (r *replica) setImporting(isRunning bool) {
+	r.snapshot.isRunning = isRunning
+	if r.ctx.Err() == nil {
+		r.publishStatus()
+	}
 }
 
 // fetchGroupData requests data of group. The control group's is small, and takes the one lane that the witness relays across a cut.

@@ -65,7 +65,7 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 // It holds one of slots when it is called.
 func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots chan struct{}) {
 	for entries := []shard.DeferredEntry{first}; ; {
-		s := shipment{key: first.Entry.Key, priority: shard.PriorityNormal}
+		s := shipment{key: first.Entry.Key, priority: shard.PriorityNormal, deferred: &entries[0]}
 		for _, deferred := range entries {
 			s.priority = min(s.priority, deferred.Priority)
 		}

@@ -55,6 +55,7 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	if err != nil {
 		return nil, err
 	}
+	w.progress.recordPeerReply()
 	return w.logPeerEpoch(ctx, reply)
 }
 

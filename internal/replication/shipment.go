@@ -22,6 +22,7 @@ type shipment struct {
 	key             object.Key
 	priority        shard.Priority
 	restoresMissing bool
+	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
@@ -113,6 +114,7 @@ func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Reco
 	if err != nil {
 		return err
 	}
+	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
 	transfers, ctx := errgroup.WithContext(ctx)
 	for index, chunk := range missing {
 		if index%chunksPerProbe == chunksPerProbe-1 {
@@ -126,7 +128,11 @@ func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Reco
 		}
 		transfers.Go(func() error {
 			defer end()
-			return w.shipChunk(ctx, r, chunk.StageChunk)
+			err := w.shipChunk(ctx, r, chunk.StageChunk)
+			if err == nil {
+				w.progress.addStagedBytes(s.deferred, chunk.size)
+			}
+			return err
 		})
 	}
 	return transfers.Wait()

@@ -31,6 +31,7 @@ type worker struct {
 	blobLocks    blobLocks
 	packs        packCollector
 	shipments    *shipmentTable
+	progress     *progressMeter
 	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
 	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
 
@@ -52,6 +53,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		peerProbe:    make(chan struct{}, 1),
 		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		shipments:    newShipmentTable(),
+		progress:     newProgressMeter(),
 	}
 }
 
@@ -66,6 +68,7 @@ func (w *worker) Run(ctx context.Context) {
 	}
 	for _, task := range []maintenance.Task{
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
+		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {

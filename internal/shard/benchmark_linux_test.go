@@ -70,6 +70,9 @@ func newTestNode(b *testing.B) *testNode {
 	n.openStore()
 	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
 
+	for _, shard := range n.shards {
+		n.apply(testBatch{shard, []multiraft.Command{n.encodeCommand(&CountUsage{EndRowKey: objectRowsEnd}, 0)}})
+	}
 	merge := &Merge{Epoch: 1}
 	// Like the failback benchmark, this loads the hot keys, which have the lowest numbers, last.
 	for number := *testRecordCount / testShardCount; number > 0; n.encoded = n.encoded[:0] {

@@ -25,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+	"github.com/epochstore/epochstore/internal/storage/retryfs"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -159,7 +160,7 @@ func (n *Node) openRaftHost() error {
 
 	n.control, err = control.OpenClient(control.ClientOptions{
 		Transport:  n.transport,
-		FS:         options.FS,
+		FS:         retryfs.FS{FS: options.FS, ShouldRetry: n.shouldRetryWrite},
 		Directory:  n.directory,
 		Initial:    initial,
 		SecretsKey: options.SecretsKey,

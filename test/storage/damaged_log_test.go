@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -23,7 +22,6 @@ func (f *fixture) stopWithUnshippedObjects() {
 	f.WaitUntil("every replica has the last object", func() bool {
 		return len(f.findSegments(makeBody(unshippedCount-1, unshippedBodySize))) == len(f.nodes)
 	})
-	time.Sleep(1500 * time.Millisecond) // An idle log records that its last write is durable.
 	f.StopCluster(topology.ClusterA)
 }
 

@@ -263,6 +263,9 @@ func (l *Log) GetActiveSegment() uint32 {
 // GetSegmentSize returns the length at which a new segment starts.
 func (l *Log) GetSegmentSize() int { return l.options.SegmentSize }
 
+// GetSegmentPath returns the path of the file of segment.
+func (l *Log) GetSegmentPath(segment uint32) string { return l.segments.getPath(segment) }
+
 // ListSegments returns the segments on disk in ascending order.
 func (l *Log) ListSegments() []Segment { return l.segments.list() }
 

@@ -5,11 +5,13 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
 
 // recoverSegments finds the existing segments and completes the newest one.
 func (l *Log) recoverSegments() error {
-	segments, err := openSegmentSet(l.options.FS, l.options.Directory)
+	segments, err := openSegmentSet(retryfs.FS{FS: l.options.FS, ShouldRetry: l.shouldRetryWrite}, l.options.Directory)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,25 @@ func TestRestartAfterFailedFsyncWritesTheRecordsAgain(t *testing.T) {
 	}
 }
 
+func TestDamageToTheLastGroupIsNotTakenForATornWrite(t *testing.T) {
+	original, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	log := openLog(t, makeOptions(t, original))
+	var appended []entry
+	for range 4 {
+		appended = append(appended, appendRandomEntry(log, random, 40))
+	}
+	requireNoError(t, log.WaitDurable())
+	original = original.CrashClone(vfs.CrashCloneCfg{})
+	for offset := segmentHeaderSize; offset < int(appended[3].location.Offset)-recordHeaderSize; offset++ {
+		damaged := original.CrashClone(vfs.CrashCloneCfg{})
+		getSegmentBytes(t, damaged, 1)[offset] ^= 0x40
+		expected := removeEntriesIn(appended, 1, offset, offset+1)
+		if entries, err := openAndReplay(t, damaged); !errors.Is(err, ErrCorrupt) || !slices.EqualFunc(entries, expected, isSameEntry) {
+			t.Errorf("offset %d: replayed %d entries with error %v, expected %d and ErrCorrupt", offset, len(entries), err, len(expected))
+		}
+	}
+}
+
 func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
 	original, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	log := openLog(t, makeOptions(t, original))

@@ -60,7 +60,7 @@ func (s *segmentScanner) visitEntries(visitor Visitor) error {
 	visitGapBefore := func(offset int) {
 		visitor.VisitGap(fmt.Errorf("%w: segment %d has no valid record from offset %d to %d", ErrCorrupt, s.id, expectedOffset, offset))
 	}
-	for offset, header := range s.iterateHeaders {
+	for offset, header := range s.iterateHeaders(segmentHeaderSize) {
 		if offset != expectedOffset {
 			visitGapBefore(offset)
 		}

@@ -1,6 +1,7 @@
 package segmentlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +17,8 @@ const (
 	scanWindowSize = 256 << 10
 	// pageSize is the unit in which a file becomes unreadable.
 	pageSize = 4 << 10
+	// sectorSize is the smallest unit that a power loss can leave unwritten.
+	sectorSize = 512
 )
 
 // segmentScanner reads the records of a segment file through a moving window.
@@ -125,43 +128,59 @@ func (s *segmentScanner) parsePayload(offset int, header recordHeader) ([]byte, 
 	return payload, payload != nil && crc32.Checksum(payload, castagnoliTable) == header.payloadCRC
 }
 
-// iterateHeaders yields the offset and header of each record through the end record. It resynchronizes after a damaged header.
-func (s *segmentScanner) iterateHeaders(yield func(offset int, header recordHeader) bool) {
-	for offset := segmentHeaderSize; offset < s.size; {
-		header, isValid := s.parseHeader(offset)
-		if !isValid {
-			offset++
-			continue
+// iterateHeaders yields the offset and header of each record from start through the end record. It resynchronizes after a damaged header.
+func (s *segmentScanner) iterateHeaders(start int) iter.Seq2[int, recordHeader] {
+	return func(yield func(int, recordHeader) bool) {
+		for offset := start; offset < s.size; {
+			header, isValid := s.parseHeader(offset)
+			if !isValid {
+				offset++
+				continue
+			}
+			if !yield(offset, header) || header.recordType == recordEnd {
+				return
+			}
+			offset += header.getRecordSize()
 		}
-		if !yield(offset, header) || header.recordType == recordEnd {
-			return
-		}
-		offset += header.getRecordSize()
 	}
 }
 
 // findDurableOffset returns the offset of the first record that no later record declares durable.
 func (s *segmentScanner) findDurableOffset() int {
 	durableOffset := segmentHeaderSize
-	for _, header := range s.iterateHeaders {
+	for _, header := range s.iterateHeaders(segmentHeaderSize) {
 		durableOffset = max(durableOffset, int(header.durableOffset))
 	}
 	return durableOffset
 }
 
-// findTail returns the offset that follows the complete records from offset on: the offset
-// of the end record, or where a crash interrupted a write.
-func (s *segmentScanner) findTail(offset int) int {
-	for {
-		header, isValid := s.parseHeader(offset)
-		if isValid {
-			_, isValid = s.parsePayload(offset, header)
+// findTail returns the offset that follows the completely written records from tail on: the offset
+// of the end record, or where a crash interrupted a write. It passes records that were damaged later.
+func (s *segmentScanner) findTail(tail int) int {
+	for offset, header := range s.iterateHeaders(tail) {
+		if offset > tail && s.hasUnwrittenSector(tail, offset) {
+			break
 		}
-		if !isValid || header.recordType == recordEnd {
-			return offset
+		if tail = offset; header.recordType == recordEnd {
+			break
 		}
-		offset += header.getRecordSize()
+		end := offset + header.getRecordSize()
+		if payload, isIntact := s.parsePayload(offset, header); payload == nil || !isIntact && s.hasUnwrittenSector(offset, end) {
+			break
+		}
+		tail = end
 	}
+	return tail
+}
+
+// hasUnwrittenSector reports whether a sector that overlaps [start, end) holds only zeros from start on, as a torn write leaves it.
+func (s *segmentScanner) hasUnwrittenSector(start, end int) bool {
+	for offset := start; offset < end; offset += sectorSize - offset%sectorSize {
+		if len(bytes.TrimLeft(s.read(offset, min(sectorSize-offset%sectorSize, s.size-offset)), "\x00")) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isReadableFrom reports whether no read has failed in the page of offset or a later one.

@@ -7,7 +7,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,21 +119,11 @@ func (l *Log) adjustBallastLocked(availableBytes, reserveBytes uint64) uint64 {
 	return availableBytes
 }
 
-// retryWhileNoSpace repeats write for as long as it fails with ENOSPC and the log is open. Unlike a
-// failed fsync, such a write has lost nothing. Meanwhile the node acknowledges nothing, and serves reads.
-func (l *Log) retryWhileNoSpace(write func() error) error {
-	for {
-		err := write()
-		if !errors.Is(err, syscall.ENOSPC) || l.durablePosition.Load() == 0 { // Open does not wait.
-			return err
-		}
-		l.mutex.Lock()
-		isClosing := l.isClosing
-		l.mutex.Unlock()
-		if isClosing {
-			return err
-		}
-		l.measureSpace()
-		time.Sleep(spaceCheckInterval)
-	}
+// shouldRetryWrite reports whether a write that lacks space waits for some, which it does while the
+// log is open. Meanwhile the node acknowledges nothing, and serves reads.
+func (l *Log) shouldRetryWrite(time.Duration) bool {
+	l.measureSpace()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.isClosing && l.durablePosition.Load() != 0
 }

@@ -129,11 +129,7 @@ func (w *writer) writeExtents() error {
 			}
 		}
 		w.preallocate(int64(offset) + int64(len(extent.data)))
-		err := l.retryWhileNoSpace(func() error {
-			_, err := w.file.WriteAt(extent.data, int64(offset))
-			return err
-		})
-		if err != nil {
+		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
 		l.segments.setSize(segment, offset+uint32(len(extent.data)))
@@ -170,10 +166,9 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 		}
 	}
 	w.segment, w.allocatedSize = segment, 0
-	return w.log.retryWhileNoSpace(func() (err error) {
-		w.file, err = w.log.segments.create(segment, header)
-		return err
-	})
+	file, err := w.log.segments.create(segment, header)
+	w.file = file
+	return err
 }
 
 func (w *writer) closeFile() error {

@@ -124,15 +124,11 @@ func (f *flush) ingest() error {
 	s := f.store
 	path := s.options.FS.PathJoin(s.options.Directory, flushFileName)
 	// Create replaces the name, so it leaves intact a file that Pebble linked before a crash.
-	var file vfs.File
-	err := s.retryWhileNoSpace(func() (err error) {
-		file, err = s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-		return err
-	})
+	file, err := s.getWaitingFS().Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(newPausingFile(waitingFile{File: file, store: s}, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
+	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
 	if err := errors.Join(f.writeSSTable(writer), writer.Close()); err != nil {
 		return err

@@ -27,7 +27,7 @@ const (
 // journal/row-store.md has the measurements.
 func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                    &pebbleFS{FS: s.options.FS, wrapCompactionFile: s.wrapCompactionFile, onDamage: onError},
+		FS:                    &pebbleFS{FS: s.getWaitingFS(), createCompactionFile: s.createCompactionFile, onDamage: onError},
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		DisableWAL:            true,
 		CacheSize:             int64(s.options.MemoryBytes / blockCacheDivisor),
@@ -68,8 +68,8 @@ func removeUnusedFiles(fs vfs.FS, directory string) error {
 // pebbleFS adapts the files that Pebble creates.
 type pebbleFS struct {
 	vfs.FS
-	wrapCompactionFile func(vfs.File) vfs.File
-	onDamage           func(error)
+	createCompactionFile func(name string) (vfs.File, error)
+	onDamage             func(error)
 }
 
 func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -81,13 +81,14 @@ func (f *pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 }
 
 func (f *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		return f.createCompactionFile(name)
+	}
 	file, err := f.FS.Create(name, category)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case category == compactionCategory:
-		return f.wrapCompactionFile(file), nil
-	case category == manifestCategory:
+	}
+	if category == manifestCategory {
 		// Pebble syncs the directory only after it has created the marker that names this
 		// file, so a power loss could keep the marker and lose the manifest.
 		if err := atomicfile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {

@@ -10,36 +10,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
 
 // A lack of space never stops the store. A flush waits for space. A compaction fails, which
 // frees its output, and Pebble starts it again.
-const (
-	flushRetryDelay      = 100 * time.Millisecond
-	compactionRetryDelay = 5 * time.Second
-)
+const compactionRetryDelay = 5 * time.Second
 
-// waitingFile repeats a write that fails with ENOSPC until the store stops.
-type waitingFile struct {
-	vfs.File
-	store *Store
-}
-
-func (f waitingFile) Write(data []byte) (totalLength int, err error) {
-	err = f.store.retryWhileNoSpace(func() error {
-		length, err := f.File.Write(data[totalLength:])
-		totalLength += length
-		return err
-	})
-	return totalLength, err
-}
-
-func (s *Store) retryWhileNoSpace(write func() error) error {
-	for {
-		if err := write(); !errors.Is(err, syscall.ENOSPC) || wait.Sleep(s.lifetime, flushRetryDelay) != nil {
-			return err
-		}
-	}
+// getWaitingFS returns the file system of flushes and of the manifest.
+func (s *Store) getWaitingFS() vfs.FS {
+	return retryfs.FS{FS: s.options.FS, ShouldRetry: func(time.Duration) bool { return s.lifetime.Err() == nil }}
 }
 
 // yieldingFile fails a write of a compaction once Options.MayCompact is false.
@@ -55,12 +35,16 @@ func (f yieldingFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
-// wrapCompactionFile adapts an output of a compaction. It first waits if the previous one lacked space.
-func (s *Store) wrapCompactionFile(file vfs.File) vfs.File {
+// createCompactionFile returns an output of a compaction. It first waits if the previous one lacked space.
+func (s *Store) createCompactionFile(name string) (vfs.File, error) {
 	if s.hasCompactionFailed.Swap(false) {
 		_ = wait.Sleep(s.lifetime, compactionRetryDelay) // Pebble ends the compaction of a store that stops.
 	}
-	return newPausingFile(yieldingFile{File: file, store: s}, s.pauseCompaction)
+	file, err := s.options.FS.Create(name, compactionCategory)
+	if err != nil {
+		return nil, err
+	}
+	return newPausingFile(yieldingFile{File: file, store: s}, s.pauseCompaction), nil
 }
 
 func (s *Store) handleBackgroundError(err error) {

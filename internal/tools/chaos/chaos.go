@@ -158,7 +158,7 @@ func checkConvergence(ctx context.Context, target *deployment, clients *load, re
 	if err := clients.checkRacedBuckets(ctx, report); err != nil {
 		return err
 	}
-	return target.runCommand(ctx, "verify")
+	return target.runCommand(ctx, "verify", "--bodies")
 }
 
 func addViolation(report *history.Report, rule history.Rule, format string, arguments ...any) {

@@ -75,7 +75,7 @@ func (c *conditionalLoad) updateKey(client *s3client.Client, random *rand.Rand) 
 
 func (u *update) decodeReply(response *s3client.Response, err error) {
 	switch status := response.Header.StatusCode(); {
-	case errors.Is(err, s3client.ErrNotSent), err == nil && status == http.StatusServiceUnavailable:
+	case errors.Is(err, s3client.ErrNotSent), err == nil && (status == http.StatusServiceUnavailable || status == http.StatusInsufficientStorage):
 		u.outcome = history.Refused
 	case err != nil, status == http.StatusInternalServerError:
 		u.outcome = history.Unknown

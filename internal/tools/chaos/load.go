@@ -93,7 +93,9 @@ func (l *load) close() {
 func getBodySize(write history.Value) int {
 	random := rand.New(rand.NewPCG(uint64(write), 0))
 	switch draw := random.IntN(1000); {
-	case draw < 4:
+	case draw < 1:
+		return 4*object.ChunkSize + random.IntN(16*object.ChunkSize)
+	case draw < 5:
 		return object.ChunkSize - 1 + random.IntN(3)*random.IntN(object.ChunkSize)
 	case draw < 20:
 		return 64<<10 + random.IntN(128<<10)

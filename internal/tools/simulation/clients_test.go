@@ -77,6 +77,8 @@ func (d *deployment) dialS3(ctx context.Context, address string) (net.Conn, erro
 func drawBodySize(write history.Value) int {
 	random := rand.New(rand.NewPCG(uint64(write), 0))
 	switch draw := random.IntN(1000); {
+	case draw < 1:
+		return 2*object.ChunkSize + random.IntN(2*object.ChunkSize)
 	case draw < 3:
 		return object.ChunkSize + random.IntN(2)
 	case draw < 20:
@@ -151,9 +153,9 @@ func (d *deployment) readFinalState(driver *workload.Driver) error {
 	if err := driver.ReadFinalState(ctx, clientsPerCluster); err != nil {
 		return fmt.Errorf("read the final state: %w", err)
 	}
-	result, err := d.admin.Verify(ctx, admin.VerifyOptions{})
+	result, err := d.admin.Verify(ctx, admin.VerifyOptions{Bodies: true})
 	if err == nil && !result.Agree {
-		return fmt.Errorf("the clusters differ: %+v", result.Differences)
+		return fmt.Errorf("the clusters differ: %+v; bodies: %+v", result.Differences, result.Bodies)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -36,8 +34,9 @@ func listTracks() [][]fault {
 	return [][]fault{
 		{
 			(*injector).crashNodes, (*injector).crashAtFileOperation, (*injector).crashCluster, (*injector).crashCluster,
-			(*injector).failFsync, (*injector).fillDisk, (*injector).wipeDisk, (*injector).rollBackDisk,
-			(*injector).corruptLog, (*injector).shutDownNode, (*injector).loseNodes,
+			(*injector).failFsync, (*injector).fillDisks, (*injector).wipeDisk, (*injector).rollBackDisk,
+			(*injector).damageLog, (*injector).shutDownNode, (*injector).loseNodes,
+			(*injector).exhaustDisks, (*injector).damageIndex, (*injector).corruptCluster,
 			(*injector).interruptPackDisk, (*injector).destroyPackDisk, (*injector).corruptFragments,
 		},
 		{
@@ -202,22 +201,6 @@ func (i *injector) failFsync() {
 	i.restart([]*machine{m})
 }
 
-func (m *machine) setDiskFull(isFull bool) {
-	usage := vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}
-	if isFull {
-		usage.AvailBytes = 48 << 20 // Below half of the reserve.
-	}
-	m.deployment.logEvent("the disk of %s is full: %t", m.id, isFull)
-	m.disk.TestingSetDiskUsage(usage)
-}
-
-func (i *injector) fillDisk() {
-	m := i.drawMachines(1)[0]
-	m.setDiskFull(true)
-	i.sleepRandomly()
-	m.setDiskFull(false)
-}
-
 func (i *injector) wipeDisk() {
 	m := i.drawMachines(1)[0]
 	i.damageDisk(m, "wipe", func() { m.disk = vfs.NewCrashableMem() })
@@ -228,22 +211,6 @@ func (i *injector) rollBackDisk() {
 	backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
 	time.Sleep(drawDuration(i.random, 2*time.Second, pastLease))
 	i.damageDisk(m, "roll back", func() { m.disk = backup })
-}
-
-// corruptLog inverts a byte in some completed segments.
-func (i *injector) corruptLog() {
-	m := i.drawMachines(1)[0]
-	i.damageDisk(m, "corrupt", func() {
-		directory := m.disk.PathJoin(i.config.GetDataDirectory(m.id), node.LogDirectory)
-		names, _ := m.disk.List(directory) // A running node has created it.
-		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
-		slices.Sort(names)
-		for _, name := range names[:i.random.IntN(len(names))] {
-			if data, err := m.disk.UnsafeGetFileDataBuffer(m.disk.PathJoin(directory, name)); err == nil {
-				data[i.random.IntN(len(data))] ^= 0xff
-			}
-		}
-	})
 }
 
 // damageDisk begins and ends with every replica caught up, because losing two

@@ -30,7 +30,7 @@ func TestFullDiskOfStandbyFollowerDefersOnlyBodies(t *testing.T) {
 		requireOutcome(history.Head, deletedKey, topology.ClusterB, history.Succeeded)
 
 		follower := d.listMachines(topology.ClusterB)[1]
-		follower.setDiskFull(true)
+		follower.setAvailableBytes(reserveBytes / 4)
 		time.Sleep(time.Second)
 		for key := uint32(1); key <= uploadCount; key++ {
 			requireOutcome(history.Put, key, topology.ClusterA, history.Succeeded)
@@ -41,7 +41,7 @@ func TestFullDiskOfStandbyFollowerDefersOnlyBodies(t *testing.T) {
 			requireOutcome(history.Head, key, topology.ClusterB, history.NotFound)
 		}
 
-		follower.setDiskFull(false)
+		follower.setAvailableBytes(diskBytes / 2)
 		d.checkHistory(driver)
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport/memnet"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -33,6 +34,7 @@ type machine struct {
 	disk       *vfs.MemFS
 	process    *process // Nil while stopped.
 
+	diskFaults  faultinject.DiskFaults
 	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
 	clockOffset atomic.Int64
 
@@ -76,7 +78,7 @@ func (m *machine) start() {
 		ID:           m.id,
 		OnFatal:      p.handleFatalError,
 		Logger:       d.logger.With(slog.Any("node", m.id)),
-		FS:           errorfs.Wrap(p.disk, errorfs.InjectorFunc(p.interceptFileOperation)),
+		FS:           errorfs.Wrap(&faultinject.Disk{FS: p.disk, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
 		TLS:          m.tls,
 		ListenPeer:   p.listen,
 		DialPeer:     p.dial,

@@ -28,7 +28,7 @@ func listMountPoints(diskCount int) (mountPoints []string) {
 
 func (m *machine) createMountPoints() {
 	if _, err := m.disk.GetDiskUsage("/"); err != nil { // No replica would move to a disk without a size.
-		m.setDiskFull(false)
+		m.setAvailableBytes(diskBytes / 2)
 	}
 	for _, mountPoint := range m.deployment.config.PackDirectories {
 		if err := segmentlog.CreateDirectory(m.disk, mountPoint); err != nil {

@@ -24,8 +24,8 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		}, "TestSeededShardRestore", "the clusters differ"},
 		"a restore trusts its packs": {patch{
 			"internal/replication/restore/bodies.go",
-			"if len(lost) > 0 {",
-			"if false {",
+			"copier.ReplaceBodies(ctx, lost)",
+			"copier.ReplaceBodies(ctx, lost[:0])",
 		}, "TestSeededShardRestore", "not known to be at full strength"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,3 +22,9 @@ stable version tells the two apart, so such a part stays until that has passed i
 
 Uploads of the first storage format keep their old code path, because an old log entry must have its old effect. The primary
 converts them to records with a command of its own.
+
+## Slow requests
+
+Replicating the upload was not enough. A 2 MiB body that took 8 s was still refused, because the old primary stopped forwarding
+3 s after the switchover. Its nodes now report such requests with their lease renewals, and forwarding lasts until they end, or
+for a minute. Handing the commit to a gateway of the new primary would need no limit, but a second path for every write. It was not built.

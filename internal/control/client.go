@@ -44,9 +44,10 @@ type Client struct {
 	replicas LocalReplicas
 	files    configurationStore
 
-	lease          atomic.Pointer[leaseState]
-	leaseMutex     sync.Mutex // Orders the updates of lease.
-	writesInFlight atomic.Int64
+	lease               atomic.Pointer[leaseState]
+	leaseMutex          sync.Mutex // Orders the updates of lease.
+	writesInFlight      atomic.Int64
+	forwardingHoldCount atomic.Int64
 
 	listeners  []func(*Configuration) // Guarded by adoptLock.
 	applied    atomic.Pointer[Configuration]
@@ -229,6 +230,7 @@ func (c *Client) handleReportShards(ctx context.Context, _ topology.NodeID, epoc
 func (c *Client) getReport() NodeReport {
 	return NodeReport{
 		IsLeased:          c.GetRole().Role == RolePrimary,
+		HoldsForwarding:   c.forwardingHoldCount.Load() > 0,
 		Shards:            c.replicas.ListLedShards(c.now()),
 		Disk:              c.replicas.GetDiskUsage(),
 		MaxClusterVersion: release.MaxClusterVersion,

@@ -21,6 +21,8 @@ type NodeReport struct {
 	IsLeased bool          `json:"is_leased"`
 	Shards   []ShardReport `json:"shards"`
 	Disk     DiskUsage     `json:"disk"`
+	// HoldsForwarding is set while a request that Client.HoldForwarding accepted is running.
+	HoldsForwarding bool `json:"holds_forwarding,omitempty"`
 
 	MaxClusterVersion release.ClusterVersion `json:"max_cluster_version"`
 	SecretsKeyID      string                 `json:"secrets_key_id,omitempty"`

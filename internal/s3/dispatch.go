@@ -130,6 +130,9 @@ func (r *request) runOperation() error {
 	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())
 	defer connection.isBusy.Store(false)
 	if r.operation.isWrite() {
+		if r.server.control.HoldForwarding() {
+			defer r.server.control.ReleaseForwarding()
+		}
 		return r.operation.handle(r)
 	}
 	begun, err := r.server.control.BeginRead(r.server.ctx)

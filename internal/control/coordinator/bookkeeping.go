@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -13,7 +14,7 @@ const deletionTimeout = 30 * time.Second
 // planBookkeeping records what the shards' reports prove, and ends states that have timed out.
 func planBookkeeping(v *view) control.Command {
 	c := v.configuration
-	if c.Forwarding && v.now.Sub(v.phaseSince) >= control.ForwardingPeriod {
+	if c.Forwarding && !v.needsForwarding() {
 		return control.EndForwarding{Epoch: c.Epoch}
 	}
 	if !c.HasServed && len(v.getShards(c.GetPrimary())) == c.ShardCount {
@@ -38,6 +39,15 @@ func planBookkeeping(v *view) control.Command {
 		}
 	}
 	return planClusterVersion(v)
+}
+
+// needsForwarding reports whether the forwarding period is still running, or the old primary is still receiving slow uploads.
+func (v *view) needsForwarding() bool {
+	elapsed, oldPrimary := v.now.Sub(v.phaseSince), v.configuration.GetPrimary().GetPeer()
+	isHeld := slices.ContainsFunc(v.configuration.ListNodeIDs(oldPrimary), func(node topology.NodeID) bool {
+		return v.isAlive(node) && v.reports[node].HoldsForwarding
+	})
+	return elapsed < control.ForwardingPeriod || isHeld && elapsed < control.MaxForwardingPeriod
 }
 
 // isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.

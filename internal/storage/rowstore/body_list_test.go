@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
@@ -76,7 +77,7 @@ func TestSegmentsOfPackedBodiesAreRemovedWithoutCopying(t *testing.T) {
 			batch.Set([]byte(key), nil, makePackedBody(1<<50))
 		}
 		requireNoError(t, batch.Commit())
-		time.Sleep(2 * compactionPollInterval)
+		time.Sleep(2 * compaction.PollInterval)
 		if count, copied := r.log.GetStatistics().SegmentCount, r.store.GetStatistics().RelocatedBytes; count != 1 || copied > 0 {
 			t.Errorf("%d segments remain and %d bytes were copied, expected 1 and 0", count, copied)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 
 // checkpoint does what the Raft host does to release the log.
@@ -27,7 +28,7 @@ func (r *replica) checkpoint() {
 
 func (r *replica) compact() {
 	r.checkpoint()
-	time.Sleep(idleCycleInterval + 2*compactionPollInterval)
+	time.Sleep(compaction.IdleCycleInterval + 2*compaction.PollInterval)
 }
 
 // putSparseRows writes rows between dead bytes, so that their segments are
@@ -51,7 +52,7 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 			r.putRows(changes)
 			maps.Copy(rows, changes)
 			r.checkpoint()
-			time.Sleep(compactionPollInterval)
+			time.Sleep(compaction.PollInterval)
 			if size := r.log.GetStatistics().SizeBytes; size > 3*liveBytes {
 				t.Fatalf("round %d: the log has %d bytes for %d live bytes", round, size, liveBytes)
 			}
@@ -146,7 +147,7 @@ func TestCompactionOfSmallBodiesIsPacedByCount(t *testing.T) {
 		r := newReplica(t)
 		r.putOneByteBodies(rowCount, 6000)
 		r.checkpoint()
-		for deadline := time.Now().Add(2 * idleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(2 * compaction.IdleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 && time.Now().Before(deadline); {
 			time.Sleep(pollInterval)
 		}
 		// Each body is one byte.
@@ -226,7 +227,7 @@ func TestPowerLossAtEveryStepOfCompaction(t *testing.T) {
 		mutex.Lock()
 		crashes = []*vfs.MemFS{}
 		mutex.Unlock()
-		time.Sleep(2 * compactionPollInterval)
+		time.Sleep(2 * compaction.PollInterval)
 		if r.store.GetStatistics().RemovedSegmentCount == 0 {
 			t.Fatal("no segment was removed")
 		}

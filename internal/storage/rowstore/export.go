@@ -3,9 +3,9 @@ package rowstore
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
@@ -81,54 +81,33 @@ func (e *Export) Get(key []byte) (row Row, found bool, err error) {
 }
 
 // Serve answers one request of Table.Import. It may block on the disk.
-func (e *Export) Serve(encodedRequest []byte) ([]byte, error) {
-	var request exportRequest
-	if _, err := request.UnmarshalMsg(encodedRequest); err != nil {
-		return nil, fmt.Errorf("decode export request: %w", err)
-	}
+func (e *Export) Serve(request []byte) ([]byte, error) {
 	if !e.acquire() {
 		return nil, ErrClosed
 	}
 	defer e.release()
+	return snapshot.Serve(exportSource{e}, request)
+}
 
-	var reply exportReply
-	var err error
-	if len(request.BodyKeys) > 0 {
-		reply.Bodies, err = e.readBodies(request.BodyKeys)
-	} else {
-		reply.Rows, reply.HasMore, err = e.readPage(request.StartKey)
-	}
-	if err != nil {
+// exportSource presents an acquired export as a snapshot.Source.
+type exportSource struct{ *Export }
+
+// ScanRows implements snapshot.Source.
+func (e exportSource) ScanRows(startKey []byte, visit func(snapshot.Row) bool) error {
+	return scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
+		return visit(describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
+	})
+}
+
+// ReadBody implements snapshot.Source.
+func (e exportSource) ReadBody(key []byte) ([]byte, error) {
+	row, _, err := decodeResult(e.snapshot.Get(key, new([]byte)))
+	if err != nil || e.table.lostBodies.contains(key, row.Body) { // Another search could outlast the request.
 		return nil, err
 	}
-	return encodeMessage(&reply), nil
-}
-
-func (e *Export) readPage(startKey []byte) (rows []rowDescription, hasMore bool, err error) {
-	pageBytes := 0
-	err = scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
-		if hasMore = pageBytes >= exportPageBytes; !hasMore {
-			rows = append(rows, describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
-			pageBytes += len(key) + len(row.Value) + referenceSize
-		}
-		return !hasMore
-	})
-	return rows, hasMore, err
-}
-
-func (e *Export) readBodies(keys [][]byte) ([][]byte, error) {
-	bodies := make([][]byte, len(keys))
-	for index, key := range keys {
-		row, _, err := decodeResult(e.snapshot.Get(key, new([]byte)))
-		if err != nil {
-			return nil, err
-		}
-		if e.table.lostBodies.contains(key, row.Body) { // Another search could outlast the request.
-			continue
-		}
-		if bodies[index], err = e.table.ReadBody(key, row.Body, nil); err != nil && !errors.Is(err, ErrBodyCorrupt) {
-			return nil, fmt.Errorf("export the body of row %q: %w", key, err)
-		}
+	body, err := e.table.ReadBody(key, row.Body, nil)
+	if errors.Is(err, ErrBodyCorrupt) {
+		return nil, nil
 	}
-	return bodies, nil
+	return body, err
 }

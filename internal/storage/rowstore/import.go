@@ -8,30 +8,19 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
-const (
-	// importRequestBytes and importConcurrency bound the body bytes in flight.
-	importRequestBytes = 1 << 20
-	importConcurrency  = 2
-	// stagingLifetime is how long the rows of an interrupted import are kept.
-	stagingLifetime = 10 * time.Minute
-)
+// stagingLifetime is how long the rows of an interrupted import are kept.
+const stagingLifetime = 10 * time.Minute
 
 var errImportCanceled = errors.New("import was aborted or superseded")
-
-// ExportCaller delivers request to Export.Serve on another replica and returns
-// the reply. It is called concurrently.
-type ExportCaller func(ctx context.Context, request []byte) ([]byte, error)
 
 // Import is a complete copy of another replica's table, waiting in the staging
 // tree for Commit or Abort.
 type Import struct {
 	table        *Table
-	call         ExportCaller
 	tree         *writeback.Tree
 	absentBodies lostBodySet // Those that the export could not supply.
 }
@@ -39,31 +28,20 @@ type Import struct {
 // Import copies an export into the table's staging tree, superseding any other
 // import. It transfers only the log bodies that neither the table nor an interrupted
 // import already holds. The table's visible rows do not change.
-func (t *Table) Import(ctx context.Context, call ExportCaller) (*Import, error) {
+func (t *Table) Import(ctx context.Context, call snapshot.Caller) (*Import, error) {
 	t.lock()
-	i := &Import{table: t, call: call, tree: t.staging}
+	i := &Import{table: t, tree: t.staging}
 	if i.tree == nil {
 		t.unlock()
 		return nil, ErrClosed
 	}
 	t.currentImport = i
 	t.unlock()
-	for startKey := []byte{}; startKey != nil; {
-		var err error
-		if startKey, err = i.copyPage(ctx, startKey); err != nil {
-			i.Abort()
-			return nil, fmt.Errorf("import table %d: %w", t.id, err)
-		}
+	if err := snapshot.Pull(ctx, call, i); err != nil {
+		i.Abort()
+		return nil, fmt.Errorf("import table %d: %w", t.id, err)
 	}
 	return i, nil
-}
-
-func (i *Import) callExport(ctx context.Context, request *exportRequest) (reply exportReply, err error) {
-	encodedReply, err := i.call(ctx, encodeMessage(request))
-	if err == nil {
-		_, err = reply.UnmarshalMsg(encodedReply)
-	}
-	return reply, err
 }
 
 // newBatch returns a batch that fails unless i still owns the staging tree.
@@ -75,46 +53,15 @@ func (i *Import) newBatch() *Batch {
 	return batch
 }
 
-// copyPage copies the rows from startKey onwards that fit in one reply, and
-// returns the next page's start, or nil after the last page.
-func (i *Import) copyPage(ctx context.Context, startKey []byte) (nextKey []byte, err error) {
-	page, err := i.callExport(ctx, &exportRequest{StartKey: startKey})
-	if err != nil {
-		return nil, err
-	}
-	if page.HasMore {
-		if len(page.Rows) == 0 {
-			return nil, errors.New("the export returned an empty page before its end")
-		}
-		nextKey = append(bytes.Clone(page.Rows[len(page.Rows)-1].Key), 0)
-	}
+// StageRows implements snapshot.Target.
+func (i *Import) StageRows(rows []snapshot.Row, startKey, nextKey []byte) ([]snapshot.Row, error) {
 	batch := i.newBatch()
-	missing, err := i.stageRows(batch, page.Rows, startKey, nextKey)
+	missing, err := i.replaceStagedRows(batch, rows, startKey, nextKey)
 	batch.recordError(err)
-	if err := batch.Commit(); err != nil {
-		return nil, err
-	}
-
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(importConcurrency)
-	for len(missing) > 0 && ctx.Err() == nil {
-		count := 0
-		for size := 0; count < len(missing) && size < importRequestBytes; count++ {
-			size += int(missing[count].BodyLength)
-		}
-		rows := missing[:count]
-		missing = missing[count:]
-		group.Go(func() error { return i.copyBodies(ctx, rows) })
-	}
-	if err := group.Wait(); err != nil || len(missing) == 0 {
-		return nextKey, err
-	}
-	return nil, ctx.Err()
+	return missing, batch.Commit()
 }
 
-// stageRows replaces the staged rows in [startKey, nextKey) by those of rows
-// that need no transfer, and returns the others.
-func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKey []byte) (missing []rowDescription, err error) {
+func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, nextKey []byte) (missing []snapshot.Row, err error) {
 	if batch.err != nil {
 		return nil, batch.err
 	}
@@ -124,8 +71,8 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 	}
 	stagedBodies := make([]Body, len(rows))
 	err = scanRows(i.tree, startKey, nextKey, func(key []byte, staged Row) bool {
-		index, found := slices.BinarySearchFunc(rows, key, func(row rowDescription, key []byte) int { return bytes.Compare(row.Key, key) })
-		if found && rows[index].matchesRow(staged) {
+		index, found := slices.BinarySearchFunc(rows, key, func(row snapshot.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+		if found && staged.matchesDescription(&rows[index]) {
 			stagedBodies[index] = staged.Body
 		} else {
 			batch.Delete(key)
@@ -138,7 +85,7 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 			body = NewPackedBody(*row.Packed)
 		}
 		if row.BodyLength > 0 && body.IsEmpty() {
-			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !row.matchesRow(active.Row()) {
+			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !active.Row().matchesDescription(&row) {
 				missing = append(missing, row)
 				continue
 			}
@@ -154,7 +101,7 @@ func (i *Import) stageRows(batch *Batch, rows []rowDescription, startKey, nextKe
 // may, because the bodies of the deleted ones are freed only when it is complete.
 func (i *Import) mayUseReserve() bool {
 	hasActiveRows, err := hasRows(i.table.active.Load())
-	return err == nil && hasActiveRows && i.table.store.log.GetSpace().HasRoomToCatchUp(2*importRequestBytes*importConcurrency)
+	return err == nil && hasActiveRows && i.table.store.log.GetSpace().HasRoomToCatchUp(snapshot.MaxBytesInFlight)
 }
 
 func hasRows(tree *writeback.Tree) (found bool, err error) {
@@ -165,34 +112,26 @@ func hasRows(tree *writeback.Tree) (found bool, err error) {
 	return found, err
 }
 
-// copyBodies fetches the bodies of rows and stages the rows.
-func (i *Import) copyBodies(ctx context.Context, rows []rowDescription) error {
-	s := i.table.store
-	if s.log.IsFull() && !i.mayUseReserve() {
+// CheckSpace implements snapshot.Target.
+func (i *Import) CheckSpace() error {
+	if i.table.store.log.IsFull() && !i.mayUseReserve() {
 		return errors.New("the disk is full")
 	}
-	request := exportRequest{BodyKeys: make([][]byte, len(rows))}
-	for index, row := range rows {
-		request.BodyKeys[index] = row.Key
-	}
-	reply, err := i.callExport(ctx, &request)
-	if err != nil {
-		return err
-	}
-	for index, row := range rows {
-		if index >= len(reply.Bodies) || len(reply.Bodies[index]) > 0 && !row.matchesBody(reply.Bodies[index]) {
-			return fmt.Errorf("the exported body of row %q is missing or fails its checksum", row.Key)
-		}
-	}
+	return nil
+}
+
+// StageBodies implements snapshot.Target.
+func (i *Import) StageBodies(rows []snapshot.Row, bodies [][]byte) error {
+	s := i.table.store
 	batch := i.newBatch()
 	for index, row := range rows {
-		if len(reply.Bodies[index]) == 0 {
+		if len(bodies[index]) == 0 {
 			absent := newAbsentBody(row.BodyLength, row.BodyCRC)
 			batch.Set(row.Key, row.Value, absent)
 			i.absentBodies.add(row.Key, absent)
 			continue
 		}
-		body := Body{Location: s.log.AppendBody(reply.Bodies[index]), CRC: row.BodyCRC}
+		body := Body{Location: s.log.AppendBody(bodies[index]), CRC: row.BodyCRC}
 		batch.Set(row.Key, row.Value, body)
 		s.counters.importedBodyBytes.Add(uint64(row.BodyLength))
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 
 var errLinkDown = errors.New("link is down")
@@ -91,7 +93,7 @@ func TestExportAndImportSurviveCompaction(t *testing.T) {
 		target.requireRows(exported)
 
 		export.Close()
-		time.Sleep(2 * compactionPollInterval)
+		time.Sleep(2 * compaction.PollInterval)
 		if source.store.GetStatistics().RemovedSegmentCount == 0 || target.store.GetStatistics().RemovedSegmentCount == 0 {
 			t.Error("a replica removed no segment")
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 func (s *Store) runIndexSpaceMonitor(ctx context.Context) {
 	var compactedAt time.Time
 	var compactedMutationCount uint64
-	for wait.Sleep(ctx, compactionPollInterval) == nil {
+	for wait.Sleep(ctx, compaction.PollInterval) == nil {
 		sizeBytes, mutationCount := s.trees.GetSizeBytes(), s.counters.mutations.Load()
 		s.log.SetIndexBytes(min(sizeBytes, maxIndexCompactionBytes))
 		space := s.log.GetSpace()

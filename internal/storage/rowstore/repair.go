@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
 
 const (
@@ -72,8 +73,8 @@ func (t *Table) FetchReplicaCopy(key []byte, row Row) (data []byte) {
 	}
 	ctx, cancel := context.WithTimeout(t.store.lifetime, repairTimeout)
 	defer cancel()
-	(*fetchBody)(ctx, t.id, encodeMessage(&description), func(reply []byte) bool {
-		if description.matchesBody(reply) {
+	(*fetchBody)(ctx, t.id, description.Encode(), func(reply []byte) bool {
+		if description.MatchesBody(reply) {
 			data = reply
 		}
 		return data != nil
@@ -88,7 +89,7 @@ func (t *Table) fetchRemoteCopy(key []byte, row Row) []byte {
 	}
 	ctx, cancel := context.WithTimeout(t.store.lifetime, remoteRepairTimeout)
 	defer cancel()
-	if data := (*fetchRemote)(ctx, t.id, KeyedRow{Key: key, Row: row}); description.matchesBody(data) {
+	if data := (*fetchRemote)(ctx, t.id, KeyedRow{Key: key, Row: row}); description.MatchesBody(data) {
 		return data
 	}
 	return nil
@@ -97,7 +98,7 @@ func (t *Table) fetchRemoteCopy(key []byte, row Row) []byte {
 // ServeBody answers the request of another replica's BodyFetcher. If the table lacks the
 // row, it returns the result of findUnapplied, which may be nil.
 func (t *Table) ServeBody(request []byte, findUnapplied func(length, crc uint32) []byte) ([]byte, error) {
-	var requested rowDescription
+	var requested snapshot.Row
 	if _, err := requested.UnmarshalMsg(request); err != nil {
 		return nil, fmt.Errorf("decode body request: %w", err)
 	}
@@ -105,7 +106,7 @@ func (t *Table) ServeBody(request []byte, findUnapplied func(length, crc uint32)
 	if err != nil {
 		return nil, err
 	}
-	if !requested.matchesRow(row) {
+	if !row.matchesDescription(&requested) {
 		return findUnapplied(requested.BodyLength, requested.BodyCRC), nil
 	}
 	return t.store.readVerified(row.Body, nil)

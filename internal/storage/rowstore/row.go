@@ -1,12 +1,14 @@
 package rowstore
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
 
 // Body refers to bytes in the local log or in a pack. The zero Body means that a row has none.
@@ -55,6 +57,19 @@ func (b Body) getIdentity() uint64 {
 type Row struct {
 	Value []byte
 	Body  Body
+}
+
+func describeRow(key []byte, row Row) snapshot.Row {
+	description := snapshot.Row{Key: key, Value: row.Value, BodyLength: row.Body.Location.Length, BodyCRC: row.Body.CRC}
+	if row.Body.IsPacked() {
+		description.Packed = new(row.Body.Packed)
+	}
+	return description
+}
+
+// matchesDescription reports whether r has the body of described, which has the same key.
+func (r Row) matchesDescription(described *snapshot.Row) bool {
+	return r.Body.Location.Length == described.BodyLength && r.Body.CRC == described.BodyCRC && bytes.Equal(r.Value, described.Value)
 }
 
 // An encoded row is one byte that holds the length of the body reference, the

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -77,9 +78,9 @@ type Statistics struct {
 }
 
 type counters struct {
-	mutations, compactions, relocatedBytes, removedSegments atomic.Uint64
-	scrubPasses, scrubbedBytes, corruptBodies               atomic.Uint64
-	repairedBodies, importedBodyBytes, reusedBodyBytes      atomic.Uint64
+	mutations, relocatedBytes                          atomic.Uint64
+	scrubPasses, scrubbedBytes, corruptBodies          atomic.Uint64
+	repairedBodies, importedBodyBytes, reusedBodyBytes atomic.Uint64
 }
 
 // Store is safe for concurrent use.
@@ -87,7 +88,7 @@ type Store struct {
 	options   Options
 	log       *segmentlog.Log
 	trees     *writeback.Store
-	compactor *compactor
+	compactor *compaction.Compactor
 	counters  counters
 
 	retentionFloor atomic.Uint32
@@ -149,8 +150,8 @@ func Open(options Options) (*Store, error) {
 	if len(s.tables) == 0 || s.areBodiesListed() {
 		s.markBodiesListed()
 	}
-	s.compactor = newCompactor(s)
-	s.workers.Go(func() { s.compactor.run(s.lifetime) })
+	s.compactor = compaction.New(s.log, segmentIndex{s})
+	s.workers.Go(func() { s.runCompaction(s.lifetime) })
 	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
 	s.workers.Go(func() { s.runLostBodyRepair(s.lifetime) })
 	s.workers.Go(func() { s.runScrub(s.lifetime) })
@@ -220,11 +221,12 @@ func (s *Store) SetRetentionFloor(segment uint32) { s.retentionFloor.Store(segme
 
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() Statistics {
+	cycleCount, removedCount := s.compactor.GetCounts()
 	return Statistics{
 		IndexSizeBytes:      s.trees.GetSizeBytes(),
-		CompactionCount:     s.counters.compactions.Load(),
+		CompactionCount:     cycleCount,
 		RelocatedBytes:      s.counters.relocatedBytes.Load(),
-		RemovedSegmentCount: s.counters.removedSegments.Load(),
+		RemovedSegmentCount: removedCount,
 		ScrubPassCount:      s.counters.scrubPasses.Load(),
 		ScrubbedBytes:       s.counters.scrubbedBytes.Load(),
 		CorruptBodyCount:    s.counters.corruptBodies.Load(),

@@ -1,0 +1,201 @@
+// Package compaction removes the segments of a node's log that no row refers to. Packing normally
+// empties them in order. For the bodies that stay in the log, a cycle measures the live bytes of
+// each segment and relocates those of the emptiest ones.
+package compaction
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+)
+
+// PollInterval is the time between two calls of Compactor.Step.
+const PollInterval = time.Second
+
+// Index is the set of rows whose bodies are in the log.
+type Index interface {
+	// GetRetentionFloor returns the lowest segment that is needed for more than its bodies.
+	GetRetentionFloor() uint32
+	// GetMutationCount changes whenever a row does.
+	GetMutationCount() uint64
+	// VisitBodies passes the length of each body in segment to visit, until that returns false.
+	VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error
+	// RelocateBodies copies the bodies of segment to the end of the log, and calls pace after every few.
+	RelocateBodies(ctx context.Context, segment uint32, pace func(bodyCount, byteCount int) error) error
+	// IsReferenced returns false only if no row has a body in segment, now or later.
+	IsReferenced(ctx context.Context, segment uint32) (bool, error)
+	// Flush makes the rows durable.
+	Flush() error
+	// WatchSnapshots returns a function that reports whether every snapshot that is open now has ended.
+	WatchSnapshots() (haveEnded func() bool)
+}
+
+// Compactor compacts one log. It is safe for concurrent use.
+type Compactor struct {
+	log                      *segmentlog.Log
+	index                    Index
+	cycleCount, removedCount atomic.Uint64
+
+	lock    *semaphore.Weighted // Guards the rest.
+	limiter *rate.Limiter
+
+	// The state at the start of the last cycle.
+	lastStart         time.Time
+	lastFloor         uint32
+	lastMutationCount uint64
+	lastWrittenBytes  uint64
+	lastScanDuration  time.Duration
+	// minSegmentCount is the fewest segments that were below the retention floor since then.
+	minSegmentCount int
+
+	// emptied holds the segments to which no row refers. Snapshots may, until haveSnapshotsEnded.
+	emptied            []uint32
+	haveSnapshotsEnded func() bool
+}
+
+// New returns a compactor whose owner calls Step.
+func New(log *segmentlog.Log, index Index) *Compactor {
+	return &Compactor{
+		log:     log,
+		index:   index,
+		lock:    semaphore.NewWeighted(1),
+		limiter: rate.NewLimiter(minRelocationBytesPerSecond, relocationBurstBytes),
+		// After a start, the first cycle waits for growth or for IdleCycleInterval like any other.
+		lastStart:         time.Now(),
+		lastFloor:         log.GetActiveSegment(),
+		lastMutationCount: math.MaxUint64,
+		minSegmentCount:   len(log.ListSegments()) - 1,
+	}
+}
+
+// GetCounts returns the number of cycles that relocated bodies, and of removed segments.
+func (c *Compactor) GetCounts() (cycleCount, removedCount uint64) {
+	return c.cycleCount.Load(), c.removedCount.Load()
+}
+
+// Step removes the empty segments, and runs a cycle if one is due.
+func (c *Compactor) Step(ctx context.Context) error {
+	if err := c.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.lock.Release(1)
+	return c.stepLocked(ctx)
+}
+
+func (c *Compactor) stepLocked(ctx context.Context) error {
+	if len(c.emptied) == 0 {
+		if err := c.emptySegments(ctx); err != nil {
+			return err
+		}
+	}
+	return c.removeEmptied()
+}
+
+// emptySegments sets emptied to the oldest segments that no row refers to, and to the victims of a cycle if one is due.
+func (c *Compactor) emptySegments(ctx context.Context) error {
+	floor, segments := c.index.GetRetentionFloor(), c.log.ListSegments()
+	// The newest segment on disk may still be open for writing.
+	segments = slices.DeleteFunc(segments[:len(segments)-1], func(segment segmentlog.Segment) bool { return segment.ID >= floor })
+	var candidates []uint32
+	for ; len(segments) > 0; segments = segments[1:] {
+		if liveBytes, err := c.measureLiveBytes(ctx, segments[0].ID, 0); err != nil {
+			return err
+		} else if liveBytes > 0 {
+			break
+		}
+		candidates = append(candidates, segments[0].ID)
+	}
+	c.minSegmentCount = min(c.minSegmentCount, len(segments))
+	// A full disk gets the space of the empty segments before a cycle needs it.
+	if len(segments) > 0 && c.isCycleDue(floor, len(segments)) && (len(candidates) == 0 || !c.log.IsFull()) {
+		victims, err := c.runCycle(ctx, floor, segments)
+		if err != nil {
+			return err
+		}
+		candidates = append(candidates, victims...)
+	}
+	return c.markEmptied(ctx, candidates)
+}
+
+// markEmptied schedules the removal of those candidates that no row refers to.
+func (c *Compactor) markEmptied(ctx context.Context, candidates []uint32) error {
+	var emptied []uint32
+	for _, segment := range candidates {
+		if isReferenced, err := c.index.IsReferenced(ctx, segment); err != nil {
+			return err
+		} else if !isReferenced {
+			emptied = append(emptied, segment)
+		}
+	}
+	if len(emptied) == 0 {
+		return nil
+	}
+	// After a crash, the rows must not refer to the segments again.
+	if err := c.index.Flush(); err != nil {
+		return err
+	}
+	c.emptied, c.haveSnapshotsEnded = emptied, c.index.WatchSnapshots()
+	return nil
+}
+
+// removeEmptied removes the emptied segments once no snapshot can refer to them.
+func (c *Compactor) removeEmptied() error {
+	for len(c.emptied) > 0 && c.haveSnapshotsEnded() {
+		segment := c.emptied[0]
+		c.emptied = c.emptied[1:]
+		if err := c.log.Remove(segment); err != nil {
+			return err
+		}
+		c.removedCount.Add(1)
+	}
+	return nil
+}
+
+// RemoveAll removes every segment below the retention floor, whatever its live share.
+func (c *Compactor) RemoveAll(ctx context.Context) error {
+	if err := c.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.lock.Release(1)
+	c.limiter.SetLimit(rate.Inf) // Each cycle sets its own limit.
+	for floor := c.index.GetRetentionFloor(); ; {
+		if err := c.stepLocked(ctx); err != nil {
+			return err
+		}
+		if len(c.emptied) > 0 { // A snapshot still refers to them.
+			if err := wait.Sleep(ctx, PollInterval); err != nil {
+				return err
+			}
+			continue
+		}
+		segments := c.log.ListSegments()
+		if len(segments) == 1 || segments[0].ID >= floor {
+			return nil
+		}
+		if err := c.emptySegment(ctx, segments[0].ID); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Compactor) emptySegment(ctx context.Context, segment uint32) error {
+	const attemptCount = 3 // A batch can move a body behind the walk.
+	for range attemptCount {
+		if err := c.relocateSegment(ctx, segment); err != nil {
+			return err
+		}
+		if err := c.markEmptied(ctx, []uint32{segment}); err != nil || len(c.emptied) > 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("segment %d of the log has a body that is corrupt or does not fit on the disk", segment)
+}

@@ -1,0 +1,49 @@
+// Package snapshot is the protocol by which a replica pulls the table of another: pages of rows,
+// and after each page the bodies that the replica lacks. A packed body travels as its extent.
+package snapshot
+
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Row request reply
+
+// Row is a row without its node-local body location.
+type Row struct {
+	Key        []byte
+	Value      []byte
+	BodyLength uint32 // Of a body in the log.
+	BodyCRC    uint32
+	Packed     *pack.Extent
+}
+
+// MatchesBody reports whether data is the row's body in the log.
+func (r *Row) MatchesBody(data []byte) bool {
+	return len(data) == int(r.BodyLength) && object.ComputeCRC(data) == r.BodyCRC
+}
+
+// Encode returns the MessagePack encoding of r.
+func (r *Row) Encode() []byte { return encodeMessage(r) }
+
+// request asks for the bodies at BodyKeys or, if there are none, for the
+// page of rows that begins at StartKey.
+type request struct {
+	StartKey []byte
+	BodyKeys [][]byte
+}
+
+type reply struct {
+	Rows    []Row
+	HasMore bool
+	Bodies  [][]byte // Empty for a body that is lost.
+}
+
+func encodeMessage(message msgp.Marshaler) []byte {
+	// Marshaling fails only for field types that these messages do not have.
+	encoded, _ := message.MarshalMsg(nil)
+	return encoded
+}

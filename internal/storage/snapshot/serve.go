@@ -1,0 +1,36 @@
+package snapshot
+
+import "fmt"
+
+const pageBytes = 512 << 10
+
+// Source is a point-in-time view of a table.
+type Source interface {
+	// ScanRows passes the rows from startKey on to visit, which owns them, until it returns false.
+	ScanRows(startKey []byte, visit func(Row) bool) error
+	// ReadBody returns the verified body of the row at key, or none if it is lost.
+	ReadBody(key []byte) ([]byte, error)
+}
+
+// Serve answers one request of Pull.
+func Serve(source Source, encodedRequest []byte) (encodedReply []byte, err error) {
+	var input request
+	if _, err := input.UnmarshalMsg(encodedRequest); err != nil {
+		return nil, fmt.Errorf("decode snapshot request: %w", err)
+	}
+	output := reply{Bodies: make([][]byte, len(input.BodyKeys))}
+	for index, key := range input.BodyKeys {
+		if output.Bodies[index], err = source.ReadBody(key); err != nil {
+			return nil, fmt.Errorf("export the body of row %q: %w", key, err)
+		}
+	}
+	if byteCount := 0; len(input.BodyKeys) == 0 {
+		err = source.ScanRows(input.StartKey, func(row Row) bool {
+			if output.HasMore = byteCount >= pageBytes; !output.HasMore {
+				output.Rows, byteCount = append(output.Rows, row), byteCount+row.Msgsize()
+			}
+			return !output.HasMore
+		})
+	}
+	return encodeMessage(&output), err
+}

@@ -35,6 +35,7 @@ func (n *Node) serveAdmin() error {
 			Store:       n.store,
 			Transport:   n.transport,
 			Packs:       n.packs,
+			Packing:     n.packing,
 			Fragments:   n.fragments,
 			Disks:       n.disks,
 			Gateway:     n.gateway,

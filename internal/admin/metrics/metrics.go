@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
@@ -39,6 +40,7 @@ type Sources struct {
 	// The remaining components are nil on a witness.
 	Disks       *disk.Set
 	Packs       *packstore.Store
+	Packing     *packing.Service
 	Fragments   *fragments.Service
 	Gateway     *gateway.Gateway
 	Replication *replication.Service
@@ -80,6 +82,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		collectDisks(out, c.sources.Disks.ListStatuses())
 		collectPackStore(out, c.sources.Packs.GetStatistics())
 		collectPackMaintenance(out, c.sources.Fragments.GetStatistics())
+		collectPacking(out, c.sources.Packing.GetStatistics())
 		collectGateway(out, c.sources.Gateway.GetStatistics())
 		collectReplication(out, c.sources.Replication.GetStatistics())
 	}

@@ -3,6 +3,7 @@ package metrics
 import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
@@ -32,6 +33,11 @@ func collectPackStore(out output, statistics packstore.Statistics) {
 	out.addCounter("pack_read_bytes_total", "Bytes that the node requested from packs.", statistics.ReadBytes)
 	out.addCounter("pack_decoded_reads_total", "Ranges that were restored from other fragments.", statistics.DecodedReads)
 	out.addCounter("pack_hedged_reads_total", "Ranges for which a delay made the node ask other fragments.", statistics.HedgedReads)
+}
+
+func collectPacking(out output, statistics packing.Statistics) {
+	out.addCounter("pack_log_bytes_total", "Bytes of bodies that the node moved from the log into packs.", statistics.PackedBytes)
+	out.addCounter("pack_rewritten_bytes_total", "Bytes of bodies that the node moved out of dead or small packs.", statistics.RewrittenBytes)
 }
 
 func collectPackMaintenance(out output, statistics fragments.Statistics) {

@@ -209,7 +209,7 @@ func (d *Disk) runMonitor(ctx context.Context) {
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
 		})
 		if err != nil && failure == nil {
-			d.options.Logger.Error("pack disk is out of service", "directory", d.directory, "error", err)
+			d.options.Logger.Error("pack disk is out of service", "directory", d.directory, "error", err.Error())
 		} else if err == nil && failure != nil {
 			d.options.Logger.Info("pack disk is in service", "directory", d.directory, "disk", d.GetID())
 		}

@@ -108,7 +108,7 @@ func (d *Disk) recordDamage(id pack.FragmentID, cause error) error {
 	if !d.damaged[id] {
 		d.damaged[id] = true
 		d.health.damageCount++
-		d.options.Logger.Error("fragment is damaged", "path", d.getFragmentPath(id), "error", cause)
+		d.options.Logger.Error("fragment is damaged", "path", d.getFragmentPath(id), "error", cause.Error())
 	}
 	return fmt.Errorf("%s: %w: %w", d.getFragmentPath(id), ErrDamaged, cause)
 }

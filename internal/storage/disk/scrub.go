@@ -59,7 +59,7 @@ func (d *Disk) runScrubber(ctx context.Context) {
 			continue
 		}
 		if err := d.continueScrub(ctx, d.options.ScrubDeadline/2); err != nil && ctx.Err() == nil {
-			d.options.Logger.Warn("scrub was interrupted", "directory", d.directory, "error", err)
+			d.options.Logger.Warn("scrub was interrupted", "directory", d.directory, "error", err.Error())
 			_ = wait.Sleep(ctx, scrubSaveInterval)
 		}
 	}

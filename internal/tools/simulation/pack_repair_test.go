@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -85,7 +86,7 @@ func (d *deployment) waitForPacks(site topology.Site, isExpected func(*admin.Pac
 }
 
 func TestAcknowledgedPackSurvivesPowerLoss(t *testing.T) {
-	runPackTest(t, layout{nodeCount: 3}, func(t *testing.T, p packTest) {
+	runPackTest(t, layout{nodeCount: 3}, func(_ *testing.T, p packTest) {
 		p.expectSuccess(history.Put, 1)
 		for _, m := range p.nodes {
 			m.process.crash(0)
@@ -101,7 +102,7 @@ func TestAcknowledgedPackSurvivesPowerLoss(t *testing.T) {
 }
 
 func TestFragmentIsNoOrphanWhileItsCommitIsInFlight(t *testing.T) {
-	runPackTest(t, layout{nodeCount: 3}, func(t *testing.T, p packTest) {
+	runPackTest(t, layout{nodeCount: 3}, func(_ *testing.T, p packTest) {
 		for _, m := range p.nodes[1:] { // The first node's fragment waits for a second one.
 			m.process.trap.Store(new(func(operation errorfs.Op) error {
 				if isFragmentSync(operation) {
@@ -153,6 +154,28 @@ func TestRolledBackAndCorruptFragmentsAreRebuilt(t *testing.T) {
 		}
 		p.damagePacks(m.corruptFragmentFiles)
 		p.requireBodiesOn(m, 1, 2)
+	})
+}
+
+func TestPackOfAnOutageIsReencodedAndLeavesARetiringDisk(t *testing.T) {
+	runPackTest(t, layout{nodeCount: 4}, func(t *testing.T, p packTest) {
+		time.Sleep(pastLease) // The control group lists the disks.
+		m := p.nodes[3]
+		m.stop(0)
+		p.expectSuccess(history.Put, 1)
+		m.start()
+		p.waitForFragmentCount(m, 1)
+
+		status, err := p.admin.GetStatus(t.Context())
+		requireNoError(t, errors.Join(err, m.disk.MkdirAll("/added", 0o700)))
+		ctx, retired := newRecoveryContext(t), listDiskIDs(status, m.id)[0]
+		_, err = p.operator.AddDisk(ctx, m.id, "/added")
+		requireNoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired), p.operator.WaitUntilDiskRetired(ctx, retired)))
+		p.waitForFragmentCount(m, 0) // It counts only the configured disk.
+		for _, other := range p.nodes[:2] {
+			other.failPackDisk(other.listPackDirectories()[0])
+		}
+		p.expectSuccess(history.Get, 1)
 	})
 }
 

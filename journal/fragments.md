@@ -1,0 +1,57 @@
+# Placing, repairing and collecting fragments
+
+Bodies used to stay in the log, in three copies on one disk per node. Packs needed a place on many disks, a lower cost,
+and a repair that does not funnel through one machine. Only the chosen design was built, so the alternatives below were
+rejected by argument, not by measurement.
+
+## Decisions
+
+**The writer picks nodes, and each node picks its disk.** Choosing disks at the writer needs the health and free space of
+every disk to be current everywhere. With one fragment per node, the disk is irrelevant to the code's guarantees, and a
+write needs nothing from the control group. Its list of disks serves operators, retirement, and telling a new mount point
+from one that has lost its disk.
+
+**One stripe per pack.** A data fragment is a contiguous k-th of the pack, so a 150 KB body in a 4 MiB pack is one read of
+under 160 KB. Striping small packs over seven disks would undo that, so k is at most one per 128 KiB. The price is three
+copies below 256 KiB, until such packs are merged.
+
+**Checksums are interleaved,** 4 bytes in each 4,096. A table at the end of the file would cost a second seek. The last block
+is always short, because a file truncated at a block boundary would otherwise pass a scrub.
+
+**Pieces are acknowledged on receipt.** The first plan acknowledged them after the write, for back pressure. One blocked disk
+would then hold all credits of the path to its node, and stop the node's other disks. The writer already waits for the sync.
+
+**Each encoding has a random number in its file names.** When a domain fails in the middle of a 7 + 3 write, the eight
+remaining fragments do not survive another domain, and the write starts again as 5 + 3 under the same reservation. Without
+the number, a late fragment of the first attempt could replace one of the second, with valid checksums.
+
+**An upload does not return at its quorum at once.** Every pack would then be incomplete and cost a repair, which reads k
+fragments. It waits three times as long as the median fragment took, plus 50 ms. A node that is late three times in a row is
+left out for 10 s, so those packs are complete under a narrower code.
+
+**A damaged fragment stays in its layout.** Marking it missing would make it an orphan and delete its good blocks. A pack with
+one bad block in every fragment still decodes.
+
+**Full strength is computed from the disks' own reports.** A leader's count of degraded packs is seconds old, and knows nothing
+of a disk that was rolled back. A fault test that trusted it would destroy a second copy too early. So each shard reports the
+disks that it uses, and a disk counts only after its inventory.
+
+## What went wrong
+
+- Slowness of reads was first recorded per node. The node's healthy disks then reset the count of its slow one.
+- Reads of a blocked disk were unbounded. Each holds a thread, and Go ends a process at 10,000.
+- The simulation's disks reported no size, so every node counted as full and no replica moved. No test noticed until one
+  removed a node.
+
+## Measured
+
+Single runs on one machine with 32 cores and a load average above 100 from other work, so the times say little about
+hardware. 2 x 10 nodes in five domains with two disks each, 100 objects of 6 MB, and a repair delay of 5 s. Every body was
+compared afterwards.
+
+| Event | Until full strength | Bytes on disk per byte afterwards |
+|---|---|---|
+| Upload | | 1.434 (7 + 3 is 1.429) |
+| A disk is destroyed | 3.5 s | 1.434 |
+| A node is destroyed | 11.2 s | 1.51 |
+| A domain is destroyed | 10.2 s | 1.66 |

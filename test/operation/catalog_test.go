@@ -26,7 +26,7 @@ var catalogSize = flag.Int("catalog-size", 1000, "`count` of buckets and of user
 
 func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 	t.Parallel()
-	const largeSettingsCount, workerCount = 160, 32
+	const largeSettingsCount, workerCount = 160, 64
 	cluster := testcluster.Start(t, devcluster.Options{})
 	client := cluster.NewClient(cluster.GetEndpoints(a)[2])
 	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))

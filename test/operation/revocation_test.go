@@ -26,9 +26,9 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
 	_, err := client.PutObject(t.Context(), "photos", "key", strings.NewReader("body"), 4, minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-acl": "public-read"}})
 	cluster.RequireNoError(err)
-	expectStatus := func(situation, path string, expected int) {
+	expectStatus := func(situation string, index int, path string, expected int) {
 		t.Helper()
-		response, err := (&http.Client{Transport: transport}).Get(cluster.GetEndpoints(a)[0] + path)
+		response, err := (&http.Client{Transport: transport}).Get(cluster.GetEndpoints(a)[index] + path)
 		cluster.RequireNoError(err)
 		defer response.Body.Close()
 		if primary := response.Header.Get("x-epochstore-primary"); response.StatusCode != expected || primary != "" {
@@ -40,21 +40,21 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	isolatedAt := time.Now()
 	cluster.FailOver(b)
 	cluster.RequireNoError(cluster.NewClient(cluster.GetEndpoints(b)[0]).RemoveObject(t.Context(), "photos", "key", minio.RemoveObjectOptions{}))
-	paused, restarted := topology.NewNodeID(a, 1), topology.NewNodeID(a, 0)
+	paused, restarted := topology.NewNodeID(a, 1), topology.NewNodeID(a, 2)
 	cluster.RequireNoError(cluster.PauseNode(paused))
 	revocation := runJSONCommand[operator.Revocation](cluster, "user", "revoke", cluster.GetConfig().Root.AccessKey)
 	if !slices.Contains(revocation.UnreachableNodes, paused) || revocation.ReadsEndAt.Before(isolatedAt.Add(control.MaxCatalogAge)) {
 		t.Errorf("user revoke printed %+v, expected node %s and the end of its reads", revocation, paused)
 	}
 	cluster.RequireNoError(cluster.ResumeNode(paused))
-	expectStatus("before the limit", "/photos/key", http.StatusOK)
-	expectStatus("before the limit", "/_epochstore/health/primary", http.StatusServiceUnavailable)
-
-	time.Sleep(time.Until(isolatedAt.Add(control.MaxCatalogAge)))
-	expectStatus("after the limit", "/photos/key", http.StatusServiceUnavailable)
+	expectStatus("before the limit", 0, "/photos/key", http.StatusOK)
+	expectStatus("before the limit", 0, "/_epochstore/health/primary", http.StatusServiceUnavailable)
 	cluster.KillNode(restarted)
 	cluster.BootCluster(a)
-	expectStatus("after a restart", "/photos/key", http.StatusServiceUnavailable)
+
+	time.Sleep(time.Until(isolatedAt.Add(control.MaxCatalogAge)))
+	expectStatus("after the limit", 0, "/photos/key", http.StatusServiceUnavailable)
+	expectStatus("after the limit and a restart", restarted.GetIndex(), "/photos/key", http.StatusServiceUnavailable)
 	cluster.RunCommand("allow-stale-reads", "a")
-	expectStatus("with the operator's exemption", "/photos/key", http.StatusOK)
+	expectStatus("with the operator's exemption", 0, "/photos/key", http.StatusOK)
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,6 +25,9 @@ import (
 func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	t.Parallel()
 	directory, m := extractFixture(t)
+	if output, err := exec.CommandContext(t.Context(), testcluster.GetBinary(t), "encrypt-secrets", "--config", filepath.Join(directory, config.FileName)).CombinedOutput(); err != nil {
+		t.Fatalf("encrypt-secrets: %v\n%s", err, output)
+	}
 	cluster := testcluster.Start(t, devcluster.Options{Directory: directory})
 	a, b := newRootClient(t, cluster.GetConfig(), clusterA), newRootClient(t, cluster.GetConfig(), clusterB)
 	expected := listExpectedObjects()
@@ -48,6 +52,7 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 		expected[path] = objectState{body: makeBody(path, partSize) + "new part", caption: "upload"}
 	}
 
+	waitUntilSecretsAreEncrypted(t, cluster, directory, a.key, m.Keys["ann"], m.Keys["bob"])
 	checkDeployment()
 	if status := cluster.GetStatus(); status.Epoch != 2 || status.Primary != clusterB {
 		t.Errorf("cluster %s is the primary of epoch %d, expected b and 2", status.Primary, status.Epoch)

@@ -119,14 +119,14 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 	})
 }
 
-func TestCorruptCatalogFileIsRefused(t *testing.T) {
+func TestCorruptCatalogFileIsDetected(t *testing.T) {
 	s, store := newTestState(t), configurationStore{fileStore: fileStore{vfs.NewMem(), "/"}}
 	s.createBucket("photos")
 	requireNoError(t, store.saveConfiguration(s.Configuration))
 	path := store.getPath(store.saved.CatalogFile.getName())
 	content, err := atomicfile.Read(store.fileSystem, path)
 	requireNoError(t, errors.Join(err, atomicfile.Write(store.fileSystem, path, []byte(strings.Replace(string(content), "photos", "phot0s", 1)))))
-	if _, err := store.loadConfiguration(); err == nil || !strings.Contains(err.Error(), "CRC") {
+	if _, err := store.loadConfiguration(); !errors.Is(err, errDamagedCatalog) || !strings.Contains(err.Error(), "CRC") {
 		t.Errorf("loadConfiguration returned %v, expected a CRC mismatch", err)
 	}
 }

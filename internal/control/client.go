@@ -84,7 +84,12 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		stop:       func() {},
 	}
 	known, err := c.files.loadConfiguration()
-	if err != nil {
+	var minRevision uint64
+	if errors.Is(err, errDamagedCatalog) {
+		// At revision zero the node keeps its replicas, but serves no request and offers no Configuration.
+		options.Logger.Error("fetching the catalog from another node", "error", err)
+		minRevision, known.Revision, known.CatalogRevision = known.Revision, 0, 0
+	} else if err != nil {
 		return nil, err
 	}
 	known = cmp.Or(known, options.Initial)
@@ -97,7 +102,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	options.Transport.SetNodes(known.Nodes)
 	options.Transport.SetRetiredNodes(known.Retired)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
-	c.checkAdoptable, c.onAdopt = c.stopIfUnusable, c.install
+	c.checkAdoptable, c.onAdopt, c.minRevision = c.stopIfUnusable, c.install, minRevision
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
 	return c, nil

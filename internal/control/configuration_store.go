@@ -17,6 +17,8 @@ import (
 // catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
 const catalogFileSlack = 1 << 20
 
+var errDamagedCatalog = errors.New("the catalog file is damaged")
+
 // catalogFile describes the committed prefix of a file with one catalogRow per line.
 // A later row replaces an earlier one.
 type catalogFile struct {
@@ -49,7 +51,7 @@ type configurationStore struct {
 	saved storedConfiguration // Its Configuration is nil while there is no catalog file.
 }
 
-// loadConfiguration returns nil if none has been saved.
+// loadConfiguration returns nil if none has been saved. With errDamagedCatalog, the result has an empty Catalog.
 func (s *configurationStore) loadConfiguration() (*Configuration, error) {
 	if found, err := s.load(configurationFileName, &s.saved); !found {
 		return nil, err
@@ -67,7 +69,8 @@ func (s *configurationStore) loadConfiguration() (*Configuration, error) {
 	configuration.historyStart = configuration.CatalogRevision
 	path := s.getPath(s.saved.CatalogFile.getName())
 	if err := s.readRows(path, configuration.Catalog); err != nil {
-		return nil, newCorruptFileError(path, err)
+		s.saved.Configuration = nil
+		return configuration.withCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", errDamagedCatalog, path, err)
 	}
 	return configuration, nil
 }

@@ -41,6 +41,7 @@ type Remote struct {
 
 	checkAdoptable func(*Configuration) error
 	source         atomic.Uint32 // The NodeID that sent configuration.
+	minRevision    uint64        // The Revision that the node knew before its catalog was damaged, or zero.
 
 	transferLock *semaphore.Weighted // Guards transfer.
 	transfer     *catalogTransfer    // Nil unless one is incomplete.
@@ -92,7 +93,7 @@ func (r *Remote) adopt(source topology.NodeID, configuration *Configuration) err
 	}
 	defer r.lockAdoption()()
 	known := r.GetConfiguration()
-	if configuration.Revision <= known.Revision {
+	if configuration.Revision <= known.Revision || configuration.Revision < r.minRevision {
 		return nil
 	}
 	if err := r.checkAdoptable(configuration); err != nil {

@@ -37,13 +37,9 @@ func (s fileStore) load(name string, value any) (bool, error) {
 		return false, err
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
-		return false, newCorruptFileError(path, err)
+		return false, fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, err)
 	}
 	return true, nil
-}
-
-func newCorruptFileError(path string, cause error) error {
-	return fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, cause)
 }
 
 // save replaces the named file atomically and durably.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -62,6 +63,53 @@ func TestRevokeOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
 		}
 		time.Sleep(time.Until(revocation.ReadsEndAt))
 		expectReadResult(t, node, "at ReadsEndAt", control.ErrUnavailable)
+	})
+}
+
+func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		key, err := d.CreateUser(t.Context(), "ann", nil)
+		requireNoError(t, err)
+		slow, resume := d.getNode(a, 3), make(chan struct{})
+		defer close(resume)
+		slow.Subscribe(func(c *control.Configuration) {
+			if c.GetBucket("first") != nil {
+				<-resume
+			}
+		})
+		stopWrites := d.watchWrites(a, 3)
+		for _, name := range []string{"first", "second"} {
+			requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil))
+		}
+		time.Sleep(control.MaxCatalogAge / 2)
+		stopWrites()
+		if slow.GetConfiguration().GetBucket("second") != nil {
+			t.Fatal("the listener did not block the adoption")
+		}
+		_, err = d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
+		requireNoError(t, err)
+		if role := slow.GetRole().Role; role != control.RoleFenced {
+			t.Errorf("the node that lacks the revocation is %s, expected %s", role, control.RoleFenced)
+		}
+	})
+}
+
+func TestDamagedCatalogIsFetchedAgain(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		id := topology.NewNodeID(a, 3)
+		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil))
+		for _, name := range []string{"/catalog-0.jsonl", "/catalog-1.jsonl"} {
+			requireNoError(t, atomicfile.Write(d.disks[id], name, []byte("damage")))
+		}
+		node := d.restartNode(id)
+		expectReadResult(t, node, "after the repair", nil)
+		if node.GetConfiguration().GetBucket("photos") == nil {
+			t.Error("the node serves without the bucket")
+		}
+		d.stopNodes(d.initial.ListNodeIDs(a, b, witness)...)
+		if d.startNodes(id); d.getNode(a, 3).GetConfiguration().GetBucket("photos") == nil {
+			t.Error("the fetched catalog was not saved")
+		}
 	})
 }
 

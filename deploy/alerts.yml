@@ -1,42 +1,24 @@
 # Prometheus alert rules for one deployment, scraped as the job "epochstore".
 # docs/monitoring.md has the scrape configuration.
 groups:
-  - name: epochstore-availability
+  # These need a history, or must fire when no node can diagnose anything.
+  - name: epochstore-trends
     rules:
-      - alert: EpochstoreNoPrimary
-        expr: absent(epochstore_lease_held == 1)
+      - alert: EpochstoreDiagnosisMissing
+        expr: absent(epochstore_problems)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No node holds a lease, so no write is accepted.
-          action: Run "epochstore status". If the primary is down and the standby is healthy, run "epochstore failover".
+          summary: No control voter answers Prometheus, so the deployment may be down.
+          action: Run "epochstore status", and check the scrape configuration.
 
-      - alert: EpochstoreFailoverBlocked
-        expr: max(epochstore_failover_blocked) == 1
-        labels: {severity: critical}
-        annotations:
-          summary: The primary has failed, and the standby is too far behind to be promoted automatically.
-          action: Restart the primary, or read its last backlog in "epochstore status" and run "epochstore failover".
-
-      # Only a leader that a quorum confirms exports a shard's series.
-      - alert: EpochstoreShardsUnavailable
-        expr: |
-          max by (site) (epochstore_shards{site!="witness"})
-            - (count by (site) (count by (site, shard) (epochstore_shard_backlog_objects)) or 0 * max by (site) (epochstore_shards))
-            > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} shards of cluster {{ $labels.site }} have no leader. Their backlog is unknown."
-          action: Restart the nodes that "epochstore status" lists as unreachable. If their disks are lost, run "epochstore shard restore".
-
-      - alert: EpochstoreNodeDown
-        expr: up{job="epochstore"} == 0
+      - alert: EpochstoreScrapeFailing
+        expr: up{job="epochstore"} == 0 unless on () epochstore_problem{kind=~"NodeDown|ClusterDown"}
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
-          action: Restart or replace the node.
+          summary: "{{ $labels.instance }} does not answer Prometheus."
+          action: Check the node, its admin_address and the scrape configuration.
 
       - alert: EpochstoreRequestsFailing
         expr: |
@@ -59,83 +41,252 @@ groups:
           summary: "The p99 read latency of cluster {{ $labels.site }} is {{ $value | humanizeDuration }}."
           action: Compare CPU use and epochstore_log_sync_seconds_total across its nodes.
 
-  - name: epochstore-replication
-    rules:
-      - alert: EpochstoreReplicationLagging
-        expr: max by (site) (epochstore_shard_backlog_age_seconds) > 300
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "The oldest unshipped change of cluster {{ $labels.site }} is {{ $value | humanizeDuration }} old."
-          action: Check the link and the other cluster with "epochstore status --watch".
-
-      - alert: EpochstoreEpochUndrained
-        expr: max(epochstore_undrained_epochs) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: Acknowledged changes of an earlier epoch may exist only on the old primary.
-          action: Restart the old primary on its own disks. It drains without a command.
-
-      - alert: EpochstoreObjectsUnshippable
-        expr: sum by (site) (epochstore_replication_retrying_objects) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} objects of cluster {{ $labels.site }} repeatedly fail to ship."
-          action: The nodes' logs name each key and its error.
-
-      - alert: EpochstoreControlTrafficRelayed
-        expr: sum(rate(epochstore_transport_relayed_requests_total[2m])) > 0 unless on () up{job="epochstore"} == 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: All nodes run, but the clusters reach each other only through the witness.
-          action: Repair the link between the clusters.
-
-  - name: epochstore-storage
-    rules:
-      - alert: EpochstoreDiskFull
-        expr: epochstore_disk_full == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "Node {{ $labels.node }} has no space for uploads."
-          action: Add nodes or delete objects.
-
       - alert: EpochstoreDiskFilling
-        expr: predict_linear(epochstore_disk_available_bytes[6h], 3 * 86400) < 0
+        expr: predict_linear(epochstore_disk_available_bytes[6h], 3 * 86400) < 0 or predict_linear(epochstore_pack_disk_available_bytes[6h], 3 * 86400) < 0
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "The disk of node {{ $labels.node }} fills within three days."
-          action: Add nodes.
-
-      - alert: EpochstoreLostBodies
-        expr: epochstore_lost_bodies > 0
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "Node {{ $labels.node }} has corrupt bodies that no replica or cluster can supply."
-          action: Run "epochstore verify --bodies" to name the objects, and upload them again or delete them.
+          summary: "A disk of node {{ $labels.node }} fills within three days."
+          action: Add disks or nodes.
 
       - alert: EpochstoreCorruptBodies
-        expr: increase(epochstore_corrupt_bodies_total[1h]) > 0
+        expr: increase(epochstore_corrupt_bodies_total[1h]) > 0 or increase(epochstore_pack_disk_damaged_fragments_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Node {{ $labels.node }} found bodies that fail their checksum."
-          action: They are restored from other replicas. Replace the disk if this recurs.
+          summary: "Node {{ $labels.node }} found bodies or fragments that fail their checksum."
+          action: They are restored from other copies. Replace the disk if this recurs.
 
-      - alert: EpochstoreReplicasRecovering
-        expr: epochstore_replicas_recovering > 0
-        for: 1h
+  # The rest is generated by: go test ./internal/admin/problem -update
+  - name: epochstore-diagnosis
+    rules:
+      - alert: EpochstoreViewOutdated
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ViewOutdated"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'The view from site {{ $labels.affected_site }} is out of date'
+          action: 'Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.'
+
+      - alert: EpochstoreControlUnavailable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ControlUnavailable"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'The control group has no leader'
+          action: 'Start the stopped control voters, or repair the network between the sites.'
+
+      - alert: EpochstoreNoPrimary
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'No node accepts writes'
+          action: 'Restore cluster {{ $labels.affected_site }}, or promote the standby with "epochstore failover --to {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}".'
+
+      - alert: EpochstoreEpochPending
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="EpochPending"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Writes wait for cluster {{ $labels.affected_site }} to become primary'
+          action: 'If this lasts more than a few seconds, start the stopped nodes of cluster {{ $labels.affected_site }}.'
+
+      - alert: EpochstoreFailoverBlocked
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="FailoverBlocked"})
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Automatic failover is blocked'
+          action: 'Restart cluster {{ $labels.affected_site }}. To promote {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} without those changes, run "epochstore failover --to {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}".'
+
+      - alert: EpochstoreClusterDown
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ClusterDown"})
+        for: 60s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} is down or isolated'
+          action: 'Start its nodes on their own disks, or repair its network. Until then no change is replicated.'
+
+      - alert: EpochstoreShardsUnavailable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsUnavailable"})
+        for: 60s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shards of cluster {{ $labels.affected_site }} are unavailable'
+          action: 'Start their nodes. If the disks are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
+
+      - alert: EpochstoreReadsRefused
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ReadsRefused"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Nodes of cluster {{ $labels.affected_site }} refuse reads'
+          action: 'Restore their contact with the control group. "epochstore allow-stale-reads {{ $labels.affected_site }}" serves reads without it, but may accept revoked keys.'
+
+      - alert: EpochstorePacksUnreadable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="PacksUnreadable"})
+        for: 60s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Packs of cluster {{ $labels.affected_site }} cannot be decoded'
+          action: 'Start the stopped nodes and mount the missing disks. "epochstore verify --bodies" names the objects.'
+
+      - alert: EpochstoreLostBodies
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="LostBodies"})
+        for: 300s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} has corrupt bodies without a copy'
+          action: 'Run "epochstore verify --bodies" to name the objects, and upload them again or delete them.'
+
+      - alert: EpochstoreDiskFull
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="DiskFull"})
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: 'A log disk at site {{ $labels.affected_site }} is full'
+          action: 'Delete objects, enlarge the disk or add nodes.'
+
+      - alert: EpochstorePacksWithoutRedundancy
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="PacksWithoutRedundancy"})
+        for: 900s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Packs of cluster {{ $labels.affected_site }} have no redundancy left'
+          action: 'Start the stopped nodes and replace the failed disks. Stop no other node of the cluster.'
+
+      - alert: EpochstoreLinkDown
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="LinkDown"})
+        for: 60s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} replicas on node {{ $labels.node }} still cannot vote."
-          action: Check that epochstore_snapshot_imported_bytes_total rises on the node.
+          summary: 'The link between the clusters is down'
+          action: 'Repair the link. Do not fail over: the standby lacks the unshipped changes.'
+
+      - alert: EpochstoreClusterUnreachable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ClusterUnreachable"})
+        for: 120s
+        labels: {severity: warning}
+        annotations:
+          summary: 'The state of cluster {{ $labels.affected_site }} is unknown'
+          action: 'Ask a node of that cluster before you act, and check the network between the sites.'
+
+      - alert: EpochstoreNodeDown
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NodeDown"})
+        for: 120s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes at site {{ $labels.affected_site }} are unreachable'
+          action: 'Restart or replace them.'
+
+      - alert: EpochstoreNodeIsolated
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NodeIsolated"})
+        for: 60s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes at site {{ $labels.affected_site }} cannot reach the control group'
+          action: 'Repair their network. They accept no writes, and refuse reads after a minute.'
+
+      - alert: EpochstoreShardsUnknown
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsUnknown"})
+        for: 60s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shards of cluster {{ $labels.affected_site }} have no reachable leader'
+          action: 'An election ends within seconds. If this lasts, check the network between the nodes.'
+
+      - alert: EpochstoreShardsRestoring
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsRestoring"})
+        for: 900s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shards of cluster {{ $labels.affected_site }} are being restored'
+          action: 'Keep cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} reachable until the restore ends.'
+
+      - alert: EpochstoreShardsDegraded
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsDegraded"})
+        for: 900s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Shards of cluster {{ $labels.affected_site }} lack a copy'
+          action: 'Stop no other node of the cluster until every copy is complete.'
+
+      - alert: EpochstorePackDiskLost
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="PackDiskLost"})
+        for: 60s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Pack disks of cluster {{ $labels.affected_site }} have failed'
+          action: 'Mount a new disk and run "epochstore disk add", or run "epochstore disk retire".'
+
+      - alert: EpochstorePacksDegraded
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="PacksDegraded"})
+        for: 3600s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Packs of cluster {{ $labels.affected_site }} are below full strength'
+          action: 'Repair is automatic. If the count does not fall, start the stopped nodes or add disk space.'
+
+      - alert: EpochstoreReplicationStalled
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ReplicationStalled"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Replication from cluster {{ $labels.affected_site }} is stalled'
+          action: 'Check cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} for full disks and unavailable shards, and read the logs of cluster {{ $labels.affected_site }}.'
+
+      - alert: EpochstoreObjectsUnshippable
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ObjectsUnshippable"})
+        for: 900s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Objects of cluster {{ $labels.affected_site }} fail to ship'
+          action: 'The nodes'' logs name each key and its error.'
+
+      - alert: EpochstoreEpochUndrained
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="EpochUndrained"})
+        for: 900s
+        labels: {severity: warning}
+        annotations:
+          summary: 'An epoch of cluster {{ $labels.affected_site }} is undrained'
+          action: 'Keep cluster {{ $labels.affected_site }} running on its own disks. It drains without a command.'
+
+      - alert: EpochstoreClusterRebuilding
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ClusterRebuilding"})
+        for: 3600s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} is being rebuilt'
+          action: 'It cannot be promoted until the copy from cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} is complete.'
+
+      - alert: EpochstoreReplicationLagging
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ReplicationLagging"})
+        for: 60s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Replication from cluster {{ $labels.affected_site }} is lagging'
+          action: 'Compare the link''s capacity with the rate of writes.'
+
+      - alert: EpochstorePackDiskFull
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="PackDiskFull"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Pack disks of cluster {{ $labels.affected_site }} are full'
+          action: 'Delete objects, or add disks or nodes.'
+
+      - alert: EpochstoreNoSpaceForReplicas
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoSpaceForReplicas"})
+        for: 900s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes of cluster {{ $labels.affected_site }} have no space for another replica'
+          action: 'Enlarge their disks or add nodes.'
 
       - alert: EpochstoreCertificateExpiring
-        expr: epochstore_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="CertificateExpiring"})
+        for: 0s
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.certificate }} certificate of node {{ $labels.node }} expires within 21 days."
-          action: Run epochstore certificates renew, or renew it with its own authority, and copy the files to the node.
+          summary: 'Certificates at site {{ $labels.affected_site }} expire within 21 days'
+          action: 'Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.'

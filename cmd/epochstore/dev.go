@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/epochstore/epochstore/internal/admin/console"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
@@ -74,7 +75,9 @@ func runCluster(command *cobra.Command, options devcluster.Options) error {
 	if err != nil {
 		return err
 	}
-	printDevHints(command, options.Directory)
+	if err := printDevHints(command, options.Directory); err != nil {
+		return errors.Join(err, cluster.Stop())
+	}
 	command.Println("Press Ctrl-C to stop it.")
 	return errors.Join(cluster.ServeFaults(command.Context()), cluster.Stop())
 }
@@ -88,14 +91,22 @@ func runDetachedCluster(command *cobra.Command, directory string) error {
 	if err := devcluster.StartSupervisor(command.Context(), directory, supervisor); err != nil {
 		return err
 	}
-	printDevHints(command, directory)
+	if err := printDevHints(command, directory); err != nil {
+		return err
+	}
 	command.Printf("Stop it with:\n  epochstore dev down --dir %s\n", quoteForShell(directory))
 	return nil
 }
 
-func printDevHints(command *cobra.Command, directory string) {
+func printDevHints(command *cobra.Command, directory string) error {
+	consoleURL, err := devcluster.LoadConsoleURL(directory)
+	if err != nil {
+		return err
+	}
 	command.Printf("The cluster accepts writes. Configure S3 clients and operator commands with:\n"+
 		"  eval \"$(epochstore dev env --dir %s)\"\n", quoteForShell(directory))
+	command.Printf("The console is at %s. Log in as %s with $EPOCHSTORE_CONSOLE_PASSWORD.\n", consoleURL, console.UserName)
+	return nil
 }
 
 func newDevDownCommand(directory *string) *cobra.Command {

@@ -97,5 +97,5 @@ func describeUnshipped(ctx context.Context, file *config.File, cluster topology.
 	if err != nil {
 		return fmt.Sprintf("Unshipped on %s: unknown (%v).\n", cluster, err)
 	}
-	return formatUnshipped(cluster, status.Clusters[cluster])
+	return status.DescribeUnshipped(cluster) + "\n"
 }

@@ -1,35 +1,30 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	watchInterval = time.Second
-	// resampleInterval precedes a second sample, which gives rates and outlasts a change of leader.
+	// resampleInterval precedes a second sample, which outlasts a change of leader.
 	resampleInterval = 500 * time.Millisecond
-	listedEpochCount = 5
 	clearScreen      = "\x1b[H\x1b[2J"
 )
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the epoch, roles, backlogs and node health",
+		Short: "Show the epoch, roles, backlogs and problems",
 		Args:  cobra.NoArgs,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON; with --watch, one line per sample")
@@ -39,7 +34,7 @@ func newStatusCommand() *cobra.Command {
 			return watchStatus(command, client, *asJSON)
 		}
 		status, err := client.GetStatus(command.Context())
-		if err == nil && (isElectingLeaders(status) || !*asJSON && !status.IsSettled()) {
+		if err == nil && isElectingLeaders(status) {
 			time.Sleep(resampleInterval)
 			status, err = client.GetStatus(command.Context())
 		}
@@ -70,7 +65,7 @@ func watchStatus(command *cobra.Command, client *admin.Client, asJSON bool) erro
 	defer ticker.Stop()
 	for {
 		status, err := client.GetStatus(ctx)
-		header := separator + time.Now().Format(time.TimeOnly) + "  "
+		header := separator + formatTime(time.Now()) + "  "
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -98,111 +93,4 @@ func isTerminal(output io.Writer) bool {
 	}
 	information, err := file.Stat()
 	return err == nil && information.Mode()&os.ModeCharDevice != 0
-}
-
-func formatStatus(status *admin.Status) string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "Epoch %d, primary %s", status.Epoch, status.Primary)
-	if pending := status.Pending; pending != nil {
-		fmt.Fprintf(&text, "; epoch %d is pending (%s)", pending.Epoch, pending.Reason)
-	}
-	if len(status.UndrainedEpochs) > 0 {
-		fmt.Fprintf(&text, "; undrained epochs: %s", strings.Trim(fmt.Sprint(status.UndrainedEpochs), "[]"))
-	}
-
-	text.WriteString("\n" + formatReleases(status))
-
-	text.WriteString("\n\nCLUSTER\tROLE\tNODES UP\tSHARDS UP\tDEGRADED SHARDS\n")
-	for _, site := range topology.Clusters {
-		cluster := status.Clusters[site]
-		role := cmp.Or(string(cluster.Role), "unreachable")
-		if cluster.Rebuilding {
-			role += " (rebuilding)"
-		}
-		fmt.Fprintf(&text, "%s\t%s\t%d/%d\t%d/%d\t%d\n", site, role, cluster.ReachableNodes, cluster.NodeCount,
-			status.ShardCount-len(cluster.UnknownShards), status.ShardCount, cluster.DegradedShards)
-	}
-
-	text.WriteString("\nBACKLOG\tEPOCH\tOBJECTS\tBYTES\tAGE\tOBJECTS/S\tBYTES/S\tTIME LEFT\n")
-	for _, site := range topology.Clusters {
-		cluster, direction := status.Clusters[site], fmt.Sprintf("%s -> %s", site, site.GetPeer())
-		if len(cluster.BacklogByEpoch) != 1 {
-			text.WriteString(formatBacklog(direction, "all", cluster.Backlog))
-		}
-		for _, entry := range cluster.BacklogByEpoch {
-			epoch := fmt.Sprint(entry.Epoch)
-			if entry.Epoch == 0 {
-				epoch = "copy"
-			}
-			text.WriteString(formatBacklog(direction, epoch, entry.Backlog))
-		}
-	}
-
-	text.WriteString("\nEPOCH\tOWNER\tREASON\tACTIVATED\tSTATE\n")
-	for _, record := range status.Epochs[max(0, len(status.Epochs)-listedEpochCount):] {
-		fmt.Fprintf(&text, "%d\t%s\t%s\t%s\t%s\n", record.Epoch, topology.GetOwner(record.Epoch), record.Reason, formatTime(record.ActivatedAt), formatEpochState(record))
-	}
-	return text.String() + formatNodeProblems(status.Nodes) + formatOutages(status)
-}
-
-func formatBacklog(direction, epoch string, backlog admin.Backlog) string {
-	if backlog.BacklogObjects == nil {
-		return direction + "\t" + epoch + "\tunknown\tunknown\t-\t-\t-\t-\n"
-	}
-	formatBytes := func(size float64) string { return humanize.Bytes(uint64(size)) }
-	formatCount := func(count float64) string { return humanize.Comma(int64(count)) }
-	formatSeconds := func(seconds float64) string {
-		return time.Duration(seconds * float64(time.Second)).Round(100 * time.Millisecond).String()
-	}
-	return strings.Join([]string{
-		direction, epoch, humanize.Comma(*backlog.BacklogObjects), formatBytes(float64(*backlog.BacklogBytes)),
-		formatOptional(backlog.BacklogAgeSeconds, formatSeconds), formatOptional(backlog.ObjectsPerSecond, formatCount),
-		formatOptional(backlog.BytesPerSecond, formatBytes), formatOptional(backlog.SecondsLeft, formatSeconds),
-	}, "\t") + "\n"
-}
-
-func formatOptional(value *float64, format func(float64) string) string {
-	if value == nil {
-		return "-"
-	}
-	return format(*value)
-}
-
-func formatTime(instant time.Time) string {
-	if instant.IsZero() {
-		return "-"
-	}
-	return instant.UTC().Format(time.RFC3339)
-}
-
-func formatEpochState(record control.EpochRecord) string {
-	if record.State == control.EpochDrained && !record.DrainedAt.IsZero() {
-		return "drained at " + formatTime(record.DrainedAt)
-	}
-	return string(record.State)
-}
-
-func formatNodeProblems(nodes []admin.NodeStatus) string {
-	var text strings.Builder
-	for _, problem := range []struct {
-		label   string
-		applies func(admin.NodeStatus) bool
-	}{
-		{"Unreachable", func(node admin.NodeStatus) bool { return !node.IsReachable }},
-		{"Without a lease", func(node admin.NodeStatus) bool { return node.Role == control.RoleFenced }},
-		{"Recovering", func(node admin.NodeStatus) bool { return node.RecoveringReplicas > 0 }},
-		{"Disk full", func(node admin.NodeStatus) bool { return node.IsDiskFull }},
-		{"Leaving", func(node admin.NodeStatus) bool { return node.IsLeaving }},
-	} {
-		var names []string
-		for _, node := range nodes {
-			if problem.applies(node) {
-				names = append(names, node.ID.String())
-			}
-		}
-		if len(names) > 0 {
-			fmt.Fprintf(&text, "%s: %s\n", problem.label, strings.Join(names, " "))
-		}
-	}
-	return "\n" + cmp.Or(text.String(), fmt.Sprintf("All %d nodes are healthy.\n", len(nodes)))
 }

@@ -21,6 +21,11 @@ const (
 	// failedNodeReportTimeout applies to a node that missed the previous report,
 	// so that polling stays quick while nodes are down.
 	failedNodeReportTimeout = reportConfirmationTimeout + 50*time.Millisecond
+	// fullTimeoutInterval is the time between the rounds in which every node gets
+	// reportTimeout, so that a distant node does not stay failed.
+	fullTimeoutInterval = 10 * time.Second
+	// relayDelay is longer than the transport needs to notice a silent link and choose the relay.
+	relayDelay = 800 * time.Millisecond
 	// leaderTimeout is how long a request waits for a shard to have a leader.
 	leaderTimeout    = 5 * time.Second
 	shardCallTimeout = time.Minute
@@ -32,11 +37,12 @@ type Client struct {
 	transport     *transport.Transport
 	ownsTransport bool
 
-	mutex      sync.Mutex
-	nodes      []topology.Node
-	deployment *deployment // The newest that any node has reported.
-	latest     *snapshot
-	// recent holds the snapshots of GetStatus from which rates are derived, oldest first.
+	mutex         sync.Mutex
+	nodes         []topology.Node
+	deployment    *deployment // The newest that any node has reported.
+	latest        *snapshot
+	fullTimeoutAt time.Time
+	// recent holds the snapshots of GetStatus from which Traffic is derived, oldest first.
 	recent []*snapshot
 }
 
@@ -53,7 +59,7 @@ func Dial(file *config.File) (*Client, error) {
 }
 
 // NewClient returns a client that learns the members of the deployment from
-// nodes. Only GetStatus works without the operator certificate.
+// nodes. Status, inspection and drain reports work without the operator certificate.
 func NewClient(t *transport.Transport, nodes []topology.Node) *Client {
 	return &Client{transport: t, nodes: nodes}
 }
@@ -109,6 +115,9 @@ func (c *Client) takeSnapshot(ctx context.Context) (*snapshot, error) {
 func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topology.NodeID]answer) {
 	c.mutex.Lock()
 	nodes, previous := c.nodes, c.latest
+	if time.Since(c.fullTimeoutAt) >= fullTimeoutInterval {
+		previous, c.fullTimeoutAt = nil, time.Now()
+	}
 	var request reportRequest
 	if c.deployment != nil {
 		request.KnownRevision = &c.deployment.Revision
@@ -122,12 +131,7 @@ func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topol
 		if previous != nil && previous.answers[node.ID].err != nil {
 			timeout = failedNodeReportTimeout
 		}
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			report, err := transport.CallJSON[nodeReport](ctx, c.transport, node.ID, transport.LaneRequest, methodGetReport, request)
-			answers[index] = answer{report: &report, err: err}
-		})
+		calls.Go(func() { answers[index] = c.fetchReport(ctx, node.ID, request, timeout) })
 	}
 	calls.Wait()
 	answersByNode := make(map[topology.NodeID]answer, len(nodes))
@@ -135,6 +139,24 @@ func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topol
 		answersByNode[node.ID] = answers[index]
 	}
 	return nodes, answersByNode
+}
+
+// fetchReport asks a node of the other cluster on the lane that the witness relays,
+// so that a console still sees that cluster while the link is down.
+func (c *Client) fetchReport(ctx context.Context, node topology.NodeID, request reportRequest, timeout time.Duration) answer {
+	callNode := func(lane transport.Lane, timeout time.Duration) answer {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		report, err := transport.CallJSON[nodeReport](ctx, c.transport, node, lane, methodGetReport, request)
+		return answer{report: &report, err: err}
+	}
+	if !transport.AreInOppositeClusters(c.transport.GetSelf(), node) {
+		return callNode(transport.LaneRequest, timeout)
+	}
+	if first := callNode(transport.LaneControl, min(timeout, relayDelay)); first.err == nil || timeout <= relayDelay {
+		return first
+	}
+	return callNode(transport.LaneControl, timeout)
 }
 
 func (c *Client) adoptNewestDeployment(nodes []topology.Node, answers map[topology.NodeID]answer) (*deployment, error) {

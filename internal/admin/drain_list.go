@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -39,9 +40,20 @@ type DrainedKey struct {
 
 // DrainQuery selects keys of one epoch's drain.
 type DrainQuery struct {
-	Epoch          object.Epoch // As in GetDrainReport.
-	Bucket, Prefix string       // An empty Bucket selects all.
-	OnlySuperseded bool
+	Epoch           object.Epoch // As in GetDrainReport.
+	Bucket, Prefix  string       // An empty Bucket selects all.
+	IsExactKey      bool         // Prefix is the whole key of an object.
+	OnlySuperseded  bool
+	MaxKeysPerShard int // Zero is unlimited.
+}
+
+// admitsKey reports whether key, which has q.Prefix, belongs in the results of one shard.
+func (q DrainQuery) admitsKey(key object.Key, results map[object.Key]keyResult) bool {
+	if q.IsExactKey {
+		return key.IsObject() && key.Name == q.Prefix
+	}
+	_, found := results[key]
+	return found || q.MaxKeysPerShard == 0 || len(results) < q.MaxKeysPerShard
 }
 
 // pageRequest is the input of methodReadDrainLog and methodListRetained.
@@ -52,10 +64,10 @@ type pageRequest[Position any] struct {
 }
 
 func (s *Server) handleDrainList() {
-	handleShard(s, methodReadDrainLog, func(_ context.Context, led ledShard, request pageRequest[uint64]) (shard.DrainLogPage, error) {
+	handleShardWithAccess(s, methodReadDrainLog, transport.AccessAll, func(_ context.Context, led ledShard, request pageRequest[uint64]) (shard.DrainLogPage, error) {
 		return led.ReadDrainLog(request.Epoch, request.Filter, request.From)
 	})
-	handleShard(s, methodListRetained, func(_ context.Context, led ledShard, request pageRequest[[]byte]) (shard.RetainedPage, error) {
+	handleShardWithAccess(s, methodListRetained, transport.AccessAll, func(_ context.Context, led ledShard, request pageRequest[[]byte]) (shard.RetainedPage, error) {
 		return led.ListRetained(request.Epoch, request.Filter, request.From)
 	})
 }
@@ -89,7 +101,7 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 	readers.SetLimit(drainListConcurrency)
 	for id := range taken.shards[owner] {
 		readers.Go(func() error {
-			results, hasExpired, err := c.readDrainResults(ctx, shardAddress{owner, id}, record.Epoch, filter)
+			results, hasExpired, err := c.readDrainResults(ctx, shardAddress{owner, id}, record.Epoch, filter, query)
 			if err != nil {
 				return err
 			}
@@ -127,7 +139,7 @@ func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 	return described
 }
 
-func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epoch object.Epoch, filter shard.KeyFilter) (results map[object.Key]keyResult, hasExpired bool, err error) {
+func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epoch object.Epoch, filter shard.KeyFilter, query DrainQuery) (results map[object.Key]keyResult, hasExpired bool, err error) {
 	results = map[object.Key]keyResult{}
 	for from, hasMore := uint64(0), true; hasMore; {
 		page, err := callShard[shard.DrainLogPage](ctx, c, address, methodReadDrainLog, pageRequest[uint64]{epoch, filter, from})
@@ -135,6 +147,9 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 			return nil, false, err
 		}
 		for _, entry := range page.Keys {
+			if !query.admitsKey(entry.Key, results) {
+				continue
+			}
 			result, found := results[entry.Key]
 			if !found || result.since.After(entry.Since) {
 				result.since = entry.Since
@@ -151,7 +166,9 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 			return nil, false, err
 		}
 		for _, retained := range page.Keys {
-			results[retained.Key] = results[retained.Key].addRetained(retained)
+			if query.admitsKey(retained.Key, results) {
+				results[retained.Key] = results[retained.Key].addRetained(retained)
+			}
 		}
 		from, hasMore = page.Next, page.Next != nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -86,7 +87,9 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 	for index, name := range object.RegisterNames {
 		report.Applied[name], report.Superseded[name] = counters.Applied[index], counters.Superseded[index]
 	}
-	summary, err := c.ListDrainedKeys(ctx, DrainQuery{Epoch: epoch, OnlySuperseded: true}, func(key DrainedKey) error {
+	// One key beyond maxKeyCount shows that the list is incomplete.
+	query := DrainQuery{Epoch: epoch, OnlySuperseded: true, MaxKeysPerShard: min(maxKeyCount, math.MaxInt-1) + 1}
+	summary, err := c.ListDrainedKeys(ctx, query, func(key DrainedKey) error {
 		if len(report.SupersededKeys) == maxKeyCount {
 			return errKeyLimit
 		}

@@ -17,15 +17,19 @@ type ReportedBacklog struct {
 	ReportedAt time.Time `json:"reported_at,omitzero"`
 }
 
-// findReportedBacklog returns the newest ReportedBacklog of cluster that a control voter holds, or nil.
-func (s *snapshot) findReportedBacklog(cluster topology.Site) *ReportedBacklog {
-	var newest control.Backlogs
+// findBacklogs returns the newest that a control voter holds.
+func (s *snapshot) findBacklogs() (newest control.Backlogs) {
 	for _, received := range s.answers {
 		if received.err == nil && received.report.Backlogs.Sequence > newest.Sequence {
 			newest = received.report.Backlogs
 		}
 	}
-	total, isKnown := newest.GetTotal(cluster)
+	return newest
+}
+
+// findReportedBacklog returns nil if cluster has never reported.
+func (s *snapshot) findReportedBacklog(cluster topology.Site) *ReportedBacklog {
+	total, isKnown := s.findBacklogs().GetTotal(cluster)
 	if !isKnown {
 		return nil
 	}

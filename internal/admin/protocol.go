@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -90,6 +91,8 @@ type nodeReport struct {
 	Traffic    trafficCounters
 	// Shards lists the shards whose leadership a quorum confirmed during the request.
 	Shards []ShardReport
+	// CompleteReplicas lists the shards of which the node is a voter that has caught up.
+	CompleteReplicas []topology.ShardID
 	// Backlogs is set by the control voters.
 	Backlogs control.Backlogs `json:",omitzero"`
 }
@@ -99,6 +102,7 @@ type ShardReport struct {
 	ID                topology.ShardID
 	Status            shard.Status
 	Packs             ShardPacks
+	Progress          replication.Progress
 	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
 }
 

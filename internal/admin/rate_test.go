@@ -3,32 +3,56 @@ package admin
 import (
 	"math"
 	"testing"
-	"time"
 
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestTimeLeftFollowsTheNetShrinkage(t *testing.T) {
-	start := time.Unix(0, 0)
-	earlier := rateSample{start, countersByEpoch{1: {BacklogObjects: 1000, BacklogBytes: 1000}}}
 	for name, test := range map[string]struct {
-		counters shard.EpochCounters
-		expected float64 // Negative if unknown.
+		objects, bytes int64
+		shrinkage      replication.Rate
+		expected       float64 // Negative if unknown.
 	}{
-		"draining":         {shard.EpochCounters{BacklogObjects: 800, BacklogBytes: 800, SettledObjects: 200}, 8},
-		"bytes are slower": {shard.EpochCounters{BacklogObjects: 500, BacklogBytes: 900, SettledObjects: 500}, 18},
-		"new changes":      {shard.EpochCounters{BacklogObjects: 900, BacklogBytes: 900, SettledObjects: 600}, 18},
-		"growing":          {shard.EpochCounters{BacklogObjects: 1100, BacklogBytes: 1100, SettledObjects: 600}, -1},
-		"empty":            {shard.EpochCounters{SettledObjects: 1000}, 0},
+		"draining":               {800, 800, replication.Rate{Objects: 100, Bytes: 100}, 8},
+		"bytes are slower":       {500, 900, replication.Rate{Objects: 250, Bytes: 50}, 18},
+		"new changes":            {900, 900, replication.Rate{Objects: 50, Bytes: 50}, 18},
+		"growing":                {1100, 1100, replication.Rate{Objects: -50, Bytes: -50}, -1},
+		"empty":                  {0, 0, replication.Rate{Objects: 500, Bytes: 500}, 0},
+		"only chunks ship":       {6, 120e6, replication.Rate{Bytes: 2e6}, 60},
+		"no content has shipped": {6, 120e6, replication.Rate{Objects: 200}, -1},
+		"only deletes":           {1000, 0, replication.Rate{Objects: 100}, 10},
 	} {
-		backlog := measureBacklog(earlier, rateSample{start.Add(2 * time.Second), countersByEpoch{1: test.counters}}, 1)
+		report := ShardReport{
+			Status:   shard.Status{Counters: []shard.EpochCounters{{Epoch: 1, BacklogObjects: test.objects, BacklogBytes: test.bytes}}},
+			Progress: replication.Progress{Epochs: map[object.Epoch]replication.EpochProgress{1: {Shipping: replication.Rate{Objects: 300}, Shrinkage: test.shrinkage}}},
+		}
+		backlog := measureBacklog(map[topology.ShardID]shardState{0: {ShardReport: report}}, 1)
 		secondsLeft := -1.0
 		if backlog.SecondsLeft != nil {
 			secondsLeft = *backlog.SecondsLeft
 		}
-		if expectedRate := float64(test.counters.SettledObjects) / 2; secondsLeft != test.expected || *backlog.ObjectsPerSecond != expectedRate {
-			t.Errorf("%s: %v s left at %v objects/s, expected %v s at %v", name, secondsLeft, *backlog.ObjectsPerSecond, test.expected, expectedRate)
+		if math.Abs(secondsLeft-test.expected) > 0.02 || *backlog.ObjectsPerSecond != 300 {
+			t.Errorf("%s: %v s left at %v objects/s, expected %v s at 300", name, secondsLeft, *backlog.ObjectsPerSecond, test.expected)
+		}
+	}
+}
+
+func TestShippingStateIgnoresShardsWithoutABacklog(t *testing.T) {
+	for expected, progress := range map[ShippingState]replication.Progress{
+		ShippingActive:  {Epochs: map[object.Epoch]replication.EpochProgress{1: {IdleDuration: stallTimeout - 1}}},
+		ShippingStalled: {Epochs: map[object.Epoch]replication.EpochProgress{1: {IdleDuration: stallTimeout}}},
+		ShippingBlocked: {PeerSilence: replication.PeerSilenceLimit},
+	} {
+		backlog := measureBacklog(map[topology.ShardID]shardState{
+			0: {ShardReport: ShardReport{Status: shard.Status{Counters: []shard.EpochCounters{{Epoch: 1, BacklogObjects: 1}}}, Progress: progress}},
+			1: {ShardReport: ShardReport{Status: shard.Status{Counters: []shard.EpochCounters{{Epoch: 1}}}}},
+		}, 1)
+		if backlog.Shipping != expected {
+			t.Errorf("the state is %s, expected %s", backlog.Shipping, expected)
 		}
 	}
 }

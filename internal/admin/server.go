@@ -11,10 +11,12 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -25,7 +27,16 @@ const reportConfirmationTimeout = 250 * time.Millisecond
 // Control is the part of control.Client that a Server reads.
 type Control interface {
 	GetConfiguration() *control.Configuration
+	GetConfigurationAge() (age time.Duration, isKnown bool)
 	GetRole() control.RoleStatus
+	IsRefusingReads() bool
+}
+
+// Replication is the part of replication.Service that a Server uses.
+type Replication interface {
+	Repair(ctx context.Context, id topology.ShardID, key object.Key) error
+	MeasureProgress(id topology.ShardID, counters []shard.EpochCounters) replication.Progress
+	GetStatistics() replication.Statistics
 }
 
 // ServerOptions configures a Server.
@@ -33,16 +44,18 @@ type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
 	Control   Control
-	// GetS3Statistics and Repair are nil on a witness.
+	Log       *segmentlog.Log
+	Store     *rowstore.Store
+	Now       func() time.Time
+
+	GetCertificateExpiries func() map[string]time.Time
+
+	// The remaining fields are nil on a witness.
 	GetS3Statistics func() s3.Statistics
-	// Repair ships the record of key to the other cluster.
-	Repair          func(ctx context.Context, id topology.ShardID, key object.Key) error
-	RestoreObject   func(context.Context, gateway.Restoration) (gateway.WriteResult, error) // Nil on a witness.
-	Disks           *disk.Set                                                               // Nil on a witness.
-	Fragments       *fragments.Service                                                      // Nil on a witness.
-	CountLostBodies func() int
-	IsDiskFull      func() bool
-	Now             func() time.Time
+	RestoreObject   func(context.Context, gateway.Restoration) (gateway.WriteResult, error)
+	Replication     Replication
+	Disks           *disk.Set
+	Fragments       *fragments.Service
 }
 
 // Server answers the requests of Clients. Its handlers read the row store and
@@ -54,10 +67,10 @@ type Server struct {
 // NewServer registers the handlers of this package.
 func NewServer(options ServerOptions) *Server {
 	s := &Server{options: options}
-	// Nodes may ask for reports, because each node's console shows the whole deployment.
+	// Nodes may call the methods that their consoles need, none of which changes anything.
 	transport.HandleJSON(options.Transport, methodGetReport, transport.AccessAll, s.getReport)
-	transport.HandleJSON(options.Transport, methodListBuckets, transport.AccessOperator, s.listBuckets)
-	handleShard(s, methodGetRecord, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
+	transport.HandleJSON(options.Transport, methodListBuckets, transport.AccessAll, s.listBuckets)
+	handleShardWithAccess(s, methodGetRecord, transport.AccessAll, func(_ context.Context, led ledShard, key object.Key) (*object.Record, error) {
 		return led.GetRecord(key)
 	})
 	s.handleDrainList()
@@ -70,7 +83,7 @@ func NewServer(options ServerOptions) *Server {
 	})
 	handleShard(s, methodReadUsage, readUsagePage)
 	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
-		return struct{}{}, options.Repair(ctx, led.id, key)
+		return struct{}{}, options.Replication.Repair(ctx, led.id, key)
 	})
 	s.handleBodyChecks()
 	return s
@@ -85,7 +98,11 @@ type ledShard struct {
 
 // handleShard registers an operator's method that a shard's leader serves.
 func handleShard[Input, Output any](s *Server, method transport.Method, handler func(context.Context, ledShard, Input) (Output, error)) {
-	transport.HandleJSON(s.options.Transport, method, transport.AccessOperator,
+	handleShardWithAccess(s, method, transport.AccessOperator, handler)
+}
+
+func handleShardWithAccess[Input, Output any](s *Server, method transport.Method, access transport.Access, handler func(context.Context, ledShard, Input) (Output, error)) {
+	transport.HandleJSON(s.options.Transport, method, access,
 		func(ctx context.Context, _ topology.NodeID, request shardRequest[Input]) (output Output, err error) {
 			confirmed := confirmLeadership(ctx, s.options.Host.GetGroup(multiraft.GroupID(request.Shard)))
 			if len(confirmed) == 0 {
@@ -134,7 +151,7 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 	if err != nil {
 		return nil, err
 	}
-	report := &nodeReport{Role: s.options.Control.GetRole().Role, Usage: s.GetUsage(), Shards: shards}
+	report := &nodeReport{Role: s.options.Control.GetRole().Role, Usage: s.GetUsage(), Shards: shards, CompleteReplicas: s.listCompleteReplicas()}
 	if s.options.GetS3Statistics != nil {
 		report.Traffic = sumOperations(s.options.GetS3Statistics().Operations)
 	}
@@ -160,28 +177,11 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the pack table of shard %d: %w", led.id, err)
 		}
-		reports = append(reports, ShardReport{ID: led.id, Status: status, Packs: packs, BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds()})
+		reports = append(reports, ShardReport{
+			ID: led.id, Status: status, Packs: packs,
+			Progress:          s.options.Replication.MeasureProgress(led.id, status.Counters),
+			BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds(),
+		})
 	}
 	return reports, nil
-}
-
-// GetUsage describes this node's replicas and resources.
-func (s *Server) GetUsage() NodeUsage {
-	usage := NodeUsage{Release: release.GetName(), IsDiskFull: s.options.IsDiskFull(), LostBodies: s.options.CountLostBodies()}
-	if s.options.Disks != nil {
-		usage.Disks = s.options.Disks.ListStatuses()
-	}
-	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
-	for _, group := range s.options.Host.ListGroups() {
-		status := group.GetStatus()
-		if status.Recovering || status.IsStale {
-			usage.RecoveringReplicas++
-		}
-		if group.GetID().IsControl() {
-			usage.IsControlLeader = usage.IsControlLeader || status.IsLeader
-		} else {
-			usage.Replicas++
-		}
-	}
-	return usage
 }

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// Rates are averaged over rateWindow, or over the time since the previous
+// Traffic is averaged over rateWindow, or over the time since the previous
 // GetStatus if that is longer but within maxRateWindow.
 const (
 	rateWindow    = 2 * time.Second
@@ -21,6 +21,14 @@ const (
 
 // Status describes a deployment. A nil pointer, null in JSON, is an unknown value.
 type Status struct {
+	Diagnosis
+	TakenAt time.Time `json:"taken_at"`
+	// ViewAgeSeconds is the time since any node that answered last reached the control group.
+	ViewAgeSeconds *float64 `json:"view_age_seconds"`
+	// IsViewOutdated is set if the observer is cut off from the control group, so that Epoch may have ended.
+	IsViewOutdated bool `json:"is_view_outdated"`
+	IsLinkDown     bool `json:"is_link_down"`
+
 	Epoch   object.Epoch  `json:"epoch"`
 	Primary topology.Site `json:"primary"`
 	// Pending is the next epoch during a failover or a switchover.
@@ -38,6 +46,7 @@ type Status struct {
 
 // ClusterStatus describes one cluster and its backlog for the other.
 type ClusterStatus struct {
+	State ClusterState `json:"state"`
 	// Role is primary if a node holds a lease, and empty if no node answered.
 	Role           control.Role `json:"role"`
 	NodeCount      int          `json:"node_count"`
@@ -45,7 +54,9 @@ type ClusterStatus struct {
 	// UnknownShards lists the shards without a reachable leader. Unless it is
 	// empty, the backlog is unknown.
 	UnknownShards []topology.ShardID `json:"unknown_shards"`
-	// DegradedShards counts the shards with a replica on an unreachable node.
+	// ShardsByCopyCount counts the shards by the number of their replicas that are reachable and have caught up.
+	ShardsByCopyCount [placement.ReplicaCount + 1]int `json:"shards_by_copy_count"`
+	// DegradedShards counts the shards that lack such a replica.
 	DegradedShards int  `json:"degraded_shards"`
 	Rebuilding     bool `json:"rebuilding"`
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
@@ -53,6 +64,7 @@ type ClusterStatus struct {
 	control.Health
 
 	Packs *PackStatus `json:"packs"`
+	Disks DiskTotals  `json:"disks"`
 
 	// Traffic needs an earlier GetStatus on the same Client.
 	Traffic *Traffic `json:"traffic"`
@@ -63,56 +75,11 @@ type ClusterStatus struct {
 	// BacklogByEpoch has an entry for each epoch with unshipped changes. Epoch 0
 	// is the copy to a rebuilt cluster.
 	BacklogByEpoch []EpochBacklog `json:"backlog_by_epoch"`
+	// SupersededByEpoch counts the shipped objects of which a part lost to a later write.
+	SupersededByEpoch map[object.Epoch]int64 `json:"superseded_by_epoch"`
 	// ShippedThroughEpoch is the highest epoch whose end every shard's shipped
 	// version has passed. The control group records a drain shortly afterwards.
 	ShippedThroughEpoch *object.Epoch `json:"shipped_through_epoch"`
-}
-
-// Backlog measures the changes that the other cluster has yet to merge.
-type Backlog struct {
-	BacklogObjects    *int64   `json:"backlog_objects"`
-	BacklogBytes      *int64   `json:"backlog_bytes"`
-	BacklogAgeSeconds *float64 `json:"backlog_age_seconds"` // Of the oldest change.
-	// The rates and SecondsLeft need an earlier GetStatus on the same Client.
-	// SecondsLeft is also unknown while the backlog does not shrink.
-	ObjectsPerSecond *float64 `json:"objects_per_second"`
-	BytesPerSecond   *float64 `json:"bytes_per_second"`
-	SecondsLeft      *float64 `json:"seconds_left"`
-}
-
-// EpochBacklog is the part of a backlog that was written in one epoch.
-type EpochBacklog struct {
-	Epoch object.Epoch `json:"epoch"`
-	Backlog
-	SettledObjects int64 `json:"settled_objects"`
-}
-
-// NodeStatus describes one process.
-type NodeStatus struct {
-	ID             topology.NodeID `json:"id"`
-	FailureDomain  string          `json:"failure_domain"`
-	IsControlVoter bool            `json:"is_control_voter"`
-	IsLeaving      bool            `json:"is_leaving"`
-	IsReachable    bool            `json:"is_reachable"`
-	Error          string          `json:"error,omitempty"`
-	// The remaining fields are zero unless IsReachable is set.
-	Role      control.Role `json:"role,omitempty"`
-	LedShards int          `json:"led_shards"`
-	NodeUsage
-}
-
-// NodeUsage is what a node reports about itself.
-type NodeUsage struct {
-	Release            string  `json:"release"`
-	Replicas           int     `json:"replicas"`
-	RecoveringReplicas int     `json:"recovering_replicas"`
-	IsControlLeader    bool    `json:"is_control_leader"`
-	IsDiskFull         bool    `json:"is_disk_full"`
-	LostBodies         int     `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
-	CPUSeconds         float64 `json:"cpu_seconds"`
-	PeakMemoryBytes    uint64  `json:"peak_memory_bytes"`
-	// Disks lists the pack disks. For an unreachable node it has their IDs and directories.
-	Disks []disk.Status `json:"disks,omitempty"`
 }
 
 // GetStatus asks every node and combines the answers. It fails only if no node answers.
@@ -146,6 +113,7 @@ func buildStatus(recent []*snapshot) *Status {
 	current := taken.deployment
 	epochs := control.Configuration{Epochs: current.Epochs}
 	status := &Status{
+		TakenAt:         taken.takenAt.UTC(),
 		Epoch:           current.Epoch,
 		Primary:         topology.GetOwner(current.Epoch),
 		Pending:         current.Pending,
@@ -159,32 +127,19 @@ func buildStatus(recent []*snapshot) *Status {
 	for _, node := range current.Nodes {
 		status.Nodes = append(status.Nodes, buildNodeStatus(taken, node))
 	}
+	status.assessView()
 	for _, cluster := range topology.Clusters {
 		status.Clusters[cluster] = buildClusterStatus(taken, cluster)
 		status.Clusters[cluster].Packs = buildPackStatus(taken, cluster)
-		fillBacklog(status.Clusters[cluster], recent, cluster)
+		status.Clusters[cluster].Disks = sumDisks(status.listNodes(cluster))
+		status.Clusters[cluster].State = status.deriveClusterState(cluster)
 		status.Clusters[cluster].Traffic = measureTraffic(recent[0], taken, cluster)
 	}
-	return status
-}
-
-func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
-	status := NodeStatus{
-		ID:             node.ID,
-		FailureDomain:  node.FailureDomain,
-		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
-		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
+	status.IsLinkDown = taken.isLinkDown() && status.Clusters[topology.ClusterA].State != ClusterDown && status.Clusters[topology.ClusterB].State != ClusterDown
+	for _, cluster := range topology.Clusters {
+		fillBacklog(status.Clusters[cluster], taken, cluster)
 	}
-	received := taken.answers[node.ID]
-	if received.err != nil {
-		status.Error, status.Disks = received.err.Error(), taken.deployment.completeDisks(node.ID, nil)
-		return status
-	}
-	status.IsReachable, status.LedShards, status.NodeUsage = true, len(received.report.Shards), received.report.Usage
-	status.Disks = taken.deployment.completeDisks(node.ID, status.Disks)
-	if node.ID.GetSite() != topology.Witness {
-		status.Role = received.report.Role
-	}
+	status.Diagnosis = diagnoseStatus(status)
 	return status
 }
 
@@ -215,12 +170,22 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	default:
 		status.Role = control.RoleFenced
 	}
-	for _, replicas := range current.Clusters[cluster].Placement {
-		if slices.ContainsFunc(replicas, func(id topology.NodeID) bool { return taken.answers[id].err != nil }) {
-			status.DegradedShards++
+	for id := range topology.ShardID(current.ShardCount) {
+		status.ShardsByCopyCount[taken.countCopies(cluster, id)]++
+	}
+	status.DegradedShards = current.ShardCount - status.ShardsByCopyCount[placement.ReplicaCount]
+	return status
+}
+
+// countCopies returns the number of complete replicas of a shard that answered. A departing one still counts.
+func (s *snapshot) countCopies(site topology.Site, id topology.ShardID) (copyCount int) {
+	cluster := s.deployment.Clusters[site]
+	for _, node := range slices.Concat(cluster.Placement[id], cluster.Departing[id]) {
+		if s.hasCompleteReplica(node, id) {
+			copyCount++
 		}
 	}
-	return status
+	return min(copyCount, placement.ReplicaCount)
 }
 
 func (s *snapshot) listUnknownShards(cluster topology.Site) []topology.ShardID {

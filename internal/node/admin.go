@@ -10,23 +10,26 @@ import (
 
 // serveAdmin answers the operator's commands, and serves the console and the metrics on admin_address.
 func (n *Node) serveAdmin() error {
-	options := admin.ServerOptions{Transport: n.transport, Host: n.host, Control: n.control, Disks: n.disks, Fragments: n.fragments, CountLostBodies: n.store.CountLostBodies, IsDiskFull: n.log.IsFull, Now: n.options.Now}
+	options := admin.ServerOptions{
+		Transport: n.transport, Host: n.host, Control: n.control, Log: n.log, Store: n.store, Disks: n.disks, Fragments: n.fragments,
+		GetCertificateExpiries: n.getCertificateExpiries, Now: n.options.Now,
+	}
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject
-		options.Repair, options.GetS3Statistics = n.replication.Load().Repair, n.s3.GetStatistics
+		options.Replication, options.GetS3Statistics = n.replication.Load(), n.s3.GetStatistics
 		admin.ServePurges(n.transport, n.gateway)
 	}
-	server := admin.NewServer(options)
+	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)
 
 	listener, err := n.options.ListenClient(n.self.GetListenAddresses().Admin)
 	if err != nil {
 		return fmt.Errorf("admin_address of node %s: %w", n.options.ID, err)
 	}
 	n.closeLater(console.Start(listener, console.Options{
-		Password:  n.options.Config.Console.Password,
-		GetStatus: admin.NewClient(n.transport, n.control.GetConfiguration().Nodes).GetStatus,
-		TLS:       n.peerTLS.NewHTTPSConfig(),
-		Logger:    n.options.Logger,
+		Password: n.options.Config.Console.Password,
+		Admin:    client,
+		TLS:      n.peerTLS.NewHTTPSConfig(),
+		Logger:   n.options.Logger,
 		Metrics: metrics.NewHandler(metrics.Sources{
 			Admin:       server,
 			Control:     n.control,
@@ -42,6 +45,7 @@ func (n *Node) serveAdmin() error {
 			Replication: n.replication.Load(),
 			S3:          n.s3,
 
+			GetStatus:              client.GetStatus,
 			GetCertificateExpiries: n.getCertificateExpiries,
 		}),
 	}).Close)

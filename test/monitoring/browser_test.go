@@ -3,42 +3,170 @@
 package monitoring
 
 import (
-	"regexp"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/tools/testcluster"
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-var tagPattern = regexp.MustCompile(`<[^>]*>`)
-
-// renderConsole returns the document of the console of b0 after Chromium has run its scripts.
-func (f *fixture) renderConsole() (document, text string) {
+func (f *fixture) uploadObject(site topology.Site, key, body string) {
 	f.t.Helper()
-	var log strings.Builder
-	command := testcluster.NewBrowserCommand(f.NewContext(), f.t, "--virtual-time-budget=2500", "--dump-dom", f.getAdminURL(topology.NewNodeID(clusterB, 0), "/").String())
-	command.Stderr = &log
-	output, err := command.Output()
-	if err != nil || strings.Contains(log.String(), ":CONSOLE") {
-		f.t.Fatalf("chromium failed with %v, or the page logged a message:\n%s", err, &log)
-	}
-	return string(output), tagPattern.ReplaceAllString(string(output), " ")
+	_, err := f.NewClient(f.GetEndpoints(site)[0]).PutObject(f.t.Context(), bucket, key, strings.NewReader(body), int64(len(body)), minio.PutObjectOptions{DisableMultipart: true})
+	f.RequireNoError(err)
 }
 
-func TestConsoleInChromium(t *testing.T) {
+func TestCutLinkLooksTheSameFromEverySite(t *testing.T) {
 	f := startFixture(t)
-	f.failOverWithBacklog()
-	_, text := f.renderConsole()
-	f.requireContains(text, "Cluster b is primary in epoch 2 · undrained: epoch 1", "Cluster a unreachable Nodes up 0 / 3", "a → b – unknown:")
-
-	f.BootCluster(clusterA)
-	f.waitForStatus("the drain has ended", (*admin.Status).IsSettled)
-	f.WaitUntil("the console shows a healthy deployment", func() bool {
-		document, text := f.renderConsole()
-		text = strings.Join(strings.Fields(text), " ")
-		return strings.Contains(text, "all nodes are healthy") && strings.Contains(text, "Epoch 1 · cluster a drained") &&
-			strings.Contains(document, `<path class="site-a" d="M`)
+	tabs := []*consoleTab{f.openConsole(nodeA0), f.openConsole(nodeB0), f.openConsole(witness0)}
+	f.expectDiagnosis(tabs)
+	f.CutLink()
+	f.uploadObjects(clusterA, backlogCount, "old")
+	f.WaitUntil("b0 finds the link down", func() bool {
+		status := f.fetchStatus(nodeB0)
+		if len(status.Problems) > 0 && status.Problems[0].Kind == problem.NoPrimary && f.fetchStatus(nodeA0).Clusters[clusterA].State == admin.ClusterPrimary {
+			t.Fatalf("b0 reports %q while a is primary", status.Headline)
+		}
+		return status.IsLinkDown
 	})
+	f.expectDiagnosis(tabs, problem.LinkDown)
+	for _, tab := range tabs {
+		tab.waitForText("Cluster a is primary", "Unshipped on a: 40 objects, 120 B, the oldest change", "a → b blocked", " UTC")
+	}
+
+	// The age in the same sentence changes with every refresh.
+	const selected = "40 objects, 120 B"
+	tab := tabs[1]
+	evaluateScript[bool](tab, fmt.Sprintf("find(%q)", selected))
+	tab.checkLayout("link-down")
+	if actual := evaluateScript[string](tab, "getSelection().toString()"); actual != selected {
+		t.Errorf("the selection is %q after a refresh, expected %q", actual, selected)
+	}
+
+	f.HealLink()
+	f.expectDiagnosis(tabs)
+}
+
+func TestIsolatedOldPrimarySaysThatItsViewIsOutdated(t *testing.T) {
+	f := startFixture(t)
+	isolated, current := f.openConsole(nodeA0), []*consoleTab{f.openConsole(nodeB0)}
+	f.expectDiagnosis(current)
+	f.IsolateCluster(clusterA)
+	f.FailOver(clusterB)
+	text := isolated.waitForText("The view from site a is out of date", "Last confirmed", "Epoch 1 · cluster a unknown", "Cluster b unknown", f.getAdminURL(witness0, "").Host)
+	for _, wrong := range []string{"No node accepts writes", "Updated", "is primary", "is down"} {
+		if strings.Contains(text, wrong) {
+			t.Errorf("the isolated console says %q: %s", wrong, text)
+		}
+	}
+	isolated.checkLayout("isolated")
+	f.expectDiagnosis(current, problem.ClusterDown, problem.EpochUndrained)
+}
+
+func TestStoppedStandbyIsCritical(t *testing.T) {
+	f := startFixture(t)
+	tabs := []*consoleTab{f.openConsole(nodeA0)}
+	f.expectDiagnosis(tabs)
+	f.StopCluster(clusterB)
+	if found := f.expectDiagnosis(tabs, problem.ClusterDown).Problems[0]; found.Severity != problem.Critical || found.Site != clusterB {
+		t.Errorf("the problem is %+v, expected a critical one of cluster b", found)
+	}
+}
+
+func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
+	const markupKey = `<img src=x> & "é"`
+	f := startFixture(t)
+	f.WaitUntilDrained()
+	f.CutLink()
+	f.uploadObject(clusterA, markupKey, "old")
+	f.uploadObjects(clusterA, backlogCount, "old")
+	f.waitForStatus("the backlog has been reported", func(status *admin.Status) bool { return status.IsLinkDown })
+	f.StopCluster(clusterA)
+	f.HealLink()
+	f.FailOver(clusterB)
+	f.uploadObject(clusterB, markupKey, "newer")
+	f.uploadObjects(clusterB, overwrittenCount, "newer")
+
+	tab, dead := f.openConsole(nodeB0), topology.NewNodeID(clusterB, 2)
+	f.KillNode(dead)
+	status := f.expectDiagnosis([]*consoleTab{tab}, problem.ClusterDown, problem.NodeDown, problem.ShardsDegraded, problem.EpochUndrained)
+	f.requireContains(status.Headline, "Cluster b is primary in epoch 2", "Nodes at site b are unreachable", "An epoch of cluster a is undrained")
+	tab.runActions(chromedp.Click(chromedp.CSS(`[data-node="b1"]`)))
+	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects")
+	tab.checkLayout("outage")
+
+	f.RequireNoError(f.StartNode(dead))
+	f.BootCluster(clusterA)
+	f.expectDiagnosis([]*consoleTab{tab})
+	tab.waitForText("All 7 nodes are healthy", "Epoch 1 · cluster a drained", "8 superseded")
+	f.requireContains(f.RunCommand("status"), "8 superseded")
+	tab.runActions(chromedp.Click(chromedp.CSS(`[data-epoch="1"]`)))
+	tab.waitForText("Shipped objects 41 With a superseded part 8", "photos/key6", "photos/"+markupKey)
+	for _, lookup := range [][2]string{
+		{"photos/key20", "Applied: content, headers, tags, acl. Now on cluster a 3 B"},
+		{"photos/key", "It had no unshipped change when epoch 1 ended. Now on cluster a absent"},
+		{"missing/key0", `bucket "missing" does not exist`},
+		{"photos", "expected BUCKET/KEY"},
+		{"photos/" + markupKey, "Superseded by a later write: content, headers, tags, acl. A copy is retained"},
+	} {
+		tab.runActions(chromedp.SetValue(chromedp.CSS("#lookup input"), lookup[0]), chromedp.Click(chromedp.CSS("#lookup button")))
+		tab.waitForText(lookup[1])
+	}
+	tab.checkLayout("superseded")
+	if !evaluateScript[bool](tab, `document.querySelector('path.site-a[d^="M"]') !== null`) {
+		t.Error("the chart has no line for the backlog of a")
+	}
+}
+
+func TestDrainProgressFollowsBytes(t *testing.T) {
+	const largeCount, largeSize, bytesPerSecond = 6, 20_000_000, 2_000_000
+	f := startFixture(t)
+	tabs := []*consoleTab{f.openConsole(nodeB0), f.openConsole(witness0)}
+	f.WaitUntilDrained()
+	f.CutLink()
+	for index := range largeCount {
+		f.uploadObject(clusterA, fmt.Sprint("large", index), strings.Repeat("x", largeSize))
+	}
+	f.uploadObjects(clusterA, 200, "small")
+	f.FailOver(clusterB)
+	tabs[0].waitForText("a → b blocked", " 0% shipped")
+
+	f.SetLinkRate(bytesPerSecond)
+	f.HealLink()
+	backlog := f.waitForStatus("a quarter has shipped", func(status *admin.Status) bool {
+		f.uploadObjects(clusterB, overwrittenCount, "newer")
+		backlog := status.Clusters[clusterA]
+		if backlog.Shipping == admin.ShippingStalled {
+			t.Error("a working transfer counts as stalled")
+		}
+		return backlog.Progress != nil && *backlog.Progress > 0.25 && backlog.SecondsLeft != nil
+	}).Clusters[clusterA]
+	measuredAt := time.Now()
+	if byteShare := 1 - float64(*backlog.RemainingBytes)/(largeCount*largeSize); math.Abs(*backlog.Progress-byteShare) > 0.02 {
+		t.Errorf("the progress is %.2f with %.2f of the bytes shipped", *backlog.Progress, byteShare)
+	}
+	tabs[1].runActions(chromedp.Reload())
+	for _, tab := range tabs {
+		tab.waitForRefresh()
+		tab.waitForText("a → b shipping", "% shipped")
+		shown := evaluateScript[float64](tab, `document.querySelector(".site-a progress").value`)
+		if latest := *f.fetchStatus(nodeA0).Clusters[clusterA].Progress; shown < *backlog.Progress-0.02 || shown > latest {
+			t.Errorf("the console of %s shows a progress of %.2f, expected %.2f to %.2f", tab.node, shown, *backlog.Progress, latest)
+		}
+	}
+	tabs[0].checkLayout("drain")
+
+	f.WaitUntilDrained()
+	elapsed := time.Since(measuredAt).Seconds()
+	t.Logf("estimated %.1f s at %.0f B/s; the drain took %.1f s", *backlog.SecondsLeft, *backlog.BytesPerSecond, elapsed)
+	if ratio := *backlog.SecondsLeft / elapsed; ratio < 0.5 || ratio > 2 {
+		t.Errorf("the estimate was %.1f times the time left, expected 0.5 to 2", ratio)
+	}
 }

@@ -38,8 +38,9 @@ func (f *fixture) failOverWithBacklog() {
 func TestCommandsFollowAFailoverAndItsDrain(t *testing.T) {
 	f := startFixture(t)
 	f.failOverWithBacklog()
+	f.waitForStatus("a counts as down", func(status *admin.Status) bool { return status.Clusters[clusterA].State == admin.ClusterDown })
 
-	f.requireContains(f.RunCommand("status"), "Epoch 2, primary b; undrained epochs: 1", "a unreachable 0/3", "a -> b all unknown", "Unreachable: a0 a1 a2")
+	f.requireContains(f.RunCommand("status"), "Epoch 2, primary b; undrained epochs: 1", "a down 0/3", "a -> b all unknown", "CRITICAL Cluster a is down")
 	f.requireContains(f.RunCommand("inspect", bucket, "key0"), "Cluster a: unknown", "Cluster b: present", "5 bytes")
 	f.requireContains(f.RunCommand("inspect", bucket, "key20"), "Cluster b: absent")
 	for _, arguments := range [][]string{{"verify"}, {"drain-report"}, {"drain-report", "3"}, {"drain-report", "x"}, {"inspect", "missing", "key0"}} {

@@ -33,6 +33,7 @@ func TestAdminAddress(t *testing.T) {
 		}
 	}
 
+	f.KillNode(topology.NewNodeID(clusterB, 2)) // Only a deployment with a problem exports epochstore_problem.
 	var metrics string
 	f.WaitUntil("node a0 leads a shard", func() bool {
 		_, metrics = f.fetchPage(f.getAdminURL(a0, "/metrics"))

@@ -3,12 +3,10 @@
 package console
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
 	"embed"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -32,9 +30,9 @@ var assets embed.FS
 
 // Options configures a Server.
 type Options struct {
-	Password  string // If empty, every request is refused.
-	GetStatus func(context.Context) (*admin.Status, error)
-	Metrics   http.Handler
+	Password string // If empty, every request is refused.
+	Admin    *admin.Client
+	Metrics  http.Handler
 	// TLS serves HTTPS on every listener that is not bound to a loopback address.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -79,15 +77,7 @@ func newHandler(options Options) http.Handler {
 		http.ServeFileFS(response, request, assets, "assets/index.html")
 	})
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
-	routes.HandleFunc("GET /api/status", func(response http.ResponseWriter, request *http.Request) {
-		status, err := options.GetStatus(request.Context())
-		if err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(status) // It fails only if the client has gone.
-	})
+	addAPIRoutes(routes, options.Admin)
 	routes.Handle("GET /metrics", options.Metrics)
 	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

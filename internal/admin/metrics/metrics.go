@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"time"
@@ -35,6 +36,7 @@ type Sources struct {
 	Store     *rowstore.Store
 	Transport *transport.Transport
 
+	GetStatus              func(context.Context) (*admin.Status, error)
 	GetCertificateExpiries func() map[string]time.Time
 
 	// The remaining components are nil on a witness.
@@ -67,6 +69,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out := output{metrics: metrics}
+	collectDiagnosis(out, c.sources)
 	collectControl(out, c.sources.Control)
 	collectShards(out, c.sources.Admin)
 	collectRaft(out, c.sources.Host.GetStatistics())

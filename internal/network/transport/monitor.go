@@ -106,7 +106,7 @@ func (c *connection) checkPeer(now time.Time) {
 func (c *connection) getTimeoutTicks() int {
 	l := c.link
 	// A dial is never extended: a new one beats the kernel's backoff between SYN packets.
-	if c.hasSocket.Load() && (l.lane == LaneReplication || l.lane == LaneBulk || l.lane == LaneBackground) && areInOppositeClusters(c.transport.options.Self, l.node.ID) {
+	if c.hasSocket.Load() && (l.lane == LaneReplication || l.lane == LaneBulk || l.lane == LaneBackground) && AreInOppositeClusters(c.transport.options.Self, l.node.ID) {
 		return congestedTimeoutTicks
 	}
 	return timeoutTicks

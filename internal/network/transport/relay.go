@@ -37,14 +37,15 @@ func parseRelayPayload(payload []byte) (topology.NodeID, Method, []byte) {
 	return topology.NodeID(binary.LittleEndian.Uint32(payload)), Method(binary.LittleEndian.Uint16(payload[4:])), payload[relayHeaderSize:]
 }
 
-func areInOppositeClusters(x, y topology.NodeID) bool {
+// AreInOppositeClusters reports whether the link between the clusters separates x and y.
+func AreInOppositeClusters(x, y topology.NodeID) bool {
 	site := x.GetSite()
 	return (site == topology.ClusterA || site == topology.ClusterB) && y.GetSite() == site.GetPeer()
 }
 
 // findRelay returns the link to a witness if a request should take it, else nil.
 func (t *Transport) findRelay(to topology.NodeID, lane Lane) *link {
-	if lane != LaneControl || !areInOppositeClusters(t.options.Self, to) {
+	if lane != LaneControl || !AreInOppositeClusters(t.options.Self, to) {
 		return nil
 	}
 	peers := *t.peers.Load()
@@ -71,7 +72,7 @@ func (t *Transport) registerRelay() {
 
 func (t *Transport) forwardRequest(request *Request) {
 	target, method, payload := parseRelayPayload(request.Payload)
-	if !areInOppositeClusters(request.From, target) {
+	if !AreInOppositeClusters(request.From, target) {
 		request.refuse(errInvalidRelay)
 		return
 	}
@@ -97,7 +98,7 @@ func (t *Transport) forwardRequest(request *Request) {
 
 func (t *Transport) receiveRelayedRequest(request *Request) {
 	origin, method, payload := parseRelayPayload(request.Payload)
-	if request.From.GetSite() != topology.Witness || !areInOppositeClusters(t.options.Self, origin) {
+	if request.From.GetSite() != topology.Witness || !AreInOppositeClusters(t.options.Self, origin) {
 		request.refuse(errInvalidRelay)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -155,6 +156,8 @@ func buildEnvironment(file *config.File, basePort int) []string {
 		"AWS_DEFAULT_REGION=" + file.S3.Region,
 		"AWS_ENDPOINT_URL=" + formatEndpoint(file, basePort),
 		"EPOCHSTORE_CONFIG=" + file.Path,
+		"EPOCHSTORE_CONSOLE_URL=" + formatConsoleURL(file),
+		"EPOCHSTORE_CONSOLE_PASSWORD=" + file.Console.Password,
 		"EPOCHSTORE_ENDPOINTS_A=" + strings.Join(file.GetEndpoints(topology.ClusterA), ","),
 		"EPOCHSTORE_ENDPOINTS_B=" + strings.Join(file.GetEndpoints(topology.ClusterB), ","),
 	}
@@ -162,6 +165,21 @@ func buildEnvironment(file *config.File, basePort int) []string {
 		environment = append(environment, "AWS_CA_BUNDLE="+pki.GetAuthorityPath(file.GetCertificateDirectory()))
 	}
 	return environment
+}
+
+// LoadConsoleURL returns the address of a console of the cluster in directory.
+func LoadConsoleURL(directory string) (string, error) {
+	file, _, err := loadDirectory(directory)
+	if err != nil {
+		return "", err
+	}
+	return formatConsoleURL(file), nil
+}
+
+// formatConsoleURL prefers the witness, whose console outlasts the failure of either cluster.
+func formatConsoleURL(file *config.File) string {
+	index := slices.IndexFunc(file.Nodes, func(node config.Node) bool { return node.Name.GetSite() == topology.Witness })
+	return "http://" + file.Nodes[max(index, 0)].AdminAddress
 }
 
 func formatEndpoint(file *config.File, basePort int) string {

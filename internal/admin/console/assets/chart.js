@@ -1,6 +1,7 @@
 // A line chart over the samples that this page has collected.
 
-import { createElement, createSVGElement, formatTime } from "./format.js";
+import { createElement, createSVGElement, updateChildren } from "./dom.js";
+import { formatTime } from "./format.js";
 
 const HEIGHT = 180;
 const MARGIN = { top: 8, right: 6, bottom: 22, left: 52 };
@@ -62,5 +63,5 @@ export function renderChart(container, samples, chart) {
     svg.append(createSVGElement("path", { class: className, d: buildPath(samples, getValue, getX, getY) }));
     legend.append(createElement("span", { class: className }, `${label} `, createElement("strong", {}, chart.format(getValue(latest.status)))));
   }
-  container.replaceChildren(svg, legend);
+  updateChildren(container, [svg, legend]);
 }

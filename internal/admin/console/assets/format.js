@@ -1,4 +1,6 @@
-// Formatting of values and construction of elements. A null value is unknown.
+// Formatting of values. A null value is unknown.
+
+export const SEVERITY_CLASSES = { critical: "bad", warning: "warning", info: "neutral" };
 
 const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
@@ -8,8 +10,9 @@ const withUnknown = (format) => (value) => (value === null || value === undefine
 
 export const formatCount = withUnknown(countFormat.format);
 export const formatCompact = withUnknown(compactFormat.format);
-export const formatTime = (instant) => new Date(instant).toLocaleTimeString("en-GB");
-export const formatDateTime = (instant) => new Date(instant).toLocaleString("sv"); // ISO 8601 order.
+export const formatPercent = withUnknown((ratio) => `${Math.floor(100 * ratio)}%`);
+export const formatDateTime = withUnknown((instant) => `${new Date(instant).toISOString().slice(0, 19).replace("T", " ")} UTC`);
+export const formatTime = (instant) => formatDateTime(instant).slice("YYYY-MM-DD ".length);
 
 export const formatBytes = withUnknown((bytes) => {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];
@@ -22,15 +25,3 @@ export const formatSeconds = withUnknown((seconds) => {
   const [unit, size] = units.find(([, size]) => seconds >= size) ?? ["ms", 0.001];
   return seconds === 0 ? "0" : `${preciseFormat.format(seconds / size)} ${unit}`;
 });
-
-// Children that are strings become text nodes, so no value is parsed as markup.
-function fillElement(element, attributes, children) {
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
-}
-
-export const createElement = (tag, attributes, ...children) => fillElement(document.createElement(tag), attributes, children);
-
-export const createSVGElement = (tag, attributes, ...children) =>
-  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);

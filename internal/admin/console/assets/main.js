@@ -1,8 +1,11 @@
 // Polls the status and renders it. The charts cover the time since the page was opened.
 
+import { fetchJSON } from "./api.js";
 import { renderChart } from "./chart.js";
-import { formatCompact, formatSeconds, formatTime } from "./format.js";
-import { CLUSTERS, formatDirection, renderBacklogs, renderCluster, renderEpochs, renderWitness, summarizeStatus } from "./panels.js";
+import { updateContent } from "./dom.js";
+import { showDrainReport, showObject } from "./drain.js";
+import { SEVERITY_CLASSES, formatCompact, formatSeconds, formatTime } from "./format.js";
+import { CLUSTERS, formatDirection, renderBacklogs, renderCluster, renderEpochs, renderProblems, renderWitness } from "./panels.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 5000;
@@ -43,42 +46,56 @@ const CHARTS = {
 };
 
 const samples = [];
-const peakBacklogs = new Map();
-const replaceContent = (id, children) => document.getElementById(id).replaceChildren(...children);
+let latestStatus;
+let selectedNodeID;
 
 function showSummary(className, text, isStale) {
-  Object.assign(document.getElementById("summary"), { className: `badge ${className}`, textContent: text });
+  document.getElementById("summary").className = className;
+  updateContent("summary", [text]);
   document.querySelector("main").classList.toggle("stale", isStale);
 }
 
+function describeViewAge({ is_view_outdated: isOutdated, view_age_seconds: age, taken_at: takenAt }) {
+  if (!isOutdated) return `Updated ${formatTime(takenAt)}`;
+  return age === null ? "Not confirmed since this node started" : `Last confirmed ${formatTime(Date.parse(takenAt) - 1000 * age)}`;
+}
+
 function renderStatus(status) {
-  samples.push({ time: Date.now(), status: { ...status, nodes: [], epochs: [] } });
-  if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
-  for (const site of CLUSTERS) {
-    for (const { epoch, backlog_objects: objectCount } of status.clusters[site].backlog_by_epoch) {
-      peakBacklogs.set(epoch, Math.max(peakBacklogs.get(epoch) ?? 0, objectCount));
-    }
-    replaceContent(`cluster-${site}`, renderCluster(status, site));
-  }
-  replaceContent("witness", renderWitness(status));
-  replaceContent("backlogs", renderBacklogs(status, peakBacklogs));
-  replaceContent("epochs", renderEpochs(status));
-  replaceContent("updated", [`Updated ${formatTime(Date.now())}`]);
+  updateContent("problems", renderProblems(status));
+  for (const site of CLUSTERS) updateContent(`cluster-${site}`, renderCluster(status, site, selectedNodeID));
+  updateContent("witness", renderWitness(status, selectedNodeID));
+  updateContent("backlogs", renderBacklogs(status));
+  updateContent("epochs", renderEpochs(status));
+  updateContent("updated", [describeViewAge(status)]);
   for (const [id, chart] of Object.entries(CHARTS)) renderChart(document.getElementById(id), samples, chart);
-  showSummary(...summarizeStatus(status), false);
 }
 
 async function pollStatus() {
   try {
-    // fetch refuses a URL with credentials, which a relative one would inherit from the address bar.
-    const url = new URL("api/status", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
-    if (!response.ok) throw new Error(await response.text());
-    renderStatus(await response.json());
+    latestStatus = await fetchJSON("status", REQUEST_TIMEOUT_MILLISECONDS);
+    const { epoch, primary, clusters, problems, headline } = latestStatus;
+    samples.push({ time: Date.now(), status: { epoch, primary, clusters } });
+    if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
+    renderStatus(latestStatus);
+    const worst = problems.find(({ severity }) => severity !== "info");
+    showSummary(SEVERITY_CLASSES[worst?.severity] ?? "good", headline, false);
   } catch (error) {
-    showSummary("bad", `This node does not answer (${error.message}). Open the console of another node.`, true);
+    const addresses = latestStatus?.nodes.filter((node) => node.is_control_voter && node.admin_address !== location.host).map((node) => node.admin_address);
+    showSummary("bad", `This node does not answer (${error.message}). Open the console of another node${addresses ? `: ${addresses.join(", ")}` : ""}.`, true);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLISECONDS);
 }
+
+document.addEventListener("click", ({ target: { dataset: { node, epoch } } }) => {
+  if (epoch) showDrainReport(epoch);
+  if (!node) return;
+  selectedNodeID = node === selectedNodeID ? undefined : node;
+  renderStatus(latestStatus);
+});
+
+document.getElementById("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  showObject(event.target.elements.path.value);
+});
 
 pollStatus();

@@ -1,118 +1,104 @@
 // The panels that show the latest status. Each function returns a panel's children.
+// Every judgment comes from the server; this file only chooses colors.
 
-import { createElement, formatBytes, formatCount, formatDateTime, formatSeconds } from "./format.js";
+import { createBadge, createElement, createFigures } from "./dom.js";
+import { SEVERITY_CLASSES, formatBytes, formatCount, formatDateTime, formatPercent, formatSeconds } from "./format.js";
+import { createNodeDetails, createNodeGrid } from "./nodes.js";
 
 const LISTED_EPOCH_COUNT = 6;
-const ROLE_CLASSES = { primary: "good", standby: "neutral", fenced: "warning", unreachable: "bad" };
-const EPOCH_CLASSES = { active: "good", drained: "neutral", undrained: "warning", pending: "warning", abandoned: "bad" };
+const CLUSTER_CLASSES = { primary: "good", standby: "neutral", fenced: "warning", down: "bad", unknown: "neutral" };
+const SHIPPING_CLASSES = { shipping: "good", idle: "neutral", unknown: "neutral", blocked: "warning", stalled: "warning" };
+const EPOCH_CLASSES = { active: "good", drained: "neutral", unknown: "neutral", undrained: "warning", pending: "warning", abandoned: "bad" };
 
 export const CLUSTERS = ["a", "b"];
 export const formatDirection = (site) => `${site} → ${site === "a" ? "b" : "a"}`;
 
 const getOwner = (epoch) => CLUSTERS[(epoch + 1) % 2];
-const listNodes = (status, site) => status.nodes.filter((node) => node.id.replace(/\d+$/, "") === site);
-const createBadge = (className, text) => createElement("span", { class: `badge ${className}` }, text);
 
-// Returns the class and text of the most urgent fact about the deployment.
-export function summarizeStatus(status) {
-  const { epoch, primary, pending, clusters, undrained_epochs: undrained } = status;
-  if (pending) return ["warning", `Epoch ${pending.epoch} is pending (${pending.reason})`];
-  if (clusters[primary].role !== "primary") return ["bad", `No node accepts writes: cluster ${primary} holds no lease for epoch ${epoch}`];
-  const prefix = `Cluster ${primary} is primary in epoch ${epoch}`;
-  if (clusters[primary].unknown_shards.length > 0) return ["bad", `${prefix} · ${clusters[primary].unknown_shards.length} of its shards have no leader`];
-  if (undrained.length > 0) return ["warning", `${prefix} · undrained: epoch ${undrained.join(", ")}`];
-  if (CLUSTERS.some((site) => clusters[site].rebuilding)) return ["warning", `${prefix} · the standby is rebuilding`];
-  const unhealthyCount = status.nodes.filter((node) => assessNode(node)[0] !== "good").length;
-  if (unhealthyCount > 0) return ["warning", `${prefix} · unhealthy nodes: ${unhealthyCount}`];
-  return ["good", `${prefix} · all nodes are healthy`];
+export function renderProblems(status) {
+  return status.problems.map(({ kind, site, severity, title, detail, action }) =>
+    createElement("li", { class: `card ${SEVERITY_CLASSES[severity]}`, "data-key": `${kind} ${site}` },
+      createElement("h2", {}, title, createBadge("", severity)),
+      createElement("p", {}, detail),
+      createElement("p", { class: "action" }, action)));
 }
 
-function assessNode(node) {
-  if (!node.is_reachable) return ["bad", `unreachable: ${node.error}`];
-  if (node.is_disk_full) return ["warning", "disk full"];
-  if (node.recovering_replicas > 0) return ["warning", `${node.recovering_replicas} replicas recovering`];
-  if (node.role === "fenced") return ["warning", "without a lease"];
-  return ["good", node.is_leaving ? "leaving" : "healthy"];
-}
-
-function createNodeGrid(nodes) {
-  return createElement("div", { class: "nodes" }, ...nodes.map((node) => {
-    const [className, condition] = assessNode(node);
-    const details = [`${node.id}: ${condition}`, `Failure domain ${node.failure_domain}`];
-    if (node.is_reachable) details.push(`Leads ${node.led_shards} of its ${node.replicas} shards`, `Peak memory ${formatBytes(node.peak_memory_bytes)}`);
-    return createElement("span", { class: `node ${className} ${node.is_control_voter ? "voter" : ""}`, title: details.join("\n") }, node.id);
-  }));
-}
-
-function createFigures(figures) {
-  return createElement("dl", {}, ...Object.entries(figures).map(([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
-}
-
-export function renderCluster(status, site) {
+export function renderCluster(status, site, selectedID) {
   const cluster = status.clusters[site];
-  const role = cluster.role || "unreachable";
-  const badges = [createBadge(ROLE_CLASSES[role], role)];
-  if (cluster.rebuilding) badges.push(createBadge("warning", "rebuilding"));
-  if (cluster.role && cluster.degraded_shards > 0) badges.push(createBadge("warning", `${cluster.degraded_shards} shards degraded`));
+  const formatShare = (count, total) => (cluster.reachable_nodes === 0 || count === undefined ? "–" : `${formatCount(count)} / ${formatCount(total)}`);
   return [
-    createElement("h2", {}, `Cluster ${site}`, ...badges),
+    createElement("h2", {}, `Cluster ${site}`, createBadge(CLUSTER_CLASSES[cluster.state], cluster.state), cluster.rebuilding && createBadge("warning", "rebuilding")),
     createFigures({
-      "Nodes up": `${cluster.reachable_nodes} / ${cluster.node_count}`,
-      "Shards up": `${status.shard_count - cluster.unknown_shards.length} / ${status.shard_count}`,
+      "Nodes reachable": `${cluster.reachable_nodes} / ${cluster.node_count}`,
+      "Shards up": formatShare(status.shard_count - cluster.unknown_shards.length, status.shard_count),
       "Writes/s": formatCount(cluster.traffic?.writes.per_second),
       "Reads/s": formatCount(cluster.traffic?.reads.per_second),
     }),
-    createNodeGrid(listNodes(status, site)),
+    createFigures({
+      "Degraded shards": formatShare(cluster.degraded_shards, status.shard_count),
+      "Degraded packs": formatShare(cluster.packs?.degraded_packs, cluster.packs?.pack_count),
+      "Pack disks up": formatShare(cluster.disks.working_disks, cluster.disks.disk_count),
+      Scrub: formatPercent(cluster.disks.scrub_progress),
+    }, "compact"),
+    createNodeGrid(status, site, selectedID),
+    createNodeDetails(status, site, selectedID),
   ];
 }
 
-export function renderWitness(status) {
+export function renderWitness(status, selectedID) {
   const voters = status.nodes.filter((node) => node.is_control_voter);
   const leader = status.nodes.find((node) => node.is_control_leader);
   return [
     createElement("h2", {}, "Control group"),
-    createFigures({ "Voters up": `${voters.filter((node) => node.is_reachable).length} / ${voters.length}` }),
-    createNodeGrid(listNodes(status, "witness")),
-    createElement("p", { class: "muted" }, `Leader ${leader?.id ?? "unknown"}; voters outlined`),
+    createFigures({ "Voters reachable (outlined)": `${voters.filter((node) => node.is_reachable).length} / ${voters.length}` }),
+    createFigures({ Leader: leader?.id ?? "unknown", "Cluster version": formatCount(status.cluster_version) }, "compact"),
+    createNodeGrid(status, "witness", selectedID),
+    createNodeDetails(status, "witness", selectedID),
   ];
 }
 
-// peakBacklogs maps an epoch to the largest backlog that this page has seen for it.
-export function renderBacklogs(status, peakBacklogs) {
-  return CLUSTERS.flatMap((site) => {
-    const cluster = status.clusters[site];
-    const backlogs = cluster.backlog_by_epoch.length > 0 ? cluster.backlog_by_epoch : [{ ...cluster, epoch: null }];
-    return backlogs.map((backlog) => createElement("tr", { class: `site-${site}` }, ...[
-      formatDirection(site),
-      backlog.epoch === 0 ? "copy" : formatCount(backlog.epoch),
-      renderProgress(status, backlog, peakBacklogs),
-      formatCount(backlog.backlog_objects),
-      formatBytes(backlog.backlog_bytes),
-      formatSeconds(backlog.backlog_age_seconds),
-      formatCount(backlog.objects_per_second),
-      formatBytes(backlog.bytes_per_second),
-      formatSeconds(backlog.epoch === status.epoch ? null : backlog.seconds_left),
-    ].map((content) => createElement("td", {}, content))));
-  });
+function getBacklogFigures(cluster) {
+  const reported = cluster.last_reported_backlog;
+  return {
+    Objects: formatCount(cluster.backlog_objects ?? reported?.objects),
+    "Bytes left": formatBytes(cluster.remaining_bytes ?? reported?.bytes),
+    Oldest: formatSeconds(cluster.backlog_age_seconds ?? reported?.age_seconds),
+    "Objects/s": formatCount(cluster.objects_per_second),
+    "Bytes/s": formatBytes(cluster.bytes_per_second),
+    "Time left": formatSeconds(cluster.progress === null ? null : cluster.seconds_left),
+  };
 }
 
-function renderProgress(status, backlog, peakBacklogs) {
-  if (backlog.backlog_objects === null) return createBadge("bad", `unknown: ${backlog.unknown_shards.length} shards unreachable`);
-  if (backlog.backlog_objects === 0) return createBadge("neutral", "nothing to ship");
-  if (backlog.epoch === status.epoch) return backlog.objects_per_second === 0 ? createBadge("warning", "stalled") : createBadge("good", "replicating");
-  const peak = peakBacklogs.get(backlog.epoch);
-  return createElement("progress", { max: peak, value: peak - backlog.backlog_objects, "aria-label": `Drain of epoch ${backlog.epoch}` });
+function describeBacklogSource({ last_reported_backlog: reported, backlog_by_epoch: entries }) {
+  if (reported) return `as last reported${reported.reported_at ? ` at ${formatDateTime(reported.reported_at)}` : ""}`;
+  return entries.map(({ epoch }) => (epoch === 0 ? "full copy" : `epoch ${epoch}`)).join(", ");
+}
+
+export function renderBacklogs(status) {
+  return CLUSTERS.map((site) => {
+    const cluster = status.clusters[site];
+    return createElement("section", { class: `card site-${site}` },
+      createElement("h2", {}, `Replication ${formatDirection(site)}`, createBadge(SHIPPING_CLASSES[cluster.shipping], cluster.shipping),
+        createElement("span", { class: "muted" }, describeBacklogSource(cluster))),
+      createFigures(getBacklogFigures(cluster)),
+      cluster.progress !== null && createElement("label", { class: "progress" },
+        createElement("progress", { value: cluster.progress }), `${formatPercent(cluster.progress)} shipped`));
+  });
 }
 
 export function renderEpochs(status) {
   return [...status.epochs, ...(status.pending ? [status.pending] : [])].slice(-LISTED_EPOCH_COUNT).map((record) => {
+    const owner = getOwner(record.epoch);
+    const state = status.is_view_outdated && record.state === "active" ? "unknown" : record.state;
+    const supersededCount = status.clusters[owner].superseded_by_epoch[record.epoch];
     const details = [record.reason];
     if (record.activated_at) details.push(`began ${formatDateTime(record.activated_at)}`);
     if (record.drained_at) details.push(`drained ${formatDateTime(record.drained_at)}`);
-    return createElement("li", { class: `site-${getOwner(record.epoch)}` },
-      createElement("strong", {}, `Epoch ${record.epoch} · cluster ${getOwner(record.epoch)}`),
-      createBadge(EPOCH_CLASSES[record.state], record.state),
-      createElement("p", { class: "muted" }, details.join(" · ")));
+    return createElement("li", { class: `site-${owner}`, "data-key": record.epoch },
+      createElement("strong", {}, `Epoch ${record.epoch} · cluster ${owner} `),
+      createBadge(EPOCH_CLASSES[state], state),
+      createElement("p", { class: "muted" }, details.join(" · ")),
+      record.epoch < status.epoch && supersededCount !== undefined &&
+        createElement("button", { "data-epoch": record.epoch }, `Drain report: ${formatCount(supersededCount)} superseded`));
   });
 }

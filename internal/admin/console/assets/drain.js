@@ -1,0 +1,71 @@
+// The report of one drain and the lookup of one object. Both read every shard, so they load only on request.
+
+import { fetchJSON } from "./api.js";
+import { createElement, createFigures, updateContent } from "./dom.js";
+import { formatBytes, formatCount, formatDateTime, formatTime } from "./format.js";
+
+const REQUEST_TIMEOUT_MILLISECONDS = 120_000;
+
+const latestRequests = new Map();
+let selectedEpoch;
+
+// Shows the result of the latest request for the element id, or its error.
+async function loadContent(id, path, renderResult) {
+  const request = fetchJSON(path, REQUEST_TIMEOUT_MILLISECONDS).then(renderResult, (error) => [createElement("p", { class: "error" }, error.message)]);
+  latestRequests.set(id, request);
+  updateContent(id, ["Loading"]);
+  const children = await request;
+  if (latestRequests.get(id) === request) updateContent(id, children);
+}
+
+function renderReport(report) {
+  const partCounts = Object.entries(report.superseded).map(([part, count]) => [`Superseded ${part}`, formatCount(count)]);
+  return [
+    createElement("h2", {}, `Drain of epoch ${report.epoch}`, createElement("span", { class: "muted" }, `${report.state} as of ${formatTime(Date.now())}`)),
+    createFigures({
+      "Shipped objects": formatCount(report.settled_objects),
+      "With a superseded part": formatCount(report.superseded_objects),
+      Unshipped: formatCount(report.backlog_objects),
+    }),
+    createFigures(Object.fromEntries(partCounts), "compact"),
+    createElement("ul", { class: "keys" }, ...report.superseded_keys.map(({ bucket, key, registers }) =>
+      createElement("li", {}, createElement("code", {}, `${bucket}/${key}`), createElement("span", { class: "muted" }, registers.join(", "))))),
+    report.are_keys_incomplete && createElement("p", { class: "action" },
+      `This is not every superseded key. "epochstore drain-report ${report.epoch} --list" prints all until their retention period ends.`),
+  ];
+}
+
+function describeDrainResult({ drain, backlog_objects: backlogCount, has_expired: hasExpired }, epoch) {
+  if (drain) {
+    return [
+      drain.applied && `Applied: ${drain.applied.join(", ")}.`,
+      drain.superseded && `Superseded by a later write: ${drain.superseded.join(", ")}.`,
+      drain.is_retained && `A copy is retained for "epochstore restore --epoch ${epoch}".`,
+    ].filter(Boolean).join(" ");
+  }
+  if (hasExpired) return `The result is unknown: the list of epoch ${epoch} has expired.`;
+  return backlogCount > 0 ? "The drain is still running, and has shipped no change of this object so far." : `It had no unshipped change when epoch ${epoch} ended.`;
+}
+
+function renderObject(result, epoch) {
+  const describeRecord = (record) => (record.state !== "present" ? record.state :
+    `${formatBytes(record.size)}, version ${record.versions.content}, modified ${formatDateTime(record.last_modified)}, ETag ${record.etag}`);
+  return [
+    createElement("p", {}, describeDrainResult(result, epoch)),
+    createFigures(Object.fromEntries(Object.entries(result.clusters).map(([site, record]) => [`Now on cluster ${site}`, describeRecord(record)])), "compact"),
+  ];
+}
+
+export async function showDrainReport(epoch) {
+  selectedEpoch = epoch;
+  latestRequests.delete("lookup-result");
+  updateContent("lookup-result", []);
+  const panel = Object.assign(document.getElementById("drain"), { hidden: false });
+  await loadContent("drain-report", `drains/${epoch}`, renderReport);
+  panel.scrollIntoView({ block: "nearest" });
+}
+
+export function showObject(path) {
+  const epoch = selectedEpoch;
+  return loadContent("lookup-result", `drains/${epoch}/object?${new URLSearchParams({ path })}`, (result) => renderObject(result, epoch));
+}

@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const certificateWarningPeriod = 21 * 24 * time.Hour
+
+// checkNodes adds the problems that the nodes at site report about themselves.
+func (d *diagnoser) checkNodes(site topology.Site) {
+	d.addNodeProblem(problem.DiskFull, site, func(node *NodeStatus) string {
+		return formatIf(node.IsDiskFull, "Refusing %s", node.RefusedWrites)
+	})
+	d.addNodeProblem(problem.CertificateExpiring, site, d.describeExpiringCertificates)
+	d.addNodeProblem(problem.Evacuating, site, func(node *NodeStatus) string {
+		if node.IsLeaving {
+			return "Leaving"
+		}
+		return describeDisks(node, disk.StateRetiring)
+	})
+	if site == topology.Witness {
+		return
+	}
+	d.addNodeProblem(problem.ReadsRefused, site, func(node *NodeStatus) string {
+		return formatIf(node.IsRefusingReads, "Unable to tell which keys are revoked")
+	})
+	d.addNodeProblem(problem.LostBodies, site, func(node *NodeStatus) string { return formatIf(node.LostBodies > 0, "%d lost", node.LostBodies) })
+	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFailed, disk.StateMissing) })
+	d.addNodeProblem(problem.PackDiskFull, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFull) })
+	d.addNodeProblem(problem.PackDiskSlow, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateSlow) })
+	d.addNodeProblem(problem.DamageFound, site, describeDamage)
+	d.addNodeProblem(problem.NoSpaceForReplicas, site, func(node *NodeStatus) string {
+		return formatIf(slices.Contains(d.status.Clusters[site].NodesWithoutSpace, node.ID), "Repair and removal move no replica to")
+	})
+}
+
+// describeShortage names the writes that a node refuses at shortage.
+func describeShortage(shortage segmentlog.Shortage) string {
+	switch shortage {
+	case segmentlog.ShortageNone:
+		return ""
+	case segmentlog.ShortageNoUploads:
+		return "all uploads"
+	case segmentlog.ShortageNoEdits:
+		return "uploads and edits"
+	case segmentlog.ShortageNoWrites:
+		return "all writes"
+	}
+	return "large uploads"
+}
+
+func describeDisks(node *NodeStatus, states ...disk.State) string {
+	var texts []string
+	for _, d := range node.Disks {
+		if slices.Contains(states, d.State) {
+			texts = append(texts, fmt.Sprintf("%s (%s)", d.Directory, d.State))
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+func describeDamage(node *NodeStatus) string {
+	var fragmentCount uint64
+	for _, d := range node.Disks {
+		fragmentCount += d.DamagedFragments
+	}
+	return formatIf(node.CorruptBodies+fragmentCount > 0, "%d in the log and %d in fragments since the node started", node.CorruptBodies, fragmentCount)
+}
+
+func (d *diagnoser) describeExpiringCertificates(node *NodeStatus) string {
+	var texts []string
+	for _, name := range slices.Sorted(maps.Keys(node.CertificateExpiries)) {
+		if expiry := node.CertificateExpiries[name]; expiry.Sub(d.status.TakenAt) < certificateWarningPeriod {
+			texts = append(texts, fmt.Sprintf("%q is valid until %s", name, expiry.UTC().Format(time.RFC3339)))
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+func (d *diagnoser) checkReleases() {
+	nodesByRelease := d.status.GroupNodesByRelease()
+	var sentences []string
+	for _, name := range slices.Sorted(maps.Keys(nodesByRelease)) {
+		sentences = append(sentences, fmt.Sprintf("Release %s: %s.", name, strings.Join(nodesByRelease[name], " ")))
+	}
+	if len(sentences) > 1 {
+		d.addProblem(problem.MixedReleases, 0, "%s", strings.Join(sentences, " "))
+	}
+}
+
+// GroupNodesByRelease returns the names of the reachable nodes by the release that they run.
+func (s *Status) GroupNodesByRelease() map[string][]string {
+	nodesByRelease := map[string][]string{}
+	for _, node := range s.Nodes {
+		if node.IsReachable {
+			nodesByRelease[node.Release] = append(nodesByRelease[node.Release], node.ID.String())
+		}
+	}
+	return nodesByRelease
+}

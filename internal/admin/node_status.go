@@ -1,0 +1,171 @@
+package admin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// NodeStatus describes one process.
+type NodeStatus struct {
+	ID               topology.NodeID `json:"id"`
+	FailureDomain    string          `json:"failure_domain"`
+	AdminAddress     string          `json:"admin_address"`
+	IsControlVoter   bool            `json:"is_control_voter"`
+	IsLeaving        bool            `json:"is_leaving"`
+	AssignedReplicas int             `json:"assigned_replicas"`
+	IsReachable      bool            `json:"is_reachable"`
+	Error            string          `json:"error,omitempty"`
+	// The remaining fields are zero unless IsReachable is set.
+	Role             control.Role `json:"role,omitempty"`
+	LedShards        int          `json:"led_shards"`
+	CompleteReplicas int          `json:"complete_replicas"` // Of the assigned ones.
+	NodeUsage
+}
+
+// NodeUsage is what a node reports about itself. Its counters start with the process.
+type NodeUsage struct {
+	Release            string `json:"release"`
+	Replicas           int    `json:"replicas"`
+	RecoveringReplicas int    `json:"recovering_replicas"`
+	IsControlLeader    bool   `json:"is_control_leader"`
+	// ViewAgeSeconds is the time since the node last reached the control group.
+	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
+	IsRefusingReads bool     `json:"is_refusing_reads"`
+
+	IsDiskFull        bool   `json:"is_disk_full"`
+	RefusedWrites     string `json:"refused_writes,omitempty"` // Those that IsDiskFull affects.
+	LogAvailableBytes uint64 `json:"log_available_bytes"`
+	LogWrittenBytes   uint64 `json:"log_written_bytes"`
+	CorruptBodies     uint64 `json:"corrupt_bodies"`
+	LostBodies        int    `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
+	RetryingObjects   int    `json:"retrying_objects"`
+
+	CPUSeconds          float64              `json:"cpu_seconds"`
+	PeakMemoryBytes     uint64               `json:"peak_memory_bytes"`
+	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
+	// Disks lists the pack disks. For an unreachable node it has their IDs and directories.
+	Disks []disk.Status `json:"disks,omitempty"`
+}
+
+// GetUsage describes this node's replicas and resources.
+func (s *Server) GetUsage() NodeUsage {
+	space, store := s.options.Log.GetSpace(), s.options.Store.GetStatistics()
+	usage := NodeUsage{
+		Release:             release.GetName(),
+		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
+		RefusedWrites:       describeShortage(space.GetShortage()),
+		LogAvailableBytes:   space.AvailableBytes,
+		LogWrittenBytes:     s.options.Log.GetStatistics().WrittenBytes,
+		CorruptBodies:       store.CorruptBodyCount,
+		LostBodies:          store.LostBodyCount,
+		CertificateExpiries: s.options.GetCertificateExpiries(),
+	}
+	if age, isKnown := s.options.Control.GetConfigurationAge(); isKnown {
+		usage.ViewAgeSeconds = new(age.Seconds())
+	}
+	if s.options.Disks != nil {
+		usage.Disks = s.options.Disks.ListStatuses()
+		usage.IsRefusingReads = s.options.Control.IsRefusingReads()
+		usage.RetryingObjects = s.options.Replication.GetStatistics().RetryingObjects
+	}
+	usage.CPUSeconds, usage.PeakMemoryBytes = getProcessUsage()
+	for _, group := range s.options.Host.ListGroups() {
+		status := group.GetStatus()
+		if status.Recovering || status.IsStale {
+			usage.RecoveringReplicas++
+		}
+		if group.GetID().IsControl() {
+			usage.IsControlLeader = usage.IsControlLeader || status.IsLeader
+		} else {
+			usage.Replicas++
+		}
+	}
+	return usage
+}
+
+// listCompleteReplicas returns the shards of which this node is a voter that has caught up.
+func (s *Server) listCompleteReplicas() (shards []topology.ShardID) {
+	for _, group := range s.options.Host.ListGroups() {
+		status := group.GetStatus()
+		isVoter := slices.Contains(status.Voters, s.options.Transport.GetSelf())
+		if !group.GetID().IsControl() && isVoter && !status.Recovering && !status.IsStale && !status.IsImporting {
+			shards = append(shards, topology.ShardID(group.GetID()))
+		}
+	}
+	return shards
+}
+
+func (s *snapshot) hasCompleteReplica(node topology.NodeID, id topology.ShardID) bool {
+	received, found := s.answers[node]
+	return found && received.err == nil && slices.Contains(received.report.CompleteReplicas, id)
+}
+
+func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
+	status := NodeStatus{
+		ID:             node.ID,
+		FailureDomain:  node.FailureDomain,
+		AdminAddress:   node.AdminAddress,
+		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
+		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
+	}
+	received := taken.answers[node.ID]
+	if status.IsReachable = received.err == nil; status.IsReachable {
+		status.LedShards, status.NodeUsage = len(received.report.Shards), received.report.Usage
+	} else {
+		status.Error = received.err.Error()
+	}
+	status.Disks = taken.deployment.completeDisks(node.ID, status.Disks)
+	if node.ID.GetSite() == topology.Witness {
+		return status
+	}
+	status.Role = received.report.Role
+	for id, replicas := range taken.deployment.Clusters[node.ID.GetSite()].Placement {
+		if !slices.Contains(replicas, node.ID) {
+			continue
+		}
+		if status.AssignedReplicas++; taken.hasCompleteReplica(node.ID, topology.ShardID(id)) {
+			status.CompleteReplicas++
+		}
+	}
+	return status
+}
+
+func (s *Status) listNodes(site topology.Site) (nodes []*NodeStatus) {
+	for index := range s.Nodes {
+		if node := &s.Nodes[index]; node.ID.GetSite() == site {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// DiskTotals summarizes the pack disks of a cluster. Its sizes and ScrubProgress cover the working ones.
+type DiskTotals struct {
+	DiskCount      int      `json:"disk_count"`
+	WorkingDisks   int      `json:"working_disks"`
+	AvailableBytes uint64   `json:"available_bytes"`
+	ScrubProgress  *float64 `json:"scrub_progress"` // The mean of the current passes, from 0 to 1.
+}
+
+func sumDisks(nodes []*NodeStatus) (totals DiskTotals) {
+	progressSum := 0.0
+	for _, node := range nodes {
+		for _, d := range node.Disks {
+			if totals.DiskCount++; !d.State.IsLost() && d.State != disk.StateUnreachable {
+				totals.WorkingDisks++
+				totals.AvailableBytes += d.AvailableBytes
+				progressSum += d.Scrub.Progress
+			}
+		}
+	}
+	if totals.WorkingDisks > 0 {
+		totals.ScrubProgress = new(progressSum / float64(totals.WorkingDisks))
+	}
+	return totals
+}

@@ -1,0 +1,110 @@
+package problem
+
+import "time"
+
+// The kinds of problems.
+const (
+	ViewOutdated           Kind = "ViewOutdated"
+	ControlUnavailable     Kind = "ControlUnavailable"
+	NoPrimary              Kind = "NoPrimary"
+	FailoverBlocked        Kind = "FailoverBlocked"
+	ClusterDown            Kind = "ClusterDown"
+	ShardsUnavailable      Kind = "ShardsUnavailable"
+	ReadsRefused           Kind = "ReadsRefused"
+	PacksUnreadable        Kind = "PacksUnreadable"
+	LostBodies             Kind = "LostBodies"
+	DiskFull               Kind = "DiskFull"
+	PacksWithoutRedundancy Kind = "PacksWithoutRedundancy"
+	LinkDown               Kind = "LinkDown"
+	ClusterUnreachable     Kind = "ClusterUnreachable"
+	EpochPending           Kind = "EpochPending"
+	NodeDown               Kind = "NodeDown"
+	NodeIsolated           Kind = "NodeIsolated"
+	ShardsUnknown          Kind = "ShardsUnknown"
+	ShardsRestoring        Kind = "ShardsRestoring"
+	ShardsDegraded         Kind = "ShardsDegraded"
+	PackDiskLost           Kind = "PackDiskLost"
+	PacksDegraded          Kind = "PacksDegraded"
+	ReplicationStalled     Kind = "ReplicationStalled"
+	ObjectsUnshippable     Kind = "ObjectsUnshippable"
+	EpochUndrained         Kind = "EpochUndrained"
+	ClusterRebuilding      Kind = "ClusterRebuilding"
+	ReplicationLagging     Kind = "ReplicationLagging"
+	PackDiskFull           Kind = "PackDiskFull"
+	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
+	CertificateExpiring    Kind = "CertificateExpiring"
+	DamageFound            Kind = "DamageFound"
+	PackDiskSlow           Kind = "PackDiskSlow"
+	Evacuating             Kind = "Evacuating"
+	MixedReleases          Kind = "MixedReleases"
+)
+
+// definitions is in the order of urgency, with causes before their effects.
+var definitions = []definition{
+	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
+		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
+	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
+		"Start the stopped control voters, or repair the network between the sites."},
+	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
+		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
+	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",
+		"If this lasts more than a few seconds, start the stopped nodes of cluster {site}."},
+	{FailoverBlocked, Critical, 0, "Automatic failover is blocked",
+		`Restart cluster {site}. To promote {peer} without those changes, run "epochstore failover --to {peer}".`},
+	{ClusterDown, Critical, time.Minute, "Cluster {site} is down or isolated",
+		"Start its nodes on their own disks, or repair its network. Until then no change is replicated."},
+	{ShardsUnavailable, Critical, time.Minute, "Shards of cluster {site} are unavailable",
+		`Start their nodes. If the disks are lost, run "epochstore shard restore {site} --all".`},
+	{ReadsRefused, Critical, 30 * time.Second, "Nodes of cluster {site} refuse reads",
+		`Restore their contact with the control group. "epochstore allow-stale-reads {site}" serves reads without it, but may accept revoked keys.`},
+	{PacksUnreadable, Critical, time.Minute, "Packs of cluster {site} cannot be decoded",
+		`Start the stopped nodes and mount the missing disks. "epochstore verify --bodies" names the objects.`},
+	{LostBodies, Critical, 5 * time.Minute, "Cluster {site} has corrupt bodies without a copy",
+		`Run "epochstore verify --bodies" to name the objects, and upload them again or delete them.`},
+	{DiskFull, Critical, 0, "A log disk at site {site} is full",
+		"Delete objects, enlarge the disk or add nodes."},
+	{PacksWithoutRedundancy, Critical, 15 * time.Minute, "Packs of cluster {site} have no redundancy left",
+		"Start the stopped nodes and replace the failed disks. Stop no other node of the cluster."},
+	{LinkDown, Warning, time.Minute, "The link between the clusters is down",
+		"Repair the link. Do not fail over: the standby lacks the unshipped changes."},
+	{ClusterUnreachable, Warning, 2 * time.Minute, "The state of cluster {site} is unknown",
+		"Ask a node of that cluster before you act, and check the network between the sites."},
+	{NodeDown, Warning, 2 * time.Minute, "Nodes at site {site} are unreachable",
+		"Restart or replace them."},
+	{NodeIsolated, Warning, time.Minute, "Nodes at site {site} cannot reach the control group",
+		"Repair their network. They accept no writes, and refuse reads after a minute."},
+	{ShardsUnknown, Warning, time.Minute, "Shards of cluster {site} have no reachable leader",
+		"An election ends within seconds. If this lasts, check the network between the nodes."},
+	{ShardsRestoring, Warning, 15 * time.Minute, "Shards of cluster {site} are being restored",
+		"Keep cluster {peer} reachable until the restore ends."},
+	{ShardsDegraded, Warning, 15 * time.Minute, "Shards of cluster {site} lack a copy",
+		"Stop no other node of the cluster until every copy is complete."},
+	{PackDiskLost, Warning, time.Minute, "Pack disks of cluster {site} have failed",
+		`Mount a new disk and run "epochstore disk add", or run "epochstore disk retire".`},
+	{PacksDegraded, Warning, time.Hour, "Packs of cluster {site} are below full strength",
+		"Repair is automatic. If the count does not fall, start the stopped nodes or add disk space."},
+	{ReplicationStalled, Warning, 5 * time.Minute, "Replication from cluster {site} is stalled",
+		"Check cluster {peer} for full disks and unavailable shards, and read the logs of cluster {site}."},
+	{ObjectsUnshippable, Warning, 15 * time.Minute, "Objects of cluster {site} fail to ship",
+		"The nodes' logs name each key and its error."},
+	{EpochUndrained, Warning, 15 * time.Minute, "An epoch of cluster {site} is undrained",
+		"Keep cluster {site} running on its own disks. It drains without a command."},
+	{ClusterRebuilding, Warning, time.Hour, "Cluster {site} is being rebuilt",
+		"It cannot be promoted until the copy from cluster {peer} is complete."},
+	{ReplicationLagging, Warning, time.Minute, "Replication from cluster {site} is lagging",
+		"Compare the link's capacity with the rate of writes."},
+	{PackDiskFull, Warning, 5 * time.Minute, "Pack disks of cluster {site} are full",
+		"Delete objects, or add disks or nodes."},
+	{NoSpaceForReplicas, Warning, 15 * time.Minute, "Nodes of cluster {site} have no space for another replica",
+		"Enlarge their disks or add nodes."},
+	{CertificateExpiring, Warning, 0, "Certificates at site {site} expire within 21 days",
+		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
+	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
+		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
+	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",
+		"New fragments avoid them. Replace a disk that stays slow."},
+	{Evacuating, Info, 0, "Nodes or disks at site {site} are being removed",
+		"Keep them running until their data has moved."},
+	{MixedReleases, Info, 0, "The nodes run different releases",
+		"Finish the upgrade."},
+}

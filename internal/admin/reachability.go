@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/replication"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// maxViewAge is below the lease duration, so a view counts as outdated before a later epoch can be active.
+const maxViewAge = control.LeaseDuration * 4 / 5
+
+// ClusterState is what the observer can tell about a cluster.
+type ClusterState string
+
+// The states of a cluster.
+const (
+	ClusterPrimary = ClusterState(control.RolePrimary)
+	ClusterStandby = ClusterState(control.RoleStandby)
+	ClusterFenced  = ClusterState(control.RoleFenced)
+	// ClusterDown is the control group's conclusion. A cluster that only fails to answer the observer is ClusterUnknown.
+	ClusterDown    ClusterState = "down"
+	ClusterUnknown ClusterState = "unknown"
+)
+
+func isRecentContact(ageSeconds *float64) bool {
+	return ageSeconds != nil && *ageSeconds < maxViewAge.Seconds()
+}
+
+// assessView sets ViewAgeSeconds and IsViewOutdated from Nodes.
+func (s *Status) assessView() {
+	voterCount, reachableVoterCount := 0, 0
+	for _, node := range s.Nodes {
+		if age := node.ViewAgeSeconds; age != nil && (s.ViewAgeSeconds == nil || *age < *s.ViewAgeSeconds) {
+			s.ViewAgeSeconds = age
+		}
+		if node.IsControlVoter {
+			if voterCount++; node.IsReachable {
+				reachableVoterCount++
+			}
+		}
+	}
+	s.IsViewOutdated = !isRecentContact(s.ViewAgeSeconds) && 2*reachableVoterCount <= voterCount
+}
+
+func (s *Status) deriveClusterState(site topology.Site) ClusterState {
+	cluster := s.Clusters[site]
+	hasControlContact := slices.ContainsFunc(s.listNodes(site), func(node *NodeStatus) bool { return isRecentContact(node.ViewAgeSeconds) })
+	switch {
+	case isRecentContact(s.ViewAgeSeconds) && !hasControlContact && len(cluster.UnavailableShards) == s.ShardCount:
+		return ClusterDown
+	case s.IsViewOutdated || cluster.ReachableNodes == 0:
+		return ClusterUnknown
+	}
+	return ClusterState(cluster.Role)
+}
+
+// isLinkDown reports whether, in either direction, most of the shards that have a leader in both clusters get no reply.
+func (s *snapshot) isLinkDown() bool {
+	return slices.ContainsFunc(topology.Clusters[:], func(site topology.Site) bool {
+		pairCount, silentCount := 0, 0
+		for id, state := range s.shards[site] {
+			if _, hasPeer := s.shards[site.GetPeer()][id]; hasPeer {
+				if pairCount++; state.Progress.PeerSilence >= replication.PeerSilenceLimit {
+					silentCount++
+				}
+			}
+		}
+		return 2*silentCount > pairCount
+	})
+}

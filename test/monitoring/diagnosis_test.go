@@ -1,0 +1,98 @@
+//go:build interop
+
+package monitoring
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+var (
+	nodeA0   = topology.NewNodeID(clusterA, 0)
+	nodeB0   = topology.NewNodeID(clusterB, 0)
+	witness0 = topology.NewNodeID(topology.Witness, 0)
+)
+
+// listAlertedProblems leaves out the problems that need no action, which a busy machine can cause.
+func listAlertedProblems(status *admin.Status) []problem.Problem {
+	return slices.DeleteFunc(slices.Clone(status.Problems), func(found problem.Problem) bool { return found.Severity == problem.Info })
+}
+
+func hasOnlyProblems(status *admin.Status, expected ...problem.Kind) bool {
+	return slices.EqualFunc(listAlertedProblems(status), expected, func(found problem.Problem, kind problem.Kind) bool { return found.Kind == kind })
+}
+
+func (f *fixture) fetchStatus(id topology.NodeID) (status *admin.Status) {
+	f.t.Helper()
+	_, body := f.fetchPage(f.getAdminURL(id, "/api/status"))
+	f.RequireNoError(json.Unmarshal([]byte(body), &status))
+	return status
+}
+
+// expectDiagnosis waits until the status command finds exactly the expected problems. Each tab must then
+// show them in the same words, and the metrics of its node must fire their alerts and no other.
+func (f *fixture) expectDiagnosis(tabs []*consoleTab, expected ...problem.Kind) *admin.Status {
+	f.t.Helper()
+	status := f.waitForStatus(fmt.Sprint("the problems are ", expected), func(status *admin.Status) bool { return hasOnlyProblems(status, expected...) })
+	var texts []string
+	for _, found := range listAlertedProblems(status) {
+		texts = append(texts, found.Title, found.Action)
+	}
+	f.requireContains(f.RunCommand("status"), texts...)
+	for _, tab := range tabs {
+		tab.waitForText(append(texts, status.Headline)...)
+		_, metrics := f.fetchPage(f.getAdminURL(tab.node, "/metrics"))
+		f.expectAlerts(metrics, listAlertedProblems(status))
+	}
+	return status
+}
+
+// expectAlerts makes promtool evaluate deploy/alerts.yml as if metrics had not changed for two hours.
+func (f *fixture) expectAlerts(metrics string, expected []problem.Problem) {
+	f.t.Helper()
+	type mapping = map[string]any
+	var series, alertTests []mapping
+	for line := range strings.Lines(metrics) {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), "} "); strings.HasPrefix(name, "epochstore_") && !strings.Contains(name, "_bucket{") {
+			series = append(series, mapping{"series": name + "}", "values": strings.Repeat(value+" ", 31)})
+		}
+	}
+	alertsByKind, alertCount := map[problem.Kind][]mapping{}, 0
+	for _, found := range expected {
+		for index := range max(1, len(found.Nodes)) {
+			labels := mapping{"severity": found.Severity}
+			if found.Site != 0 {
+				labels["affected_site"] = found.Site
+			}
+			if len(found.Nodes) > 0 {
+				labels["affected_node"] = found.Nodes[index]
+			}
+			alertsByKind[found.Kind] = append(alertsByKind[found.Kind], mapping{"exp_labels": labels, "exp_annotations": mapping{"summary": found.Title, "action": found.Action}})
+			alertCount++
+		}
+	}
+	for kind, alerts := range alertsByKind {
+		alertTests = append(alertTests, mapping{"eval_time": "2h", "alertname": "Epochstore" + kind, "exp_alerts": alerts})
+	}
+	rulesPath, err := filepath.Abs("../../deploy/alerts.yml")
+	f.RequireNoError(err)
+	document, err := json.Marshal(mapping{"rule_files": []string{rulesPath}, "evaluation_interval": "4m", "tests": []mapping{{
+		"interval": "4m", "input_series": series, "alert_rule_test": alertTests,
+		"promql_expr_test": []mapping{{"eval_time": "2h", "expr": "count(ALERTS) or vector(0)", "exp_samples": []mapping{{"labels": "{}", "value": alertCount}}}},
+	}}})
+	f.RequireNoError(err)
+	testPath := filepath.Join(f.t.TempDir(), "alerts_test.yml")
+	f.RequireNoError(os.WriteFile(testPath, document, 0o600))
+	if output, err := exec.CommandContext(f.NewContext(), "promtool", "test", "rules", testPath).CombinedOutput(); err != nil {
+		f.t.Errorf("promtool failed with %v, expected the alerts of %+v:\n%s", err, expected, output)
+	}
+}

@@ -66,7 +66,7 @@ func formatProgress(ratio float64) string { return fmt.Sprintf("%d%%", int(100*r
 
 func formatBacklogs(status *admin.Status) string {
 	var text strings.Builder
-	text.WriteString("BACKLOG\tEPOCH\tSTATE\tOBJECTS\tBYTES\tAGE\tOBJECTS/S\tBYTES/S\tDONE\tTIME LEFT\n")
+	text.WriteString("BACKLOG\tEPOCH\tSTATE\tOBJECTS\tBYTES LEFT\tAGE\tOBJECTS/S\tBYTES/S\tDONE\tTIME LEFT\n")
 	for _, site := range topology.Clusters {
 		cluster, direction := status.Clusters[site], fmt.Sprintf("%s -> %s", site, site.GetPeer())
 		if len(cluster.BacklogByEpoch) != 1 {

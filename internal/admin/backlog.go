@@ -114,6 +114,16 @@ func fillBacklog(status *ClusterStatus, taken *snapshot, cluster topology.Site) 
 	}
 }
 
+// markBlocked overrides the leaders, which need replication.PeerSilenceLimit to notice that the other cluster is down.
+func (s *ClusterStatus) markBlocked() {
+	for index := range s.BacklogByEpoch {
+		s.BacklogByEpoch[index].Shipping, s.BacklogByEpoch[index].SecondsLeft = ShippingBlocked, nil
+	}
+	if len(s.BacklogByEpoch) > 0 {
+		s.Shipping, s.SecondsLeft = ShippingBlocked, nil
+	}
+}
+
 func computeCost[Number int64 | float64](objects, bytes Number) float64 {
 	return float64(objects*objectCostBytes + bytes)
 }
@@ -129,6 +139,9 @@ func measureBacklog(shards map[topology.ShardID]shardState, epochs ...object.Epo
 				continue
 			}
 			progress := state.Progress.Epochs[counters.Epoch]
+			if counters.Epoch != 0 && counters.Epoch < state.Status.Version.Epoch {
+				progress.Shrinkage = progress.Shipping // An ended epoch does not grow, though the window may hold its last writes.
+			}
 			objects += counters.BacklogObjects
 			bytes += counters.BacklogBytes
 			remainingBytes += max(0, counters.BacklogBytes-progress.StagedBytes)

@@ -2,13 +2,12 @@ package admin
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,9 +34,14 @@ func (d *diagnoser) checkBacklog(site topology.Site) {
 			return formatIf(node.RetryingObjects > 0, "%d awaiting a retry", node.RetryingObjects)
 		})
 	}
-	undrained := slices.DeleteFunc(slices.Clone(d.status.UndrainedEpochs), func(epoch object.Epoch) bool { return topology.GetOwner(epoch) != site })
+	var undrained []string
+	for _, epoch := range d.status.UndrainedEpochs {
+		if topology.GetOwner(epoch) == site {
+			undrained = append(undrained, fmt.Sprint(epoch))
+		}
+	}
 	if len(undrained) > 0 {
-		d.addProblem(problem.EpochUndrained, site, "Acknowledged changes of epochs %v may exist only on %s. %s", undrained, site, unshipped)
+		d.addProblem(problem.EpochUndrained, site, "Acknowledged changes of epoch %s may exist only on %s. %s", strings.Join(undrained, ", "), site, unshipped)
 	}
 	if d.status.Clusters[site.GetPeer()].Rebuilding {
 		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "%s", unshipped)

@@ -138,6 +138,9 @@ func buildStatus(recent []*snapshot) *Status {
 	status.IsLinkDown = taken.isLinkDown() && status.Clusters[topology.ClusterA].State != ClusterDown && status.Clusters[topology.ClusterB].State != ClusterDown
 	for _, cluster := range topology.Clusters {
 		fillBacklog(status.Clusters[cluster], taken, cluster)
+		if status.Clusters[cluster.GetPeer()].State == ClusterDown {
+			status.Clusters[cluster].markBlocked()
+		}
 	}
 	status.Diagnosis = diagnoseStatus(status)
 	return status

@@ -67,6 +67,8 @@ func TestIsolatedOldPrimarySaysThatItsViewIsOutdated(t *testing.T) {
 		}
 	}
 	isolated.checkLayout("isolated")
+	_, metrics := f.fetchPage(f.getAdminURL(nodeA0, "/metrics"))
+	f.expectAlerts(metrics, []problem.Problem{problem.New(problem.ViewOutdated, clusterA, nil, "")})
 	f.expectDiagnosis(current, problem.ClusterDown, problem.EpochUndrained)
 }
 
@@ -78,6 +80,8 @@ func TestStoppedStandbyIsCritical(t *testing.T) {
 	if found := f.expectDiagnosis(tabs, problem.ClusterDown).Problems[0]; found.Severity != problem.Critical || found.Site != clusterB {
 		t.Errorf("the problem is %+v, expected a critical one of cluster b", found)
 	}
+	f.KillNode(nodeA0)
+	tabs[0].waitForText("This node does not answer", f.getAdminURL(witness0, "").Host)
 }
 
 func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
@@ -99,7 +103,7 @@ func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
 	status := f.expectDiagnosis([]*consoleTab{tab}, problem.ClusterDown, problem.NodeDown, problem.ShardsDegraded, problem.EpochUndrained)
 	f.requireContains(status.Headline, "Cluster b is primary in epoch 2", "Nodes at site b are unreachable", "An epoch of cluster a is undrained")
 	tab.runActions(chromedp.Click(chromedp.CSS(`[data-node="b1"]`)))
-	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects")
+	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects", "b → a blocked")
 	tab.checkLayout("outage")
 
 	f.RequireNoError(f.StartNode(dead))

@@ -18,8 +18,11 @@ func TestAdminAddress(t *testing.T) {
 	f.WaitUntilDrained()
 	file, a0 := f.GetConfig(), topology.NewNodeID(clusterA, 0)
 
-	for _, id := range []topology.NodeID{a0, topology.NewNodeID(topology.Witness, 0)} {
-		for _, path := range []string{"/", "/assets/main.js", "/api/status", "/metrics", "/debug/pprof/heap"} {
+	witness := topology.NewNodeID(topology.Witness, 0)
+	f.requireContains(strings.Join(f.GetEnvironment(), " "),
+		"EPOCHSTORE_CONSOLE_URL=http://"+f.getAdminURL(witness, "").Host, "EPOCHSTORE_CONSOLE_PASSWORD="+file.Console.Password)
+	for _, id := range []topology.NodeID{a0, witness} {
+		for _, path := range []string{"/", "/assets/main.js", "/api/status", "/api/drains/1", "/metrics", "/debug/pprof/heap"} {
 			address := f.getAdminURL(id, path)
 			status, body := f.fetchPage(address)
 			if status != http.StatusOK || strings.Contains(body, file.Root.SecretKey) || strings.Contains(body, file.Console.Password) {

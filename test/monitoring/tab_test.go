@@ -30,7 +30,8 @@ type consoleTab struct {
 
 func (f *fixture) openConsole(node topology.NodeID) *consoleTab {
 	f.t.Helper()
-	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath("chromium")}
+	var log strings.Builder
+	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath("chromium"), chromedp.Flag("hide-scrollbars", true), chromedp.CombinedOutput(&log)}
 	for _, argument := range testcluster.NewBrowserCommand(f.t.Context(), f.t).Args[1:] {
 		if name, value, hasValue := strings.Cut(strings.TrimPrefix(argument, "--"), "="); hasValue {
 			options = append(options, chromedp.Flag(name, value))
@@ -43,6 +44,9 @@ func (f *fixture) openConsole(node topology.NodeID) *consoleTab {
 	f.t.Cleanup(func() {
 		_ = chromedp.Cancel(ctx) // A browser that has crashed has already failed the test.
 		cancelAllocator()
+		if strings.Contains(log.String(), ":CONSOLE") {
+			f.t.Errorf("the page logged a message:\n%s", &log)
+		}
 	})
 	tab := &consoleTab{fixture: f, node: node, ctx: ctx}
 	tab.runActions(chromedp.EmulateViewport(desktopWidth, 800), chromedp.Navigate(f.getAdminURL(node, "/").String()))
@@ -83,7 +87,7 @@ func (c *consoleTab) waitForText(expected ...string) (text string) {
 
 func (c *consoleTab) waitForRefresh() {
 	c.t.Helper()
-	const script = `document.getElementById("updated").textContent`
+	const script = `document.getElementById("backlog-chart").textContent` // Its axis ends at the latest sample.
 	previous := evaluateScript[string](c, script)
 	c.WaitUntil("the console has refreshed", func() bool { return evaluateScript[string](c, script) != previous })
 }

@@ -93,6 +93,7 @@ export function renderEpochs(status) {
     const supersededCount = status.clusters[owner].superseded_by_epoch[record.epoch];
     const details = [record.reason];
     if (record.activated_at) details.push(`began ${formatDateTime(record.activated_at)}`);
+    if (record.written_off_shards) details.push(`written off on shards ${record.written_off_shards.join(", ")}`);
     if (record.drained_at) details.push(`drained ${formatDateTime(record.drained_at)}`);
     return createElement("li", { class: `site-${owner}`, "data-key": record.epoch },
       createElement("strong", {}, `Epoch ${record.epoch} · cluster ${owner} `),

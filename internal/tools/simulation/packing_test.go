@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -127,5 +128,29 @@ func TestOverwritesDuringPackingAreKept(t *testing.T) {
 			f.t.Fatalf("expected the latest body in every read: %v", report.GetError())
 		}
 		f.requirePackedBodies(packedKeyCount, "after the overwrites")
+	})
+}
+
+func TestCompactUnderLoadSurvivesPowerLoss(t *testing.T) {
+	runSeeds(t, max(1, *seedCount/6), func(t *testing.T, shape layout, random *rand.Rand) {
+		shape.hasAutomaticFailover = false
+		d := startDeployment(t, shape)
+		driver := d.newDriver(drawBodySize)
+		stopClients := startClients(driver, random)
+		for range 2 {
+			time.Sleep(time.Second)
+			if _, err := d.operator.Compact(t.Context()); err != nil {
+				t.Error(err)
+			}
+		}
+		for _, m := range d.machines {
+			m.process.crash(0)
+		}
+		for _, m := range d.machines {
+			m.stop(0)
+			m.start()
+		}
+		stopClients()
+		d.checkHistory(driver)
 	})
 }

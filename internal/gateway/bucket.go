@@ -30,6 +30,8 @@ type Bucket struct {
 	Cluster topology.Site
 	// AccessKeyID, unless empty, must still exist when a write commits, however long its body took to arrive.
 	AccessKeyID string
+	// Pulls, unless nil, records the pulls for which operations on the bucket wait.
+	Pulls *PullRecorder
 
 	revision uint64
 }

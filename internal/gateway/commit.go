@@ -143,6 +143,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	sentAt := time.Now()
 	reply, err := g.router.Write(ctx, address, write, inline)
 	sequencer.endRequest(write.Request)
+	bucket.recordPull(reply.Pull)
 	shardTime := time.Since(sentAt)
 	if err != nil {
 		return WriteResult{}, convertError(err)

@@ -165,6 +165,7 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 		key := bucket.makeKey(name)
 		address = g.findAddress(cluster, key)
 		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
+		bucket.recordPull(reply.Pull)
 		return reply.Revision, err
 	})
 	if err != nil {

@@ -22,6 +22,8 @@ const (
 	// aside for a retry while it ships others.
 	maxRetryingEntries = 8192
 	maxShipmentBackoff = 10 * time.Second
+	// maxQueuedPromotions bounds the pulled objects that wait for a slot. Further ones keep their position.
+	maxQueuedPromotions = 1024
 	// settleDelay lets the entries of several shipments share one command.
 	settleDelay = 20 * time.Millisecond
 )
@@ -41,7 +43,7 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 				return
 			}
 			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
-				shipments.Go(func() { w.shipKey(ctx, deferred, slots) })
+				shipments.Go(func() { w.shipKey(ctx, entry.Key, []shard.DeferredEntry{deferred}, slots) })
 			} else {
 				<-slots
 			}
@@ -61,15 +63,41 @@ func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
 	}
 }
 
-// shipKey settles first, and then the entries of the same key that were admitted meanwhile.
-// It holds one of slots when it is called.
-func (w *worker) shipKey(ctx context.Context, first shard.DeferredEntry, slots chan struct{}) {
-	for entries := []shard.DeferredEntry{first}; ; {
-		s := shipment{key: first.Entry.Key, priority: shard.PriorityNormal, deferred: &entries[0]}
-		for _, deferred := range entries {
-			s.priority = min(s.priority, deferred.Priority)
+// requestPromotion moves the content of key to the front. It does not block.
+func (w *worker) requestPromotion(key object.Key) {
+	select {
+	case w.promotions <- key:
+	default:
+	}
+}
+
+// runPromotions ships the objects of requestPromotion. Their entries are settled when the lanes reach them.
+func (w *worker) runPromotions(ctx context.Context) {
+	var shipments sync.WaitGroup
+	defer shipments.Wait()
+	for slots := make(chan struct{}, maxShipmentsInFlight); acquire(ctx, slots) == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case key := <-w.promotions:
+			if w.shipments.promoteKey(key) {
+				shipments.Go(func() { w.shipKey(ctx, key, nil, slots) })
+			} else {
+				<-slots
+			}
 		}
-		record, outcome, err := w.shipUntilMerged(scheduler.WithClass(ctx, w.selectContentClass(s.priority)), s, slots)
+	}
+}
+
+// shipKey ships key and settles entries, and then does so for the entries that were admitted meanwhile.
+// It holds one of slots when it is called.
+func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.DeferredEntry, slots chan struct{}) {
+	for {
+		s := shipment{key: key}
+		if len(entries) > 0 {
+			s.deferred = &entries[0]
+		}
+		record, outcome, err := w.shipUntilMerged(ctx, s, slots)
 		if err != nil {
 			return
 		}
@@ -93,11 +121,29 @@ func (w *worker) selectContentClass(priority shard.Priority) scheduler.Class {
 	return scheduler.ClassDrain
 }
 
-// shipUntilMerged repeats shipObject until it succeeds or ctx ends. It holds one of slots
+// attemptShipment runs shipObject at the priority of the key. A promotion interrupts an attempt at normal
+// priority, which may be queued behind every other body, and the transfer resumes as an urgent one.
+func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
+	shipAtPriority := func(ctx context.Context, priority shard.Priority) (*object.Record, shard.Outcome, error) {
+		s.priority = priority
+		return w.shipObject(scheduler.WithClass(ctx, w.selectContentClass(priority)), s)
+	}
+	interruptible, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	if w.shipments.beginAttempt(s.key, interrupt) == shard.PriorityNormal {
+		record, outcome, err := shipAtPriority(interruptible, shard.PriorityNormal)
+		if err == nil || interruptible.Err() == nil || ctx.Err() != nil {
+			return record, outcome, err
+		}
+	}
+	return shipAtPriority(ctx, shard.PriorityUrgent)
+}
+
+// shipUntilMerged repeats attemptShipment until it succeeds or ctx ends. It holds one of slots
 // when it is called and during each attempt, but not between attempts or afterwards.
 func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
-		record, outcome, err := w.shipObject(ctx, s)
+		record, outcome, err := w.attemptShipment(ctx, s)
 		if err == nil {
 			<-slots
 			return record, outcome, nil

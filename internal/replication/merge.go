@@ -28,6 +28,14 @@ func (w *worker) receiveOffers(ctx context.Context, received *header, payload []
 	if err != nil {
 		return nil, err
 	}
+	settle := w.trackOffers(received, merge.Offers)
+	outcomes, err := w.mergeOffers(ctx, received, merge, data)
+	settle(outcomes)
+	return outcomes, err
+}
+
+// mergeOffers commits the offers of merge that change anything, and returns the outcomes of all. data holds their bodies.
+func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard.Merge, data []byte) ([]byte, error) {
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
 	if len(merge.Offers) > 0 {

@@ -35,7 +35,8 @@ const (
 
 // offerBatch is a run of consecutive dirty entries on its way to the peer.
 type offerBatch struct {
-	end       uint64 // The position after the last entry.
+	end       uint64       // The position after the last entry.
+	readEpoch object.Epoch // See header.ReadEpoch.
 	merge     shard.Merge
 	bodies    [][]byte
 	byteCount int64               // On the link, approximately.
@@ -106,7 +107,10 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 // waiting for earlier answers.
 func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
 	initialLength := to - from
-	for reader := w.Shard.NewDirtyReader(from, to); from < to; {
+	for readEpoch, reader := w.Shard.GetEpoch(), w.Shard.NewDirtyReader(from, to); from < to; {
+		if epoch := w.Shard.GetEpoch(); epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
+			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, to)
+		}
 		// A backlog must not grow, so only the work that shrinks it is a drain's.
 		class := scheduler.ClassDrain
 		if _, _, tail := w.Shard.GetDirtyRange(); initialLength <= maxSteadyRoundLength || tail-from > initialLength {
@@ -117,6 +121,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 		if err != nil {
 			return err
 		}
+		batch.readEpoch = readEpoch
 		select {
 		case batches <- batch:
 		case <-ctx.Done():
@@ -171,7 +176,7 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 }
 
 func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, credit scheduler.Credit) (err error) {
-	if batch.outcomes, err = w.sendOffers(ctx, request{credit: credit}, &batch.merge, batch.bodies); err == nil {
+	if batch.outcomes, err = w.sendOffers(ctx, request{credit: credit, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
 		close(batch.answered)
 	}
 	return err

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -25,11 +26,11 @@ const (
 
 // request is a message to the leader of the same shard in the other cluster.
 type request struct {
-	method  transport.Method
-	payload [][]byte
-	shipped object.Version
-	// isContent selects the connection of the content lane, which delays no offer.
-	isContent bool
+	method    transport.Method
+	payload   [][]byte
+	shipped   object.Version
+	readEpoch object.Epoch   // See header.ReadEpoch.
+	lane      transport.Lane // Zero selects the connection of the offer lane.
 	// credit, if not zero, is the share of the link that the request holds until it has arrived.
 	credit scheduler.Credit
 }
@@ -44,10 +45,8 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	}
 	sent := w.identity
 	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.Shard.GetBacklogBytes() >= minPackedBacklogBytes
-	lane := transport.LaneReplication
-	if r.isContent {
-		lane = transport.LaneBackground
-	}
+	sent.ReadEpoch = r.readEpoch
+	lane, sentAt := cmp.Or(r.lane, transport.LaneReplication), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
@@ -55,7 +54,7 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	if err != nil {
 		return nil, err
 	}
-	w.progress.recordPeerReply()
+	w.progress.recordPeerReply(time.Since(sentAt))
 	return w.logPeerEpoch(ctx, reply)
 }
 
@@ -67,18 +66,20 @@ func (w *worker) logPeerEpoch(ctx context.Context, reply []byte) ([]byte, error)
 	if length < 0 {
 		return nil, fmt.Errorf("the peer's reply of %d bytes has no epoch", len(reply))
 	}
-	if epoch := object.Epoch(binary.BigEndian.Uint32(reply[length:])); epoch > w.Shard.GetEpoch() {
-		return reply[:length], w.Commit(ctx, &shard.AdvanceEpoch{Epoch: epoch})
-	}
-	return reply[:length], nil
+	return reply[:length], w.advanceEpoch(ctx, object.Epoch(binary.BigEndian.Uint32(reply[length:])))
+}
+
+// encodeMerge completes merge, whose offers have been read, and returns its encoding followed by bodies.
+func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
+	// Read after the records, the epoch and the revision cover all of them.
+	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
+	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
+	return shard.EncodeCommand(merge, bodies...)
 }
 
 // sendOffers makes r offer records to the peer, and returns the outcome of each.
 func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, bodies [][]byte) ([]shard.Outcome, error) {
-	// Read after the records, the epoch and the revision cover all of them.
-	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
-	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
-	r.method, r.payload = methodOffer, append([][]byte{shard.EncodeCommand(merge)}, bodies...)
+	r.method, r.payload = methodOffer, append([][]byte{w.encodeMerge(merge)}, bodies...)
 	reply, err := w.callPeer(ctx, r)
 	if err != nil {
 		return nil, err

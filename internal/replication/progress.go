@@ -58,6 +58,7 @@ type progressSample struct {
 type progressMeter struct {
 	mutex       sync.Mutex
 	peerReplyAt time.Time
+	roundTrip   time.Duration            // The shortest since the peer was last unreachable.
 	transfers   map[uint64]chunkTransfer // By the position of the deferred entry.
 	samples     []progressSample         // Oldest first.
 }
@@ -68,17 +69,24 @@ type chunkTransfer struct {
 }
 
 func newProgressMeter() *progressMeter {
-	return &progressMeter{peerReplyAt: time.Now(), transfers: map[uint64]chunkTransfer{}}
+	return &progressMeter{peerReplyAt: time.Now(), roundTrip: requestTimeout, transfers: map[uint64]chunkTransfer{}}
 }
 
-func (m *progressMeter) recordPeerReply() {
+func (m *progressMeter) recordPeerReply(roundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
 	if now.Sub(m.peerReplyAt) >= PeerSilenceLimit {
 		m.samples = nil // The outage must not lower the rates that follow it.
+		m.roundTrip = roundTrip
 	}
-	m.peerReplyAt = now
+	m.peerReplyAt, m.roundTrip = now, min(m.roundTrip, roundTrip)
+}
+
+func (m *progressMeter) getPeerContact() (repliedAt time.Time, roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peerReplyAt, m.roundTrip
 }
 
 // beginTransfer records that the peer holds all of size bytes except the missing chunks.

@@ -11,7 +11,8 @@ import (
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple header chunkQuery chunkRun
+//msgp:replace object.Epoch with:uint32
+//msgp:vartuple header pullRequest chunkQuery chunkRun
 
 // Every request is a header followed by the method's payload.
 const (
@@ -23,6 +24,10 @@ const (
 	methodFindChunks
 	// methodStageChunk carries an encoded shard.StageChunk. The reply is empty.
 	methodStageChunk
+	// methodGetFilter carries a pullRequest without a key. The reply is a Bloom filter of the receiver's backlog.
+	methodGetFilter
+	// methodPull carries a pullRequest. The reply is an encoded shard.Merge with at most one offer.
+	methodPull
 )
 
 // header identifies the two ends of a request.
@@ -34,6 +39,15 @@ type header struct {
 	Class   scheduler.Class // In which the receiver serves the request.
 	// UsesPacks says that the sender's backlog holds enough bodies for the receiver to collect them in packs.
 	UsesPacks bool
+	// ReadEpoch is an epoch that the sender had logged before it read the offered records, or zero.
+	ReadEpoch object.Epoch
+}
+
+// pullRequest asks for the receiver's changes of the epochs below Epoch.
+type pullRequest struct {
+	Epoch          object.Epoch
+	Key            object.Key
+	ContentVersion object.Version // The sender's. Only a later body is returned.
 }
 
 // chunkQuery asks which chunks of some blobs the receiver already stores.

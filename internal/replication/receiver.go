@@ -25,20 +25,17 @@ type requestHandler func(w *worker, ctx context.Context, received *header, paylo
 // windows bound their number.
 func (s *Service) handle(method transport.Method, handler requestHandler) {
 	s.options.Server.Handle(method, func(request shardrpc.Request) {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
 		w := s.runner.GetWorker(request.ID)
-		if w == nil || s.context.Err() != nil {
-			request.ReplyError(multiraft.ErrNotLeader)
-			return
-		}
-		s.goroutines.Go(func() {
+		serve := func() {
 			if reply, err := w.serveRequest(s.context, request.Payload, handler); err != nil {
 				request.ReplyError(err)
 			} else {
 				request.Reply(reply)
 			}
-		})
+		}
+		if w == nil || !s.startGoroutine(serve) {
+			request.ReplyError(multiraft.ErrNotLeader)
+		}
 	})
 }
 

@@ -4,7 +4,8 @@
 //
 // The leader of a shard runs a worker with two lanes. The offer lane goes
 // through the dirty list in order and settles every object that needs no large
-// body. It defers the others to the content lane.
+// body. It defers the others to the content lane. During a drain, the primary's
+// worker also pulls the objects that users ask for.
 package replication
 
 import (
@@ -50,7 +51,7 @@ type Service struct {
 	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	mutex      sync.RWMutex // Orders the start of a handler's goroutine and Close.
+	mutex      sync.RWMutex // Orders startGoroutine and Close.
 	runner     *maintenance.Runner[*worker]
 }
 
@@ -74,7 +75,20 @@ func Start(options Options) *Service {
 	s.handle(methodOffer, (*worker).receiveOffers)
 	s.handle(methodFindChunks, (*worker).findChunks)
 	s.handle(methodStageChunk, (*worker).stageChunk)
+	s.handle(methodGetFilter, (*worker).serveFilter)
+	s.handle(methodPull, (*worker).servePull)
 	return s
+}
+
+// startGoroutine runs function on a goroutine that Close waits for. It reports false after Close.
+func (s *Service) startGoroutine(function func()) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.context.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(function)
+	return true
 }
 
 // Close stops every worker and waits for it.
@@ -115,13 +129,14 @@ type Statistics struct {
 	OffersReceived   uint64
 	OffersSuperseded uint64 // Received, and settled without a log write.
 	BodyBytesSent    uint64
+	Pulls            uint64 // Objects requested from the other cluster ahead of its drain.
 	ShippingFailures uint64 // Failed attempts to ship a deferred object.
 	// RetryingObjects is the number of objects whose last attempt failed. They stay in the backlog.
 	RetryingObjects int
 }
 
 type counters struct {
-	offersSent, offersReceived, offersSuperseded, bodyBytesSent, shippingFailures atomic.Uint64
+	offersSent, offersReceived, offersSuperseded, bodyBytesSent, pulls, shippingFailures atomic.Uint64
 }
 
 // GetStatistics returns the current counters.
@@ -131,6 +146,7 @@ func (s *Service) GetStatistics() Statistics {
 		OffersReceived:   s.counters.offersReceived.Load(),
 		OffersSuperseded: s.counters.offersSuperseded.Load(),
 		BodyBytesSent:    s.counters.bodyBytesSent.Load(),
+		Pulls:            s.counters.pulls.Load(),
 		ShippingFailures: s.counters.shippingFailures.Load(),
 		RetryingObjects:  len(s.retrySlots),
 	}

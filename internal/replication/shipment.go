@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -22,12 +23,14 @@ type shipment struct {
 	key             object.Key
 	priority        shard.Priority
 	restoresMissing bool
-	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair.
+	readEpoch       object.Epoch         // See header.ReadEpoch.
+	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
 // that record, or nil if there is none, and the peer's answer.
 func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
+	s.readEpoch = w.Shard.GetEpoch()
 	// The entry may have waited long, so ask again before any byte is read.
 	record, err := w.Shard.GetRecord(s.key)
 	if err != nil || record == nil {
@@ -51,6 +54,7 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 
 func (w *worker) offerRecord(ctx context.Context, r request, s shipment, record *object.Record, body []byte) (shard.Outcome, error) {
 	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil}}}
+	r.readEpoch = s.readEpoch
 	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
 	if err != nil {
 		return 0, err
@@ -70,7 +74,7 @@ func (w *worker) beginContent(ctx context.Context, s shipment, byteCount int64) 
 		inFlight.Release(byteCount)
 		return request{}, nil, err
 	}
-	return request{isContent: true, credit: credit}, func() { inFlight.Release(byteCount) }, nil
+	return request{lane: transport.LaneBackground, credit: credit}, func() { inFlight.Release(byteCount) }, nil
 }
 
 func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*object.Record, shard.Outcome, error) {

@@ -21,16 +21,22 @@ type shipmentTable struct {
 	mutex sync.Mutex
 	// nextPositions holds, per priority, the position from which no entry has been admitted.
 	nextPositions [shard.PriorityCount]uint64
-	// successors has the keys that are being shipped, each with the entries that wait for that to end.
-	successors map[object.Key][]shard.DeferredEntry
+	active        map[object.Key]activeShipment
 	// deferrals is a direct-mapped cache of the latest deferral of each key and priority.
 	deferrals [deferralCacheSize]deferral
+}
+
+// activeShipment is the state of a key that is being shipped.
+type activeShipment struct {
+	priority   shard.Priority
+	interrupt  func()                // Ends the current attempt; nil before the first.
+	successors []shard.DeferredEntry // The entries that wait for the shipment to end.
 }
 
 type deferral struct{ hash, position uint64 }
 
 func newShipmentTable() *shipmentTable {
-	return &shipmentTable{seed: maphash.MakeSeed(), successors: map[object.Key][]shard.DeferredEntry{}}
+	return &shipmentTable{seed: maphash.MakeSeed(), active: map[object.Key]activeShipment{}}
 }
 
 // coalesceEntry returns the position of an earlier deferred entry of the same epoch that will ship the changes
@@ -51,7 +57,7 @@ func (t *shipmentTable) coalesceEntry(replica *shard.Shard, deferred *shard.Defe
 
 func (t *shipmentTable) isWaitingLocked(key object.Key, priority shard.Priority, position uint64) bool {
 	return position >= t.nextPositions[priority] ||
-		slices.ContainsFunc(t.successors[key], func(successor shard.DeferredEntry) bool { return successor.Entry.Position == position })
+		slices.ContainsFunc(t.active[key].successors, func(successor shard.DeferredEntry) bool { return successor.Entry.Position == position })
 }
 
 // admitEntry reports whether the caller must start a shipment for deferred. If its key has one
@@ -60,12 +66,39 @@ func (t *shipmentTable) admitEntry(deferred shard.DeferredEntry) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.nextPositions[deferred.Priority] = deferred.Entry.Position + 1
-	successors, isShipping := t.successors[deferred.Entry.Key]
-	if isShipping {
-		successors = append(successors, deferred)
+	return t.activateKeyLocked(deferred.Entry.Key, deferred.Priority, deferred)
+}
+
+// promoteKey makes the shipment of key urgent, and reports whether the caller must start it.
+func (t *shipmentTable) promoteKey(key object.Key) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.activateKeyLocked(key, shard.PriorityUrgent)
+}
+
+// activateKeyLocked reports whether key had no shipment. Otherwise that one gets successors, and inherits priority.
+func (t *shipmentTable) activateKeyLocked(key object.Key, priority shard.Priority, successors ...shard.DeferredEntry) bool {
+	current, isShipping := t.active[key]
+	if !isShipping {
+		t.active[key] = activeShipment{priority: priority}
+		return true
 	}
-	t.successors[deferred.Entry.Key] = successors
-	return !isShipping
+	if priority < current.priority && current.interrupt != nil {
+		current.interrupt()
+	}
+	current.priority, current.successors = min(current.priority, priority), append(current.successors, successors...)
+	t.active[key] = current
+	return false
+}
+
+// beginAttempt returns the priority of the shipment of key. If that rises later, interrupt is called.
+func (t *shipmentTable) beginAttempt(key object.Key, interrupt func()) shard.Priority {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.active[key]
+	current.interrupt = interrupt
+	t.active[key] = current
+	return current.priority
 }
 
 // endShipment returns the entries of key that were admitted during its shipment. Unless there
@@ -73,9 +106,10 @@ func (t *shipmentTable) admitEntry(deferred shard.DeferredEntry) bool {
 func (t *shipmentTable) endShipment(key object.Key) []shard.DeferredEntry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	successors := t.successors[key]
-	if t.successors[key] = nil; len(successors) == 0 {
-		delete(t.successors, key)
+	successors := t.active[key].successors
+	delete(t.active, key)
+	for _, successor := range successors {
+		t.activateKeyLocked(key, successor.Priority)
 	}
 	return successors
 }

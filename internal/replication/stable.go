@@ -13,7 +13,11 @@ func (s *Service) GetStableVersion(id topology.ShardID) (object.Version, error) 
 		return object.Version{}, nil
 	}
 	shipped, err := w.getShippedVersion()
+	return object.MinVersion(shipped, w.getPeerShippedVersion()), err
+}
+
+func (w *worker) getPeerShippedVersion() object.Version {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return object.MinVersion(shipped, w.peerShipped), err
+	return w.peerShipped
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,6 +35,8 @@ type worker struct {
 	progress     *progressMeter
 	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
 	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
+	promotions   chan object.Key                    // Objects that the peer has pulled without their bodies.
+	puller       atomic.Pointer[puller]             // Nil unless the peer has an undrained epoch.
 
 	mutex         sync.Mutex
 	isPeerDown    bool
@@ -52,6 +55,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
 		peerProbe:    make(chan struct{}, 1),
 		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		promotions:   make(chan object.Key, maxQueuedPromotions),
 		shipments:    newShipmentTable(),
 		progress:     newProgressMeter(),
 	}
@@ -60,9 +64,11 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 // Run runs the lanes and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
+	defer w.removePuller()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferLane(ctx) })
+	tasks.Go(func() { w.runPromotions(ctx) })
 	for priority := range shard.Priority(shard.PriorityCount) {
 		tasks.Go(func() { w.runContentLane(ctx, priority) })
 	}
@@ -70,6 +76,7 @@ func (w *worker) Run(ctx context.Context) {
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
 		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
+		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updatePuller},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })
@@ -83,7 +90,12 @@ func (w *worker) applySettings(context.Context) error {
 
 // logEpoch logs the current epoch, which ends the older ones on this shard.
 func (w *worker) logEpoch(ctx context.Context) error {
-	if epoch := w.options.GetConfiguration().Epoch; epoch > w.Shard.GetEpoch() {
+	return w.advanceEpoch(ctx, w.options.GetConfiguration().Epoch)
+}
+
+// advanceEpoch logs epoch, unless the shard has reached it.
+func (w *worker) advanceEpoch(ctx context.Context, epoch object.Epoch) error {
+	if epoch > w.Shard.GetEpoch() {
 		return w.Commit(ctx, &shard.AdvanceEpoch{Epoch: epoch})
 	}
 	return nil

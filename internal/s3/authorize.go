@@ -20,7 +20,7 @@ func (r *request) authorizeBucket() (err error) {
 	if r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName); err != nil {
 		return err
 	}
-	r.bucket.AccessKeyID = r.identity.AccessKeyID
+	r.bucket.AccessKeyID, r.bucket.Pulls = r.identity.AccessKeyID, &r.pulls
 	isAllowed := access == checkedByHandler || r.isBucketOwner() ||
 		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
 	if !isAllowed {

@@ -188,6 +188,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", bucket); err != nil {
 		return nil, false, err
 	}
+	bucket.Pulls = &r.pulls
 	if stored, err = r.readObject(bucket, source.key); err != nil {
 		return nil, false, err
 	}

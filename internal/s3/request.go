@@ -40,6 +40,7 @@ type request struct {
 	bucket     gateway.Bucket     // Set once resolved.
 	role       control.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
 	errorCode  s3error.Code       // Set by sendError.
+	pulls      gateway.PullRecorder
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.

@@ -71,6 +71,11 @@ func (r *request) addCommonHeaders() {
 	r.addHeader("x-epochstore-cluster", role.Cluster.String())
 	r.addHeaderBytes("x-epochstore-epoch", strconv.AppendUint(r.scratch[:0], uint64(role.Epoch), 10))
 	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained))
+	if r.pulls.IsIncomplete() {
+		r.addHeader("x-epochstore-pulled", "incomplete")
+	} else if r.pulls.HasPulled() {
+		r.addHeader("x-epochstore-pulled", "true")
+	}
 	// A fenced node knows of no later epoch, but cannot tell whether its own has ended.
 	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable && role.Role != control.RoleFenced {
 		r.addHeader("x-epochstore-primary", role.Primary.String())

@@ -86,6 +86,15 @@ func loadPage(reader rowReader, key []byte) ([]byte, error) {
 	return row.Value, err
 }
 
+// cutPageEntry splits page after its first entry. Both results are nil if it has none.
+func cutPageEntry(page []byte) (value, rest []byte) {
+	length, lengthSize := binary.Uvarint(page)
+	if lengthSize <= 0 || length > uint64(len(page)-lengthSize) {
+		return nil, nil
+	}
+	return page[lengthSize:][:length], page[lengthSize:][length:]
+}
+
 // readQueue returns the entries in [from, to). In a transaction, the last page must not be open.
 func readQueue[T any, P interface {
 	*T
@@ -101,16 +110,15 @@ func readQueue[T any, P interface {
 				return nil, err
 			}
 		}
-		length, lengthSize := binary.Uvarint(page)
-		if lengthSize <= 0 || length > uint64(len(page)-lengthSize) {
+		var value []byte
+		if value, page = cutPageEntry(page); value == nil {
 			return nil, fmt.Errorf("queue %c at position %d: %w", prefix, position, errQueueEntryMissing)
 		}
 		if position >= from {
-			if err := decodeValue(key, rowstore.Row{Value: page[lengthSize:]}, P(&entries[position-from])); err != nil {
+			if err := decodeValue(key, rowstore.Row{Value: value}, P(&entries[position-from])); err != nil {
 				return nil, err
 			}
 		}
-		page = page[lengthSize+int(length):]
 	}
 	return entries, nil
 }

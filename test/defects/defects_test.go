@@ -58,8 +58,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"slow-link"}},
 		"early tombstone collection": {patch{
 			"internal/replication/stable.go",
-			"object.MinVersion(shipped, w.peerShipped)",
-			"object.MaxVersion(shipped, w.peerShipped)",
+			"object.MinVersion(shipped, w.getPeerShippedVersion())",
+			"object.MaxVersion(shipped, w.getPeerShippedVersion())",
 		}, []string{"failback"}},
 		"condition is ignored": {patch{
 			"internal/gateway/write.go",

@@ -22,6 +22,7 @@ const maxRequestLaneBody = 64 << 10
 type WriteReply struct {
 	shard.WriteResult
 	LeaderTime time.Duration // From the arrival of the last attempt at the leader to its reply.
+	Pull       PullResult
 }
 
 // Write commits write at most once. body is the inline body of a put.
@@ -34,12 +35,21 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	if len(body) > maxRequestLaneBody {
 		lane, gracePeriod = transport.LaneBulk, largeWriteGracePeriod
 	}
-	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, shard.EncodeCommand(write), body)
+	var prefix []byte
+	if dependency := findDependency(write, method); dependency != nil {
+		method, prefix = methodProposeDependent, EncodeMessage(dependency)
+	}
+	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, prefix, shard.EncodeCommand(write), body)
 	if err != nil {
 		return result, err
 	}
 	if reply, err = result.UnmarshalMsg(reply); err == nil {
-		result.LeaderTime, _, err = msgp.ReadDurationBytes(reply)
+		result.LeaderTime, reply, err = msgp.ReadDurationBytes(reply)
+	}
+	if err == nil {
+		var pull uint8
+		pull, _, err = msgp.ReadUint8Bytes(reply)
+		result.Pull = PullResult(pull)
 	}
 	if err != nil {
 		return result, fmt.Errorf("%w: decode the result from %s: %w", ErrOutcomeUnknown, address, err)

@@ -49,13 +49,16 @@ func (s *Server) handleReadObject(request Request) error {
 	if input.RetainedEpoch != 0 {
 		return replyWithRetained(request, &input, buffer[:])
 	}
+	if isWaiting, err := s.startPullForRead(request, input.Key); isWaiting || err != nil {
+		return err
+	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
 		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
 	})
 	if err != nil {
 		return err
 	}
-	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed})
+	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
 	if record == nil || !s.isForwarded(request.From) {
 		return request.replyWithBody(header, body)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/pack"
@@ -18,8 +19,17 @@ import (
 //msgp:replace object.BucketID with:uint64
 //msgp:replace object.Epoch with:uint32
 //msgp:replace object.UserID with:string
-//msgp:vartuple objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
+//msgp:replace transport.Method with:uint16
+//msgp:replace PullResult with:uint8
+//msgp:vartuple writeDependency objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
 //msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
+
+// writeDependency precedes a write whose result depends on the state of Key.
+type writeDependency struct {
+	Key           object.Key
+	Method        transport.Method // Of the write.
+	IsOnExistence bool             // Only a missing object can make the write fail.
+}
 
 type objectRequest struct {
 	Key           object.Key
@@ -32,7 +42,8 @@ type ObjectReply struct {
 	Revision uint64         // The highest catalog revision that the shard has seen.
 	Record   *object.Record // May be a tombstone; nil if the key has no record.
 	Packed   *pack.Address  // Replaces Body if that is packed.
-	Body     []byte         `msg:"-"` // The inline body, which follows the message.
+	Pull     PullResult
+	Body     []byte `msg:"-"` // The inline body, which follows the message.
 }
 
 // ChunkRequest names a range of a chunk for Router.LocateChunk.

@@ -31,6 +31,7 @@ const (
 	methodConnectToStandby
 	methodReservePacks
 	methodProposePacked
+	methodProposeDependent
 )
 
 // codeNotLeader is the code of a refusal whose message is the name of the

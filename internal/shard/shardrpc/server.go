@@ -32,11 +32,13 @@ type ServerOptions struct {
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	transport   *transport.Transport
-	host        *multiraft.Host
-	readWorkers *workerPool
-	bulkWorkers *workerPool
-	uploads     uploadBacklogs
+	transport     *transport.Transport
+	host          *multiraft.Host
+	readWorkers   *workerPool
+	bulkWorkers   *workerPool
+	uploads       uploadBacklogs
+	pullers       sync.Map // From topology.ShardID to Puller. It is empty unless an epoch is undrained.
+	writeHandlers map[transport.Method]func(Request)
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -53,10 +55,16 @@ func NewServer(options ServerOptions) *Server {
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
 	s.handleIfServing(methodPropose, handlePropose)
-	s.handleIfServing(methodProposeUpload, s.handleProposeUpload)
-	s.handleIfServing(methodProposeEdit, handleProposeEdit)
-	s.handleIfServing(methodProposeDelete, handleProposeDelete)
-	s.handleIfServing(methodProposePacked, handleProposePacked)
+	s.writeHandlers = map[transport.Method]func(Request){
+		methodProposeUpload: s.handleProposeUpload,
+		methodProposeEdit:   handleProposeEdit,
+		methodProposeDelete: handleProposeDelete,
+		methodProposePacked: handleProposePacked,
+	}
+	for method, handler := range s.writeHandlers {
+		s.handleIfServing(method, handler)
+	}
+	s.handleIfServing(methodProposeDependent, s.handleDependentWrite)
 	s.handleIfServing(methodReservePacks, handleReservePacks)
 	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)
@@ -90,6 +98,7 @@ type Request struct {
 	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
 	areMarksChecked bool
 	receivedAt      time.Time
+	pull            PullResult
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -107,7 +116,7 @@ func (r Request) replyToWrite(result *shard.WriteResult) {
 		r.ReplyError(ErrOutcomeUnknown)
 		return
 	}
-	r.Reply(msgp.AppendDuration(EncodeMessage(result), time.Since(r.receivedAt)))
+	r.Reply(msgp.AppendUint8(msgp.AppendDuration(EncodeMessage(result), time.Since(r.receivedAt)), uint8(r.pull)))
 }
 
 // hasOutlivedTerm reports whether a read may have seen entries of a later leader.

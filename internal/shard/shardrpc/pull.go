@@ -1,0 +1,118 @@
+package shardrpc
+
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// PullResult says whether a request waited for its object to be pulled from the other cluster.
+type PullResult uint8
+
+// The results. They are bits, so that those of several shard requests can be combined.
+const (
+	PullNone       PullResult = 0
+	PullMerged     PullResult = 1 << 0 // The object has every change of the other cluster.
+	PullIncomplete PullResult = 1 << 1 // The body is too large, or the reply is late.
+)
+
+// Puller merges single objects from the other cluster into one shard, ahead of the drain.
+type Puller interface {
+	// MayBeStale reports whether the other cluster may have a change to key that the shard lacks. It does not block.
+	MayBeStale(key object.Key) bool
+	// StartPull returns a function that waits briefly for the pull of key, or nil if there is
+	// nothing to wait for. local is the shard's record, which may be nil. It does not block.
+	StartPull(key object.Key, local *object.Record) (wait func() PullResult)
+}
+
+// AddPuller makes the requests to shard id that depend on an object's state use puller.
+func (s *Server) AddPuller(id topology.ShardID, puller Puller) { s.pullers.Store(id, puller) }
+
+// RemovePuller undoes AddPuller, unless another Puller has replaced puller.
+func (s *Server) RemovePuller(id topology.ShardID, puller Puller) {
+	s.pullers.CompareAndDelete(id, puller)
+}
+
+// findPuller returns nil unless the record of key may be stale. A request must read the record
+// afterwards: in the other order, the drain could replace it between the two steps.
+func (s *Server) findPuller(id topology.ShardID, key object.Key) Puller {
+	if puller, found := s.pullers.Load(id); found && puller.(Puller).MayBeStale(key) {
+		return puller.(Puller)
+	}
+	return nil
+}
+
+// startPullForRead reports whether the read of key waits for a pull. If so, handleReadObject runs again after it.
+func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bool, err error) {
+	puller := s.findPuller(request.ID, key)
+	if puller == nil || request.pull != PullNone {
+		return false, nil
+	}
+	local, err := request.Shard.GetRecord(key)
+	if err != nil {
+		return false, err
+	}
+	wait := puller.StartPull(key, local)
+	if wait == nil {
+		return false, nil
+	}
+	go func(request Request) {
+		request.pull = wait()
+		if !s.readWorkers.submit(readTask{request: request, handler: s.handleReadObject}) {
+			request.ReplyError(ErrOverloaded)
+		}
+	}(request)
+	return true, nil
+}
+
+// findDependency returns nil if the result of write does not depend on the state of its object.
+func findDependency(write *shard.Write, method transport.Method) *writeDependency {
+	isConditional := write.Condition != nil || write.EditFlags&shard.EditBound != 0
+	// A copy onto itself fails without a source. Other unconditional edits succeed on an absent key.
+	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); !isConditional && !isSelfCopy {
+		return nil
+	}
+	return &writeDependency{Key: write.Key, Method: method, IsOnExistence: !isConditional}
+}
+
+// handleDependentWrite passes a write to the handler of its method, after a pull if its object needs one.
+func (s *Server) handleDependentWrite(request Request) {
+	var dependency writeDependency
+	var err error
+	request.Payload, err = dependency.UnmarshalMsg(request.Payload)
+	propose := s.writeHandlers[dependency.Method]
+	if err != nil || propose == nil {
+		request.ReplyError(fmt.Errorf("dependent write with method %d is malformed", dependency.Method))
+		return
+	}
+	puller := s.findPuller(request.ID, dependency.Key)
+	if puller == nil {
+		propose(request)
+		return
+	}
+	pullAndPropose := func(request Request) error {
+		local, err := request.Shard.GetRecord(dependency.Key)
+		if err != nil {
+			return err
+		}
+		var wait func() PullResult
+		if !dependency.IsOnExistence || local == nil || !local.IsVisible() {
+			wait = puller.StartPull(dependency.Key, local)
+		}
+		if wait == nil {
+			propose(request)
+			return nil
+		}
+		go func() {
+			request.pull = wait()
+			propose(request)
+		}()
+		return nil
+	}
+	if !s.readWorkers.submit(readTask{request: request, handler: pullAndPropose}) {
+		request.ReplyError(ErrOverloaded)
+	}
+}

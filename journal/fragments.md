@@ -27,7 +27,7 @@ the number, a late fragment of the first attempt could replace one of the second
 
 **An upload does not return at its quorum at once.** Every pack would then be incomplete and cost a repair, which reads k
 fragments. It waits three times as long as the median fragment took, plus 50 ms. A node that is late three times in a row is
-left out for 10 s, so those packs are complete under a narrower code.
+left out for 1 s, doubling to 10 s, so those packs are complete under a narrower code.
 
 **A damaged fragment stays in its layout.** Marking it missing would make it an orphan and delete its good blocks. A pack with
 one bad block in every fragment still decodes.
@@ -39,6 +39,11 @@ disks that it uses, and a disk counts only after its inventory.
 ## What went wrong
 
 - Slowness of reads was first recorded per node. The node's healthy disks then reset the count of its slow one.
+- Hedging fed an overload. The 16 concurrent ranges of a large read turned one stall into three late reads in a row, and a healthy
+  disk was then decoded around for 10 s. Concurrent reads now count once, the period starts at 1 s, and large ranges have their
+  own delay; the three changes were measured only together. For 64 MiB GETs by 8 clients on five nodes of a busy machine, the disks read
+  about 1.3 bytes per byte served before, and about 1.0 after. Alternating runs gave 1,538, 2,126 and 1,588 MB/s before, and 2,306, 2,470
+  and 1,040 after.
 - Reads of a blocked disk were unbounded. Each holds a thread, and Go ends a process at 10,000.
 - The simulation's disks reported no size, so every node counted as full and no replica moved. No test noticed until one
   removed a node.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -56,7 +57,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 	start, isUser := time.Now(), scheduler.GetClass(ctx) == scheduler.ClassUser
 	hedgeDelay := backgroundHedgeDelay
 	if isUser {
-		hedgeDelay = r.store.hedging.getDelay()
+		hedgeDelay = r.getHedgePolicy().getDelay()
 	}
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
@@ -68,7 +69,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 		case result := <-r.results:
 			r.recordResult(result)
 		case <-hedgeTimer.C:
-			if time.Since(start) >= maxHedgeDelay || r.store.hedging.admitHedge(int(r.layout.DataCount)) {
+			if time.Since(start) >= maxHedgeDelay || r.getHedgePolicy().admitHedge(int(r.layout.DataCount)) {
 				r.startHedge()
 			}
 			hedgeTimer.Reset(max(hedgeDelay, min(time.Since(start), maxHedgeDelay)))
@@ -79,9 +80,16 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 		}
 	}
 	if isUser {
-		r.observeTimings(time.Since(start))
+		r.observeTimings(start)
 	}
 	return r.copyToTargets()
+}
+
+func (r *columnRead) getHedgePolicy() *hedgePolicy {
+	if r.size > disk.PieceSize {
+		return &r.store.bulkHedging
+	}
+	return &r.store.hedging
 }
 
 func (r *columnRead) isResponsive(index int) bool {
@@ -196,14 +204,14 @@ func (r *columnRead) startHedge() {
 }
 
 // observeTimings blames a node only if requests that were sent after its own have overtaken it.
-func (r *columnRead) observeTimings(latency time.Duration) {
+func (r *columnRead) observeTimings(start time.Time) {
 	if r.countCells(cellLate) == 0 {
-		r.store.hedging.observeLatency(latency)
+		r.getHedgePolicy().observeLatency(time.Since(start))
 	}
 	for index, state := range r.states {
 		if state == cellReceived || state == cellLate {
 			id := r.layout.Fragments[index].Disk
-			r.store.slowReaders.observeTiming(stragglerKey{id.GetNode(), id}, state == cellLate)
+			r.store.slowReaders.observeTiming(stragglerKey{id.GetNode(), id}, start, state == cellLate)
 		}
 	}
 }

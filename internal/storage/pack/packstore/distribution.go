@@ -76,7 +76,9 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				startAttempt(result.index)
 				continue
 			}
-			d.recordFragment(result, isLate)
+			if d.recordFragment(result); !isLate {
+				d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, start, false)
+			}
 			if writtenCount++; writtenCount == (len(indexes)+1)/2 {
 				deadline = time.After((lateFactor-1)*time.Since(start) + getSlack(ctx))
 			}
@@ -84,7 +86,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 			isLate = true
 			for _, index := range indexes {
 				if holders := d.placement.holders[index]; !d.isWritten(index) && len(holders) > 0 {
-					d.store.slowWriters.observeTiming(stragglerKey{node: holders[0].node}, true)
+					d.store.slowWriters.observeTiming(stragglerKey{node: holders[0].node}, start, true)
 					if !d.isSufficient() {
 						startAttempt(index)
 					}
@@ -104,12 +106,9 @@ func getSlack(ctx context.Context) time.Duration {
 	return backgroundSlack
 }
 
-func (d *distribution) recordFragment(result sendResult, isLate bool) {
+func (d *distribution) recordFragment(result sendResult) {
 	d.layout.Fragments[result.index] = pack.Fragment{Disk: result.disk, Reservation: d.layout.Revision}
 	d.placement.holders[result.index] = []candidate{result.target}
-	if !isLate {
-		d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, false)
-	}
 }
 
 func (d *distribution) isWritten(index int) bool {

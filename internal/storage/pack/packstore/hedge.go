@@ -7,6 +7,8 @@ import (
 
 const (
 	minHedgeDelay = 10 * time.Millisecond
+	// minBulkHedgeDelay applies to ranges over disk.PieceSize, which queue behind each other.
+	minBulkHedgeDelay = 100 * time.Millisecond
 	// maxHedgeDelay is the delay after which a user's read is hedged regardless of the budget.
 	maxHedgeDelay        = 300 * time.Millisecond
 	backgroundHedgeDelay = 2 * time.Second
@@ -18,6 +20,8 @@ const (
 
 // hedgePolicy decides when a user's read of one fragment is also decoded from the others.
 type hedgePolicy struct {
+	minDelay time.Duration
+
 	mutex           sync.Mutex
 	mean, deviation time.Duration // Moving averages over unhedged reads.
 	spentTokens     int
@@ -26,7 +30,7 @@ type hedgePolicy struct {
 func (h *hedgePolicy) getDelay() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return min(minHedgeDelay+h.mean+4*h.deviation, maxHedgeDelay)
+	return min(h.minDelay+h.mean+4*h.deviation, maxHedgeDelay)
 }
 
 func (h *hedgePolicy) observeLatency(latency time.Duration) {

@@ -47,9 +47,9 @@ type Store struct {
 	// Slow syncs do not imply slow reads. Writes are tracked by node and reads by disk.
 	slowWriters, slowReaders stragglerTable
 
-	hedging  hedgePolicy
-	incoming incomingTable
-	counters counters
+	hedging, bulkHedging hedgePolicy
+	incoming             incomingTable
+	counters             counters
 
 	context    context.Context // Canceled by Close.
 	cancel     context.CancelFunc
@@ -79,6 +79,7 @@ func New(options Options) *Store {
 	s.context, s.cancel = context.WithCancel(context.Background())
 	s.peers.peers = map[topology.NodeID]*peer{}
 	s.slowWriters.stragglers, s.slowReaders.stragglers = map[stragglerKey]straggler{}, map[stragglerKey]straggler{}
+	s.hedging.minDelay, s.bulkHedging.minDelay = minHedgeDelay, minBulkHedgeDelay
 	s.incoming.streams = map[uint64]*incomingStream{}
 	options.Transport.Handle(methodWrite, s.handleWrite)
 	options.Transport.Handle(methodAppend, s.handleAppend)

@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A target that is late maxLateCount times in a row is avoided for slowPeriod.
-	maxLateCount = 3
-	slowPeriod   = 10 * time.Second
+	// A target that is late maxLateCount times in a row is avoided for minSlowPeriod. Each
+	// further time doubles the period, up to maxSlowPeriod.
+	maxLateCount  = 3
+	minSlowPeriod = time.Second
+	maxSlowPeriod = 10 * time.Second
 	// At most one node in nodesPerStraggler is avoided. If more are late, the cluster is overloaded.
 	nodesPerStraggler = 10
 )
@@ -30,6 +32,8 @@ type stragglerTable struct {
 
 type straggler struct {
 	lateCount int
+	lateAt    time.Time
+	period    time.Duration
 	slowUntil time.Time
 }
 
@@ -46,12 +50,17 @@ func (t *stragglerTable) isSlow(key stragglerKey) bool {
 	return found && time.Until(entry.slowUntil) > 0
 }
 
-// observeTiming records whether a target finished an operation much later than the others.
-func (t *stragglerTable) observeTiming(key stragglerKey, isLate bool) {
+// observeTiming records whether a target finished an operation much later than the others. Operations
+// that were in flight together count once, because one short stall delays them all.
+func (t *stragglerTable) observeTiming(key stragglerKey, startedAt time.Time, isLate bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !isLate {
 		delete(t.stragglers, key)
+		return
+	}
+	entry := t.stragglers[key]
+	if startedAt.Before(entry.lateAt) {
 		return
 	}
 	otherSlowNodes := map[topology.NodeID]bool{}
@@ -60,9 +69,10 @@ func (t *stragglerTable) observeTiming(key stragglerKey, isLate bool) {
 			otherSlowNodes[otherKey.node] = true
 		}
 	}
-	entry := t.stragglers[key]
+	entry.lateAt = time.Now()
 	if entry.lateCount++; entry.lateCount >= maxLateCount && len(otherSlowNodes)*nodesPerStraggler < t.nodeCount {
-		entry.slowUntil = time.Now().Add(slowPeriod)
+		entry.period = min(max(2*entry.period, minSlowPeriod), maxSlowPeriod)
+		entry.slowUntil = time.Now().Add(entry.period)
 	}
 	t.stragglers[key] = entry
 }

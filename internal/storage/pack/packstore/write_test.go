@@ -97,7 +97,7 @@ func TestWritesMoveAwayFromAStalledDisk(t *testing.T) {
 			t.Errorf("the writes took %v", elapsed)
 		}
 		c.nodes[3].delay.Store(0)
-		time.Sleep(slowPeriod)
+		time.Sleep(maxSlowPeriod)
 		c.requireCode(c.writePack(data, pack.QuorumStrength), code{3, 2}, 0)
 	})
 }

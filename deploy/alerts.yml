@@ -187,6 +187,14 @@ groups:
           summary: 'Nodes at site {{ $labels.affected_site }} cannot reach the control group'
           action: 'Repair their network. They accept no writes, and refuse reads after a minute.'
 
+      - alert: EpochstoreNodeSlow
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="NodeSlow"})
+        for: 300s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes of cluster {{ $labels.affected_site }} are slow'
+          action: 'Other nodes have taken over their work. Check their processors, network and log disk, or replace them.'
+
       - alert: EpochstoreShardsUnknown
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ShardsUnknown"})
         for: 60s

@@ -8,12 +8,18 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const certificateWarningPeriod = 21 * 24 * time.Hour
+
+var symptomDescriptions = map[control.Symptom]string{
+	control.SymptomRoundTrip: "Round trips far above the cluster's median",
+	control.SymptomSync:      "Log syncs far above the cluster's median",
+}
 
 // checkNodes adds the problems that the nodes at site report about themselves.
 func (d *diagnoser) checkNodes(site topology.Site) {
@@ -32,6 +38,9 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 	}
 	d.addNodeProblem(problem.ReadsRefused, site, func(node *NodeStatus) string {
 		return formatIf(node.IsRefusingReads, "Unable to tell which keys are revoked")
+	})
+	d.addNodeProblem(problem.NodeSlow, site, func(node *NodeStatus) string {
+		return symptomDescriptions[d.status.Clusters[site].GetSymptom(node.ID)]
 	})
 	d.addNodeProblem(problem.LostBodies, site, func(node *NodeStatus) string { return formatIf(node.LostBodies > 0, "%d lost", node.LostBodies) })
 	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFailed, disk.StateMissing) })

@@ -238,6 +238,7 @@ func (c *Client) getReport() NodeReport {
 		HoldsForwarding:   c.forwardingHoldCount.Load() > 0,
 		Shards:            c.replicas.ListLedShards(c.now()),
 		Disk:              c.replicas.GetDiskUsage(),
+		Latencies:         c.replicas.GetLatencies(),
 		MaxClusterVersion: release.MaxClusterVersion,
 		SecretsKeyID:      c.options.SecretsKey.GetID(),
 	}

@@ -16,12 +16,14 @@ type Health struct {
 	IsFailoverBlocked bool `json:"is_failover_blocked,omitempty"`
 	// NodesWithoutSpace lists the nodes whose disks cannot take another replica.
 	NodesWithoutSpace []topology.NodeID `json:"nodes_without_space,omitempty"`
+	// SlowNodes lists the nodes that are alive but slow, in the order of their detection.
+	SlowNodes []SlowNode `json:"slow_nodes,omitempty"`
 }
 
 // Equal reports whether h and other state the same.
 func (h Health) Equal(other Health) bool {
 	return slices.Equal(h.UnavailableShards, other.UnavailableShards) && h.IsFailoverBlocked == other.IsFailoverBlocked &&
-		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace)
+		slices.Equal(h.NodesWithoutSpace, other.NodesWithoutSpace) && slices.Equal(h.SlowNodes, other.SlowNodes)
 }
 
 // RecordHealth replaces the Health of a cluster.

@@ -42,12 +42,13 @@ func (c *Configuration) ListAssignments(node topology.NodeID) []multiraft.Assign
 		assignments = append(assignments, multiraft.Assignment{ID: c.GetControlGroup(), Replicas: voters, InitialReplicas: c.InitialVoters})
 	}
 	if cluster := c.Clusters[node.GetSite()]; cluster != nil {
-		for shard, replicas := range cluster.Placement {
+		slowNodes := cluster.Health.ListSlowNodeIDs()
+		for shard, replicas := range placement.ReplaceLeaders(cluster.Placement, slowNodes) {
 			if slices.Contains(replicas, node) || slices.Contains(cluster.Departing[topology.ShardID(shard)], node) {
 				restore := cluster.Restores[topology.ShardID(shard)]
 				assignments = append(assignments, multiraft.Assignment{
 					ID: multiraft.GroupID(shard), Replicas: replicas, InitialReplicas: cluster.InitialPlacement[shard],
-					Incarnation: restore.Incarnation, Seed: restore.Seed,
+					Incarnation: restore.Incarnation, Seed: restore.Seed, SlowNodes: slowNodes,
 				})
 			}
 		}

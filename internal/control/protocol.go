@@ -55,6 +55,7 @@ type LocalReplicas interface {
 	// ListLedShards reports on the shards that the node leads and that serve.
 	ListLedShards(now time.Time) []ShardReport
 	GetDiskUsage() DiskUsage
+	GetLatencies() multiraft.Latencies
 	// AdvanceEpoch logs epoch in the shards that the node leads, as far as it can.
 	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
 	GetMarks() multiraft.Marks

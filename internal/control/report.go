@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -18,9 +19,10 @@ const pollInterval = 15 * time.Millisecond
 
 // NodeReport describes a node's lease and the shards that it leads.
 type NodeReport struct {
-	IsLeased bool          `json:"is_leased"`
-	Shards   []ShardReport `json:"shards"`
-	Disk     DiskUsage     `json:"disk"`
+	IsLeased  bool                `json:"is_leased"`
+	Shards    []ShardReport       `json:"shards"`
+	Disk      DiskUsage           `json:"disk"`
+	Latencies multiraft.Latencies `json:"latencies,omitzero"`
 	// HoldsForwarding is set while a request that Client.HoldForwarding accepted is running.
 	HoldsForwarding bool `json:"holds_forwarding,omitempty"`
 

@@ -52,11 +52,35 @@ func (r *replica) breakElectionTie(from topology.NodeID, message *raftpb.Message
 	}
 }
 
+// leaderContact describes the latest message from a leader.
+type leaderContact struct {
+	term uint64
+	tick int
+}
+
+func (r *replica) recordLeaderContact(term uint64) {
+	if term >= r.leaderContact.term {
+		r.leaderContact = leaderContact{term, r.loop.tick}
+	}
+}
+
+// campaignIfLeaderIsSilent skips the random part of a shard's election timeout, for which breakElectionTie
+// substitutes. The pre-vote is repeated, because the other follower ignores it until its own timeout.
+func (r *replica) campaignIfLeaderIsSilent() {
+	const attemptCount = 3
+	attempt := r.loop.tick - r.leaderContact.tick - shardElectionTicks
+	if attempt < 0 || attempt >= attemptCount || r.group.id.IsControl() || !r.applied.membership.isVoter(r.self) {
+		return
+	}
+	if r.node.BasicStatus().Term == r.leaderContact.term {
+		_ = r.node.Campaign() // Raft has no error for a campaign.
+	}
+}
+
 // campaignIfPreferred saves the election timeout at startup. With PreVote it
 // cannot disturb a live leader.
 func (r *replica) campaignIfPreferred() {
-	isPreferred := len(r.desiredVoters) > 0 && r.desiredVoters[0] == r.self
-	if isPreferred && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
+	if r.isPreferredLeader() && r.applied.membership.isVoter(r.self) && r.node.BasicStatus().RaftState != raft.StateCandidate {
 		_ = r.node.Campaign() // Raft has no error for a campaign.
 	}
 }

@@ -16,6 +16,8 @@ func encodeItems(items []frameItem) []byte {
 		switch item.kind {
 		case itemMessage:
 			writer.writeMessage(item.group, &item.message)
+		case itemHeartbeat:
+			writer.writeHeartbeat(item.group, &item.message, item.heartbeat)
 		case itemProbe:
 			writer.writeProbe(item.group, item.probe)
 		case itemProbeReply:
@@ -41,6 +43,10 @@ var sampleItems = []frameItem{
 		Type: raftpb.MsgApp, Term: 9, LogTerm: 8, Index: 300, Commit: 299, Reject: true, RejectHint: 5, Context: []byte("context"),
 		Entries: []raftpb.Entry{{Term: 8, Index: 301}, {Term: 9, Index: 302, Type: raftpb.EntryConfChange, Data: []byte("data")}},
 	}},
+	{
+		kind: itemHeartbeat, message: raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 9, Context: []byte("read"), Entries: []raftpb.Entry{{Term: 9, Index: 1}}},
+		heartbeat: heartbeatFields{sendTime: 1 << 40, appliedIndex: 298, shortage: segmentlog.ShortageNoEdits, requestsLeadership: true},
+	},
 	{group: ControlGroup, kind: itemProbe, probe: probe{nonce: 1 << 63, last: EntryID{2, 3}}},
 	{kind: itemProbeReply, reply: probeReply{
 		nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, isConfirmed: true,

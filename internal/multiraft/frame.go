@@ -1,9 +1,12 @@
 package multiraft
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -15,24 +18,37 @@ const (
 	itemMessage itemKind = iota
 	itemProbe
 	itemProbeReply
+	itemHeartbeat // A message with heartbeatFields.
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
 const maxFrameBytes = 1 << 20
 
-// frameItem is a decoded item. Only the field that kind selects is set.
+// frameItem is a decoded item. Only the fields that kind selects are set.
 type frameItem struct {
-	group   GroupID
-	kind    itemKind
-	message raftpb.Message
-	probe   probe
-	reply   probeReply
+	group     GroupID
+	kind      itemKind
+	message   raftpb.Message
+	heartbeat heartbeatFields
+	probe     probe
+	reply     probeReply
 }
 
-// writeMessage omits From and To, which the connection supplies, and Snapshot:
-// a MsgSnap only tells the follower to fetch one.
 func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
-	w.writeUvarints(uint64(group), uint64(itemMessage), uint64(message.Type), message.Term, message.LogTerm,
+	w.writeUvarints(uint64(group), uint64(itemMessage))
+	w.writeRaftFields(message)
+}
+
+func (w *partWriter) writeHeartbeat(group GroupID, message *raftpb.Message, fields heartbeatFields) {
+	w.writeUvarints(uint64(group), uint64(itemHeartbeat), uint64(fields.sendTime), fields.appliedIndex,
+		uint64(fields.shortage), encodeBool(fields.requestsLeadership))
+	w.writeRaftFields(message)
+}
+
+// writeRaftFields omits From and To, which the connection supplies, and Snapshot:
+// a MsgSnap only tells the follower to fetch one.
+func (w *partWriter) writeRaftFields(message *raftpb.Message) {
+	w.writeUvarints(uint64(message.Type), message.Term, message.LogTerm,
 		message.Index, message.Commit, encodeBool(message.Reject), message.RejectHint)
 	w.scratch = appendBytes(w.scratch, message.Context)
 	w.writeEntries(message.Entries)
@@ -50,8 +66,14 @@ func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
-	item.group, item.kind = GroupID(d.readUvarint()), itemKind(d.readUvarint())
+	item.group, item.kind, item.heartbeat = GroupID(d.readUvarint()), itemKind(d.readUvarint()), heartbeatFields{}
 	switch item.kind {
+	case itemHeartbeat:
+		item.heartbeat = heartbeatFields{
+			sendTime: time.Duration(d.readUvarint()), appliedIndex: d.readUvarint(),
+			shortage: segmentlog.Shortage(d.readUvarint()), requestsLeadership: d.readBool(),
+		}
+		fallthrough
 	case itemMessage:
 		item.message = raftpb.Message{
 			Type: raftpb.MessageType(d.readUvarint()), Term: d.readUvarint(), LogTerm: d.readUvarint(),

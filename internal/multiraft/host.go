@@ -134,8 +134,11 @@ func (h *Host) SetGroups(assignments []Assignment) {
 			return
 		}
 		groups[assignment.ID] = group
-		desired := slices.Clone(assignment.Replicas)
-		h.loop.inbox.post(func() { h.loop.replicasByID[assignment.ID].desiredVoters = desired })
+		desired, slowNodes := slices.Clone(assignment.Replicas), slices.Clone(assignment.SlowNodes)
+		h.loop.inbox.post(func() {
+			replica := h.loop.replicasByID[assignment.ID]
+			replica.desiredVoters, replica.slowNodes = desired, slowNodes
+		})
 	}
 	for id, group := range *h.groups.Swap(&groups) {
 		if groups[id] == nil {

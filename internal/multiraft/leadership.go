@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -42,14 +43,13 @@ type leadership struct {
 
 // follower is what a leader knows of a peer.
 type follower struct {
-	progress       tracker.Progress // Raft's, as of refreshProgress.
-	appliedIndex   uint64
-	shortage       segmentlog.Shortage
-	heartbeatTick  int           // When the last heartbeat response arrived.
-	leaseExpiry    time.Duration // The read lease that its last response supports.
-	lastAppendTick int
-	backfillCount  int    // Appends queued in the backfiller.
-	backfillIndex  uint64 // The last entry of those appends.
+	heartbeatFields                  // Of its last response.
+	progress        tracker.Progress // Raft's, as of refreshProgress.
+	heartbeatTick   int              // When the last heartbeat response arrived.
+	leaseExpiry     time.Duration    // The read lease that its last response supports.
+	lastAppendTick  int
+	backfillCount   int    // Appends queued in the backfiller.
+	backfillIndex   uint64 // The last entry of those appends.
 }
 
 func (l *leadership) getFollower(node topology.NodeID) *follower {
@@ -59,15 +59,6 @@ func (l *leadership) getFollower(node topology.NodeID) *follower {
 		l.followers[node] = known
 	}
 	return known
-}
-
-// annotateHeartbeatResponse reports a follower's state in fields that Raft leaves unused.
-func annotateHeartbeatResponse(response *raftpb.Message, appliedIndex uint64, shortage segmentlog.Shortage) {
-	response.Index, response.LogTerm = appliedIndex, uint64(shortage)
-}
-
-func (f *follower) recordHeartbeatResponse(response *raftpb.Message, tick int) {
-	f.appliedIndex, f.shortage, f.heartbeatTick = response.Index, segmentlog.Shortage(response.LogTerm), tick
 }
 
 // updateLeadership follows a change of Raft's term, role or leader.
@@ -167,22 +158,35 @@ func (r *replica) isCaughtUp(node topology.NodeID) bool {
 	return r.isActive(node) && peer.progress.State == tracker.StateReplicate && min(peer.progress.Match, peer.appliedIndex) >= target
 }
 
-// convergeLeadership transfers leadership to the preferred leader, or to any
-// suitable voter if this replica is leaving the group, is handing off or has a stalled disk.
+func (r *replica) isPreferredLeader() bool {
+	return len(r.desiredVoters) > 0 && r.desiredVoters[0] == r.self
+}
+
+func (r *replica) isSlow(node topology.NodeID) bool { return slices.Contains(r.slowNodes, node) }
+
+// listTransferTargets returns the replicas that should lead instead of this one, in order of preference.
+func (r *replica) listTransferTargets() []topology.NodeID {
+	const stalledTicks = 20
+	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
+	switch {
+	case isStalled || r.isLeaving() || r.group.host.isHandingOff.Load():
+		return r.desiredVoters
+	case r.isSlow(r.self):
+		return slices.DeleteFunc(slices.Clone(r.desiredVoters), r.isSlow)
+	}
+	requester := slices.IndexFunc(r.desiredVoters, func(node topology.NodeID) bool {
+		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
+	})
+	return r.desiredVoters[max(requester, 0):][:1]
+}
+
+// convergeLeadership transfers leadership to the first target that is caught up.
 func (r *replica) convergeLeadership() {
-	const (
-		retryTicks   = 50
-		stalledTicks = 20
-	)
+	const retryTicks = 50
 	if r.loop.tick < r.leader.nextTransferTick {
 		return
 	}
-	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
-	candidates := r.desiredVoters[:1]
-	if isStalled || r.isLeaving() || r.group.host.isHandingOff.Load() {
-		candidates = r.desiredVoters
-	}
-	for _, node := range candidates {
+	for _, node := range r.listTransferTargets() {
 		if node != r.self && r.applied.membership.isVoter(node) && r.isCaughtUp(node) {
 			r.leader.nextTransferTick = r.loop.tick + retryTicks
 			r.node.TransferLeader(uint64(node))

@@ -82,6 +82,7 @@ type loop struct {
 	completedSyncs atomic.Uint64
 	needsSync      bool
 	stages         *stage.Histograms
+	latencies      *latencyMeter
 
 	followerCursor   int
 	nextFollowerWake time.Duration
@@ -104,6 +105,7 @@ func newLoop(host *Host, replayStart uint32) *loop {
 		checkpointer: checkpointer{replayStarts: []uint32{replayStart}},
 		replicasByID: map[GroupID]*replica{},
 		stages:       stage.NewHistograms(),
+		latencies:    newLatencyMeter(),
 	}
 }
 
@@ -135,6 +137,7 @@ func (l *loop) runRound(isTick bool) {
 		l.handleTick()
 	}
 	completedSyncs := l.completedSyncs.Load()
+	l.latencies.endSyncs(int(l.requestedSyncs-completedSyncs), l.host.getUptime())
 	for _, replica := range l.replicas {
 		replica.advance(completedSyncs)
 	}
@@ -152,6 +155,7 @@ func (l *loop) startSync() {
 	l.needsSync = false
 	l.requestedSyncs++
 	start := l.host.getUptime()
+	l.latencies.beginSync(start)
 	l.host.options.Log.Sync(func() {
 		l.completedSyncs.Add(1)
 		l.inbox.wake()
@@ -195,8 +199,8 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			continue
 		}
 		switch item.kind {
-		case itemMessage:
-			replica.handleMessage(frame.from, &item.message)
+		case itemMessage, itemHeartbeat:
+			replica.handleMessage(frame.from, &item.message, item.heartbeat)
 		case itemProbe:
 			replica.handleProbe(frame.from, item.probe)
 		case itemProbeReply:
@@ -207,6 +211,7 @@ func (l *loop) handleFrame(frame receivedFrame) {
 
 func (l *loop) handleTick() {
 	l.tick++
+	l.latencies.endTick(l.host.getUptime())
 	marks := Marks{}
 	for _, replica := range l.replicas {
 		replica.handleTick()

@@ -72,6 +72,8 @@ type Assignment struct {
 	ID GroupID
 	// Replicas are the desired voters. The first is the preferred leader.
 	Replicas []topology.NodeID
+	// SlowNodes lead the group only while no other replica can.
+	SlowNodes []topology.NodeID
 	// InitialReplicas are the voters with which the group was created. They must
 	// be the same on every node for the whole life of the group.
 	InitialReplicas []topology.NodeID

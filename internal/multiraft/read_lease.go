@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // A shard's leader answers reads without a message while it holds a read lease.
@@ -31,7 +29,7 @@ const campaignTransfer = "CampaignTransfer"
 // receivedHeartbeat is a follower's side of the lease.
 type receivedHeartbeat struct {
 	term     uint64
-	sendTime uint64 // On the leader's clock.
+	sendTime time.Duration // On the leader's clock.
 	// votesSuspendedUntil starts at voteSuspension after the open, because the
 	// replica may have received a heartbeat just before it stopped.
 	votesSuspendedUntil time.Duration
@@ -67,34 +65,11 @@ func (r *replica) isBlockedByReadLease(message *raftpb.Message) bool {
 	}
 }
 
-// The send time travels in RejectHint, which Raft leaves unused in heartbeats and their responses.
-
-func (r *replica) stampHeartbeat(heartbeat *raftpb.Message) {
-	heartbeat.RejectHint = uint64(r.group.host.getUptime())
-}
-
-func (r *replica) recordHeartbeat(heartbeat *raftpb.Message) {
-	if heartbeat.Term >= max(r.hardState.Term, r.heartbeat.term) {
-		r.heartbeat.term, r.heartbeat.sendTime = heartbeat.Term, heartbeat.RejectHint
-		r.suspendVotes()
-	}
-}
-
-func (r *replica) stampHeartbeatResponse(response *raftpb.Message) {
-	if response.Term == r.heartbeat.term {
-		response.RejectHint = r.heartbeat.sendTime
-	}
-}
-
 // renewReadLease extends the lease to the latest heartbeat that a quorum has received.
-func (r *replica) renewReadLease(from topology.NodeID, response *raftpb.Message) {
+func (r *replica) renewReadLease() {
 	leader := r.leader
-	if response.Term != leader.term || response.RejectHint == 0 {
-		return
-	}
-	leader.getFollower(from).leaseExpiry = time.Duration(response.RejectHint) + readLeaseDuration
 	// Until the term's first entry is applied, the state may lack an earlier leader's writes.
-	if r.group.id.IsControl() || leader.isReadLeaseRevoked || r.applied.entry.Term != leader.term {
+	if leader.isReadLeaseRevoked || r.applied.entry.Term != leader.term {
 		return
 	}
 	// In a joint configuration, a majority of all voters includes a majority of each voter set.

@@ -14,6 +14,7 @@ import (
 
 const (
 	// A follower campaigns after between one and two times this many ticks without a leader.
+	// A shard's first campaign after the loss of its leader has no random delay.
 	shardElectionTicks   = 6
 	controlElectionTicks = 10
 
@@ -45,6 +46,7 @@ type replica struct {
 	evictableIndex uint64
 
 	desiredVoters   []topology.NodeID
+	slowNodes       []topology.NodeID
 	leader          *leadership // Nil unless this replica is the leader.
 	leaderID        topology.NodeID
 	leaderlessTicks int
@@ -52,11 +54,12 @@ type replica struct {
 	// applier, in log order. They outlive a leadership by a few ticks.
 	proposed []proposedEntry
 
-	campaign     campaign
-	heartbeat    receivedHeartbeat
-	confirmation confirmation
-	snapshot     snapshotImport
-	salvage      salvage
+	campaign      campaign
+	leaderContact leaderContact
+	heartbeat     receivedHeartbeat
+	confirmation  confirmation
+	snapshot      snapshotImport
+	salvage       salvage
 }
 
 // openReplica loads a replica's state machine. The Raft loop must then start it.
@@ -149,7 +152,7 @@ func (r *replica) raiseTerm(term uint64) {
 	}
 }
 
-func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
+func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, heartbeat heartbeatFields) {
 	message.From, message.To = uint64(from), uint64(r.self)
 	if !r.admitMessage(from, message) || !r.hasRoomFor(message) || r.isBlockedByReadLease(message) || r.breakElectionTie(from, message) {
 		return
@@ -159,10 +162,14 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message) {
 		r.startSnapshotImport(from)
 		return
 	case message.Type == raftpb.MsgHeartbeat:
-		r.recordHeartbeat(message)
+		r.recordLeaderContact(message.Term)
+		r.recordHeartbeat(message.Term, heartbeat)
+	case message.Type == raftpb.MsgApp:
+		r.recordLeaderContact(message.Term)
 	case message.Type == raftpb.MsgHeartbeatResp && r.leader != nil:
-		r.leader.getFollower(from).recordHeartbeatResponse(message, r.loop.tick)
-		r.renewReadLease(from, message)
+		r.recordHeartbeatResponse(from, message.Term, heartbeat)
+	case message.Type == raftpb.MsgTimeoutNow:
+		r.applier.wakeIfQueued() // The follower's batch is applied during the election, not after it.
 	}
 	r.step(message)
 }
@@ -199,6 +206,7 @@ func (r *replica) tickFollower() {
 	if len(r.proposed) > 0 && r.loop.tick-r.proposed[len(r.proposed)-1].tick > abandonTicks {
 		r.abandonProposals()
 	}
+	r.campaignIfLeaderIsSilent()
 	if r.leaderID != 0 {
 		r.leaderlessTicks = 0
 		return
@@ -228,10 +236,11 @@ func (r *replica) send(message *raftpb.Message) {
 	case raftpb.MsgTimeoutNow:
 		r.revokeReadLease()
 	case raftpb.MsgHeartbeat:
-		r.stampHeartbeat(message)
+		r.sendHeartbeat(to, message)
+		return
 	case raftpb.MsgHeartbeatResp:
-		r.stampHeartbeatResponse(message)
-		annotateHeartbeatResponse(message, r.getAdvertisedIndex(), r.group.host.options.Log.GetSpace().GetShortage())
+		r.sendHeartbeatResponse(to, message)
+		return
 	}
 	r.loop.outbox.getFrame(r.group.id, to).writeMessage(r.group.id, message)
 }

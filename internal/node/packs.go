@@ -22,6 +22,7 @@ func (n *Node) startPackStore() error {
 		n.packs.SetMembers(packstore.Members{
 			Nodes:         c.ListNodes(n.options.ID.GetSite()),
 			Leaving:       c.Leaving,
+			Slow:          c.Clusters[n.options.ID.GetSite()].Health.ListSlowNodeIDs(),
 			RetiringDisks: c.ListEvacuatingDisks(),
 			RepairDelay:   c.Settings.RepairDelay,
 		})

@@ -178,7 +178,8 @@ func (r *request) getResponseSize() int64 {
 // answerHealthCheck serves load balancers, without authentication.
 func (r *request) answerHealthCheck(check string) error {
 	cluster := r.server.options.Node.GetSite()
-	switch unavailable := r.server.control.GetConfiguration().Clusters[cluster].Health.UnavailableShards; {
+	health := r.server.control.GetConfiguration().Clusters[cluster].Health
+	switch unavailable := health.UnavailableShards; {
 	case check != "live" && check != "primary" && check != "shards":
 		return s3error.New(s3error.NoSuchKey, "The health checks are %slive, %[1]sprimary and %[1]sshards.", healthPathPrefix)
 	case check == "shards" && len(unavailable) > 0:
@@ -186,6 +187,8 @@ func (r *request) answerHealthCheck(check string) error {
 		return s3error.New(s3error.ServiceUnavailable, "Shards %v of cluster %s are unavailable.", unavailable, cluster)
 	case check == "primary" && (r.server.isShuttingDown.Load() || !r.server.control.IsPrimary()):
 		return control.ErrNotPrimary
+	case check == "primary" && health.GetSymptom(r.server.options.Node) != "":
+		return s3error.New(s3error.ServiceUnavailable, "Node %s is much slower than the rest of its cluster.", r.server.options.Node)
 	}
 	r.http.SuccessString("text/plain", check+"\n")
 	return nil

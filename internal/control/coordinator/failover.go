@@ -25,6 +25,7 @@ type failureDetector struct {
 	leaderSince time.Time
 	// silentRounds counts, for each shard, the consecutive rounds without a report.
 	silentRounds map[topology.Site][]int
+	slowNodes    slowNodeDetector
 
 	phaseSince time.Time
 	// standbyRounds counts the rounds of the primary's present failure in which the standby was healthy.
@@ -51,6 +52,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 			UnavailableShards: d.listUnavailableShards(v, site),
 			IsFailoverBlocked: isDue && site == c.GetPrimary(),
 			NodesWithoutSpace: v.listNodesWithoutSpace(site),
+			SlowNodes:         d.slowNodes.evaluateRound(v, site),
 		}
 		if !health.Equal(c.Clusters[site].Health) {
 			return control.RecordHealth{Cluster: site, Health: health}
@@ -61,7 +63,7 @@ func (d *failureDetector) planRound(v *view) control.Command {
 
 func (d *failureDetector) countSilentRounds(v *view) {
 	if !d.leaderSince.Equal(v.leaderSince) {
-		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}}
+		*d = failureDetector{leaderSince: v.leaderSince, silentRounds: map[topology.Site][]int{}, slowNodes: slowNodeDetector{}}
 		for _, site := range topology.Clusters {
 			d.silentRounds[site] = make([]int, v.configuration.ShardCount)
 		}

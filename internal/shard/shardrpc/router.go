@@ -23,7 +23,10 @@ const (
 	// immediateAttempts is the number of attempts that need no delay between
 	// them: one for each replica.
 	immediateAttempts = 3
-	retryDelay        = 25 * time.Millisecond
+	// The delay after those attempts starts at minRetryDelay, because a transfer of
+	// leadership takes milliseconds, and grows to maxRetryDelay during an election.
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 25 * time.Millisecond
 	// probeDelay is how long an attempt waits before it probes the other replicas. An
 	// election takes longer. With a short delay, every node probes every shard whenever
 	// requests queue, which adds more packets than the requests (journal/switchover.md).
@@ -124,9 +127,10 @@ func getDeadline(ctx context.Context) time.Time {
 func (r *Router) waitBeforeRetry(ctx context.Context, attemptCount int, deadline time.Time) bool {
 	r.retryCount.Add(1)
 	if attemptCount%immediateAttempts == 0 {
-		time.Sleep(retryDelay)
+		roundCount := attemptCount / immediateAttempts
+		time.Sleep(min(time.Duration(roundCount*roundCount)*minRetryDelay, maxRetryDelay))
 	}
-	return ctx.Err() == nil && time.Until(deadline) > retryDelay
+	return ctx.Err() == nil && time.Until(deadline) > maxRetryDelay
 }
 
 // failure describes a failed attempt.

@@ -41,7 +41,7 @@ func listTracks() [][]fault {
 		},
 		{
 			(*injector).cutClusterLink, (*injector).cutClusterLink, (*injector).isolateSite, (*injector).isolateNodes,
-			(*injector).cutRandomRoutes, (*injector).resetConnections, (*injector).slowLink,
+			(*injector).cutRandomRoutes, (*injector).resetConnections, (*injector).slowLink, (*injector).slowNode,
 		},
 		{(*injector).failOver, (*injector).failOver, (*injector).switchOver, (*injector).sleepRandomly},
 		{(*injector).slowDisks, (*injector).jumpClock, (*injector).sleepRandomly},

@@ -94,7 +94,7 @@ func (r *columnRead) getHedgePolicy() *hedgePolicy {
 
 func (r *columnRead) isResponsive(index int) bool {
 	fragment := r.layout.Fragments[index]
-	return !fragment.IsDamaged && r.store.peers.isAvailable(fragment.Disk) && !r.store.slowReaders.isSlow(stragglerKey{fragment.Disk.GetNode(), fragment.Disk})
+	return !fragment.IsDamaged && r.store.peers.isResponsive(fragment.Disk) && !r.store.slowReaders.isSlow(stragglerKey{fragment.Disk.GetNode(), fragment.Disk})
 }
 
 func (r *columnRead) countCells(state cellState) (count int) {

@@ -23,6 +23,8 @@ const (
 type Members struct {
 	Nodes   []topology.Node
 	Leaving []topology.NodeID
+	// Slow lists the nodes that are read and written only if the others do not suffice.
+	Slow []topology.NodeID
 	// RetiringDisks lists the disks whose fragments belong elsewhere.
 	RetiringDisks []topology.DiskID
 	// RepairDelay is how long a node is unreachable before its fragments are rebuilt.
@@ -125,10 +127,10 @@ func (t *peerTable) observeFailure(node topology.NodeID, err error) {
 	})
 }
 
-// isAvailable reports whether the disk's node is up and has not reported the disk as lost.
-func (t *peerTable) isAvailable(id topology.DiskID) bool {
+// isResponsive reports whether the disk's node is up, is not slow and has not reported the disk as lost.
+func (t *peerTable) isResponsive(id topology.DiskID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[id.GetNode()]
-	return p != nil && p.downSince.IsZero() && (p.report == nil || p.report.findDisk(id) != nil)
+	return p != nil && p.downSince.IsZero() && !slices.Contains(t.members.Slow, id.GetNode()) && (p.report == nil || p.report.findDisk(id) != nil)
 }

@@ -44,7 +44,7 @@ func (s *Store) newView(mayUseReserve bool) *View {
 		node := nodeView{
 			id: member.ID, domain: member.FailureDomain, report: p.report,
 			isLeaving: slices.Contains(t.members.Leaving, member.ID), isDown: !p.downSince.IsZero(),
-			isSlow: s.slowWriters.isSlow(stragglerKey{node: member.ID}),
+			isSlow: slices.Contains(t.members.Slow, member.ID) || s.slowWriters.isSlow(stragglerKey{node: member.ID}),
 		}
 		node.isLost = node.isDown && time.Since(p.downSince) >= t.members.RepairDelay
 		if p.report == nil {

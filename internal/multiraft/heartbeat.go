@@ -1,0 +1,56 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// heartbeatFields is what the host sends along with Raft's heartbeat or its response.
+type heartbeatFields struct {
+	// sendTime is the leader's uptime at the heartbeat. A response repeats the latest one of its term, or zero.
+	sendTime time.Duration
+
+	// The other fields are set in responses only.
+	appliedIndex uint64
+	shortage     segmentlog.Shortage
+	// requestsLeadership is set by the preferred leader if the present one is slow. That
+	// node may not know it yet, because it stores a configuration before it acts on it.
+	requestsLeadership bool
+}
+
+func (r *replica) sendHeartbeat(to topology.NodeID, message *raftpb.Message) {
+	r.loop.outbox.getFrame(r.group.id, to).writeHeartbeat(r.group.id, message, heartbeatFields{sendTime: r.group.host.getUptime()})
+}
+
+func (r *replica) recordHeartbeat(term uint64, fields heartbeatFields) {
+	if term >= max(r.hardState.Term, r.heartbeat.term) {
+		r.heartbeat.term, r.heartbeat.sendTime = term, fields.sendTime
+		r.suspendVotes()
+	}
+}
+
+func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Message) {
+	fields := heartbeatFields{
+		appliedIndex:       r.getAdvertisedIndex(),
+		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
+		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),
+	}
+	if message.Term == r.heartbeat.term {
+		fields.sendTime = r.heartbeat.sendTime
+	}
+	r.loop.outbox.getFrame(r.group.id, to).writeHeartbeat(r.group.id, message, fields)
+}
+
+func (r *replica) recordHeartbeatResponse(from topology.NodeID, term uint64, fields heartbeatFields) {
+	peer := r.leader.getFollower(from)
+	peer.heartbeatFields, peer.heartbeatTick = fields, r.loop.tick
+	if term == r.leader.term && fields.sendTime != 0 && !r.group.id.IsControl() {
+		r.loop.latencies.addRoundTrip(from, r.group.host.getUptime()-fields.sendTime)
+		peer.leaseExpiry = fields.sendTime + readLeaseDuration
+		r.renewReadLease()
+	}
+}

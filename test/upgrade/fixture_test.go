@@ -80,6 +80,10 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	}
 	cluster.RequireNoError(cluster.WaitUntilWritable(cluster.NewContext(), clusterA))
 	checkDeployment()
+
+	// This packs the released bodies and removes every released segment.
+	cluster.RunCommand("compact")
+	checkDeployment()
 }
 
 // extractFixture returns the directory of the released cluster, with new certificates.

@@ -17,9 +17,8 @@ const (
 	// per byte written constant.
 	growthDivisor     = 4
 	minGrowthSegments = 4
-	// Deletes free space without growing the log. They are found by a cycle that
-	// runs after IdleCycleInterval, or sooner when the disk is full, but for at
-	// most 1/idleDutyDivisor of the time.
+	// IdleCycleInterval is the time after which a cycle looks for deletes, which free space without
+	// growing the log. It is shorter on a full disk. Such cycles take at most 1/idleDutyDivisor of the time.
 	IdleCycleInterval = time.Minute
 	idleDutyDivisor   = 50
 

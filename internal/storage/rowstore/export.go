@@ -9,8 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
-const exportPageBytes = 512 << 10
-
 // Export is a point-in-time view of a table from which another replica can
 // import. Compaction removes no segment that an open export may refer to. It is
 // safe for concurrent use.

@@ -184,7 +184,7 @@ func newDevNodeCommand(directory *string) *cobra.Command {
 				_, _ = io.Copy(io.Discard, os.Stdin)
 				os.Exit(1)
 			}()
-			network := faultinject.Network{Table: faults, Site: id.GetSite()}
+			network := faultinject.Network{Table: faults, Node: id}
 			return runNode(command.Context(), node.Options{
 				Config:     file,
 				ID:         id,

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -24,6 +25,9 @@ const (
 	KillNode          Event = "kill-node"
 	PauseNode         Event = "pause-node"
 	WipeNode          Event = "wipe-node" // Restarts a node with an empty disk, which its peers refill.
+	SlowCPU           Event = "slow-cpu"
+	SlowNetwork       Event = "slow-network"
+	SlowDisk          Event = "slow-disk"
 	Switchover        Event = "switchover"
 	Failover          Event = "failover"           // Kills the primary and runs the command.
 	AutomaticFailover Event = "automatic-failover" // Kills the primary and does nothing else.
@@ -32,12 +36,17 @@ const (
 )
 
 // Events lists the events other than NoEvent.
-var Events = []Event{KillNode, PauseNode, WipeNode, Switchover, Failover, AutomaticFailover, ExternalFaults}
+var Events = []Event{KillNode, PauseNode, WipeNode, SlowCPU, SlowNetwork, SlowDisk, Switchover, Failover, AutomaticFailover, ExternalFaults}
 
 // victimIndex is the node of the primary that an event with a victim hits.
 const victimIndex = 1
 
-func (e Event) hasVictim() bool { return e == KillNode || e == PauseNode || e == WipeNode }
+func (e Event) hasVictim() bool {
+	return slices.Contains([]Event{KillNode, PauseNode, WipeNode, SlowCPU, SlowNetwork, SlowDisk}, e)
+}
+
+// recoveryPeriod is the time after an event with a victim within which latency must be normal again.
+const recoveryPeriod = 5 * time.Second
 
 // eventLeadTime is how long before an event its measurement begins, to include the requests in flight.
 const eventLeadTime = time.Second
@@ -50,11 +59,17 @@ type SteadyOptions struct {
 	Event    Event         `json:"event,omitempty"`
 }
 
+func (o SteadyOptions) measuresRecovery() bool {
+	return o.Event.hasVictim() && o.Duration > recoveryPeriod
+}
+
 // SteadyResult is the result of RunSteady.
 type SteadyResult struct {
 	Steady Traffic `json:"steady"`
-	// AfterEvent leaves out the requests that were sent to a killed, paused or wiped node.
+	// AfterEvent leaves out the requests that were sent to a killed, paused, wiped or slow node.
 	AfterEvent Traffic `json:"after_event,omitzero"`
+	// AfterRecovery is the part of AfterEvent that follows recoveryPeriod, for an event with a victim.
+	AfterRecovery Traffic `json:"after_recovery,omitzero"`
 	// WritableSeconds runs from the event to the first acknowledged write of a new epoch.
 	WritableSeconds     float64 `json:"writable_seconds,omitempty"`
 	PreloadPerSecond    float64 `json:"preload_writes_per_second"` // Closed loop.
@@ -106,6 +121,9 @@ func (s *steady) getFaults() (fault, undo []string) {
 		return []string{"pause-node", cluster, index}, []string{"resume-node", cluster, index}
 	case WipeNode:
 		return []string{"wipe-node", cluster, index}, nil
+	case SlowCPU, SlowNetwork, SlowDisk:
+		bottleneck := strings.TrimPrefix(string(s.result.Options.Event), "slow-")
+		return []string{"slow-node", cluster, index, bottleneck}, []string{"slow-node", cluster, index, "none"}
 	case Failover, AutomaticFailover:
 		return []string{"stop-cluster", cluster}, []string{"start-cluster", cluster}
 	default:
@@ -178,6 +196,11 @@ func (s *steady) collectFigures(ctx context.Context) (err error) {
 	if result.Timeline, err = s.measureTimeline(ctx, s.eventAt, s.endedAt); err != nil || result.Options.Event == NoEvent {
 		return err
 	}
+	if result.Options.measuresRecovery() {
+		if result.AfterRecovery, err = s.measureTraffic(ctx, s.eventAt.Add(recoveryPeriod), s.endedAt); err != nil {
+			return err
+		}
+	}
 	eventStart := s.eventAt.Add(-eventLeadTime)
 	measurements, err := s.measureWindows(ctx, eventStart, s.endedAt.Sub(eventStart), 1)
 	result.AfterEvent = measurements[0].summarize(s.endedAt.Sub(eventStart), s.monitor.countBusyCores(eventStart, s.endedAt))
@@ -200,9 +223,13 @@ func (s *steady) evaluateGates(ctx context.Context) (err error) {
 	writableSeconds := cmp.Or(result.WritableSeconds, math.MaxInt32)
 	switch result.Options.Event {
 	case NoEvent, ExternalFaults:
-	case KillNode, PauseNode, WipeNode:
+	case KillNode, PauseNode, WipeNode, SlowCPU, SlowNetwork, SlowDisk:
 		result.addGate("failed requests to other nodes", float64(result.AfterEvent.FailedCount), 0)
-		result.addGate("longest request (ms)", longestWait, 2000)
+		result.addGate("longest request (ms)", longestWait, 1000)
+		if result.Options.measuresRecovery() {
+			result.addGate("write p99 after the recovery (ms)", result.AfterRecovery.Writes.P99, 2*result.Steady.Writes.P99)
+			result.addGate("read p99 after the recovery (ms)", result.AfterRecovery.Reads.P99, 2*result.Steady.Reads.P99)
+		}
 	case Switchover:
 		result.addGate("failed requests during the switchover", float64(result.AfterEvent.FailedCount), 0)
 		result.addGate("longest request (ms)", longestWait, 1000)

@@ -89,6 +89,9 @@ func (r *SteadyResult) Format() string {
 	if r.Options.Event != NoEvent {
 		t.addTraffic("After "+string(r.Options.Event), r.AfterEvent)
 	}
+	if r.Options.measuresRecovery() {
+		t.addTraffic("After the first "+recoveryPeriod.String(), r.AfterRecovery)
+	}
 	if r.WritableSeconds > 0 {
 		t.addRow("New primary writable", "%.1f s", r.WritableSeconds)
 	}

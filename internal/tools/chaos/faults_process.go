@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -31,6 +32,14 @@ func (i *injection) restartNodes() {
 func (i *injection) pauseNode() {
 	defer i.pause(i.drawNode())()
 	i.sleep(min(pastLease, i.drawDuration(500*time.Millisecond, 2*pastLease)))
+}
+
+func (i *injection) slowNode() {
+	node, bottleneck := i.drawNode(), devcluster.Bottlenecks[i.random.IntN(len(devcluster.Bottlenecks))]
+	i.logEvent("slow down the %s of %s", bottleneck, node)
+	i.recordError(i.cluster.SlowNode(node, bottleneck))
+	i.sleepBetween(2*time.Second, 6*time.Second)
+	i.recordError(i.cluster.SlowNode(node, devcluster.NoBottleneck))
 }
 
 func (i *injection) killCluster() {

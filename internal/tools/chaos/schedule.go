@@ -41,6 +41,7 @@ func ListFaults() []Fault {
 		{"kill-node", "SIGKILL one node, or two of a cluster", nodeProcesses, (*injection).killNodes},
 		{"restart-nodes", "restart the nodes of a cluster in turn with SIGTERM", nodeProcesses, (*injection).restartNodes},
 		{"pause-node", "SIGSTOP a node, usually past its lease", nodeProcesses, (*injection).pauseNode},
+		{"slow-node", "slow down a node's processors, network or disk", nodeProcesses, (*injection).slowNode},
 		{"kill-cluster", "SIGKILL a cluster and return it whole or one node short", nodeProcesses, (*injection).killCluster},
 		{"wipe-disk", "return a node with an empty disk", nodeProcesses | witnessProcess, (*injection).wipeDisk},
 		{"roll-back-disk", "return a node with an older copy of its disk", nodeProcesses | witnessProcess, (*injection).rollBackDisk},

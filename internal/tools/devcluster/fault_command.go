@@ -47,6 +47,7 @@ func ListFaultCommands() []FaultCommand {
 		{"start-node", node, "Start a stopped node on its disk", applyStartNode},
 		{"pause-node", node, "Freeze a node with SIGSTOP", withNode((*Cluster).PauseNode)},
 		{"resume-node", node, "Continue a paused node", withNode((*Cluster).ResumeNode)},
+		{"slow-node", []string{"SITE", "INDEX", "BOTTLENECK"}, "Slow down a node's cpu, network or disk; none restores it", applySlowNode},
 		{"wipe-node", node, "Kill a node and delete its disks", withNode((*Cluster).WipeNode)},
 		{"copy-disk", node, "Kill a node and save a copy of its disk", withNode((*Cluster).CopyDisk)},
 		{"roll-back-disk", node, "Kill a node and restore the saved copy of its disk", withNode((*Cluster).RollBackDisk)},

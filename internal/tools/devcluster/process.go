@@ -26,6 +26,8 @@ type process struct {
 	isExitPlanned atomic.Bool
 	exited        chan struct{}
 	exitedAt      time.Time // Valid once exited is closed.
+	// bottleneckGeneration rises with each call of SlowNode.
+	bottleneckGeneration atomic.Uint64
 }
 
 // startProcess runs command, which ends if the current process does. A timerSlack of zero is the system's default.

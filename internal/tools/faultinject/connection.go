@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,10 +16,11 @@ const (
 	maxSendQueue = 2 * time.Millisecond
 )
 
-// connection applies the faults of one link to its writes.
+// connection applies the faults of one link and one node to its writes.
 type connection struct {
 	net.Conn
-	link *link
+	link      *link
+	nodeDelay *atomic.Int64
 
 	writeMutex   sync.Mutex
 	hasLostBytes bool
@@ -33,13 +35,17 @@ type packet struct {
 	deliverAt time.Time
 }
 
+func (c *connection) getDelay() time.Duration {
+	return time.Duration(c.link.delay.Load() + c.nodeDelay.Load())
+}
+
 func (c *connection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	switch {
 	case c.hasLostBytes || c.link.isCut.Load():
 		return c.discardWrite(data)
-	case c.delayed == nil && c.link.delay.Load() == 0 && c.link.bytesPerSecond.Load() == 0:
+	case c.delayed == nil && c.getDelay() == 0 && c.link.bytesPerSecond.Load() == 0:
 		return c.Conn.Write(data)
 	default:
 		return c.delayWrite(data)
@@ -75,7 +81,7 @@ func (c *connection) delayWrite(data []byte) (int, error) {
 	for chunk := range slices.Chunk(slices.Clone(data), maxPacketSize) {
 		sentAt := c.link.reserve(len(chunk), time.Now())
 		select {
-		case c.delayed <- packet{chunk, sentAt.Add(time.Duration(c.link.delay.Load()))}:
+		case c.delayed <- packet{chunk, sentAt.Add(c.getDelay())}:
 		case <-c.closed:
 			return 0, net.ErrClosed
 		}

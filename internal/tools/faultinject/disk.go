@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -17,6 +18,7 @@ const PageSize = 4 << 10
 // DiskFaults holds the faults of one node's file system. The zero value has none.
 type DiskFaults struct {
 	capacityBytes atomic.Int64 // Zero is unlimited.
+	syncDelay     atomic.Int64 // Nanoseconds.
 
 	unreadableFile atomic.Uint64 // A result of hashFileName.
 	unreadablePage atomic.Int64
@@ -30,6 +32,9 @@ func hashFileName(path string) uint64 { return xxh3.HashString(filepath.Base(pat
 
 // SetCapacity makes a write fail with ENOSPC if the node's files would occupy more than byteCount. Zero removes the limit.
 func (d *DiskFaults) SetCapacity(byteCount int64) { d.capacityBytes.Store(byteCount) }
+
+// SetSyncDelay prolongs each fdatasync by delay.
+func (d *DiskFaults) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
 
 // FailReads makes the page at offset of the file at path fail with EIO. It replaces the previous page; an empty path selects none.
 func (d *DiskFaults) FailReads(path string, offset int64) {
@@ -221,5 +226,6 @@ func (f *diskFile) SyncData() error {
 	if cachedStart := faults.cachedStart.Load(); filepath.Ext(f.path) == ".log" && start <= cachedStart && end > cachedStart {
 		faults.cachedStart.Store(end)
 	}
+	time.Sleep(time.Duration(faults.syncDelay.Load()))
 	return f.File.SyncData()
 }

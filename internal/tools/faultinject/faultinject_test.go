@@ -30,9 +30,9 @@ func newFixture(t *testing.T) fixture {
 	requireNoError(t, err)
 	table, err := OpenTable(path)
 	requireNoError(t, err)
-	listener, err := Network{table, siteB}.Listen("127.0.0.1:0")
+	listener, err := Network{table, topology.NewNodeID(siteB, 0)}.Listen("127.0.0.1:0")
 	requireNoError(t, err)
-	f := fixture{supervisor: supervisor, dialer: Network{table, siteA}}
+	f := fixture{supervisor: supervisor, dialer: Network{table, topology.NewNodeID(siteA, 0)}}
 	f.target = topology.Node{ID: topology.NewNodeID(siteB, 0), PeerAddress: listener.Addr().String()}
 	f.dialed, err = f.dialer.Dial(t.Context(), f.target)
 	requireNoError(t, err)

@@ -15,18 +15,18 @@ import (
 // pollInterval is how often a blocked dial or a cut connection looks for the end of the cut.
 const pollInterval = 20 * time.Millisecond
 
-// Network opens the peer connections of one node. Each end of a connection between two sites applies
+// Network opens the peer connections of one node. Each end of a connection applies
 // the faults to the bytes that it writes. A dialing node sends its site as the first byte, so that the
-// accepting end knows which link it writes to. Connections inside a site have no faults.
+// accepting end knows which link it writes to.
 type Network struct {
 	Table *Table
-	Site  topology.Site
+	Node  topology.NodeID
 }
 
 // Dial connects to node. It blocks while the link is cut in either direction.
 func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error) {
 	remoteSite := node.ID.GetSite()
-	for n.Table.isCut(n.Site, remoteSite) || n.Table.isCut(remoteSite, n.Site) {
+	for n.Table.isCut(n.Node.GetSite(), remoteSite) || n.Table.isCut(remoteSite, n.Node.GetSite()) {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -37,7 +37,7 @@ func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := socket.Write([]byte{byte(n.Site)}); err != nil {
+	if _, err := socket.Write([]byte{byte(n.Node.GetSite())}); err != nil {
 		_ = socket.Close()
 		return nil, err
 	}
@@ -45,11 +45,10 @@ func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error)
 }
 
 func (n Network) wrapSocket(socket net.Conn, remoteSite topology.Site) net.Conn {
-	socket = rawsocket.Wrap(socket)
-	if remoteSite == n.Site {
-		return socket
+	return &connection{
+		Conn: rawsocket.Wrap(socket), link: &n.Table.state.links[n.Node.GetSite()][remoteSite],
+		nodeDelay: n.Table.getNodeDelay(n.Node), closed: make(chan struct{}),
 	}
-	return &connection{Conn: socket, link: &n.Table.state.links[n.Site][remoteSite], closed: make(chan struct{})}
 }
 
 // Listen accepts peer connections on address.

@@ -32,6 +32,7 @@ type link struct {
 type sharedState struct {
 	links        [siteCount][siteCount]link // By sender, then receiver.
 	clockOffsets [siteCount]atomic.Int64
+	nodeDelays   [siteCount][maxNodeCount]atomic.Int64 // Nanoseconds.
 	disks        [siteCount][maxNodeCount]DiskFaults
 }
 
@@ -79,6 +80,15 @@ func (t *Table) Heal() {
 // SetDelay delays the traffic that site from sends to site to.
 func (t *Table) SetDelay(from, to topology.Site, delay time.Duration) {
 	t.state.links[from][to].delay.Store(int64(delay))
+}
+
+// SetNodeDelay delays the traffic that node id sends to any other node.
+func (t *Table) SetNodeDelay(id topology.NodeID, delay time.Duration) {
+	t.getNodeDelay(id).Store(int64(delay))
+}
+
+func (t *Table) getNodeDelay(id topology.NodeID) *atomic.Int64 {
+	return &t.state.nodeDelays[id.GetSite()][id.GetIndex()]
 }
 
 // SetRate caps the total traffic that all nodes of site from send to site to. Zero removes the cap.

@@ -39,6 +39,9 @@ alternating, on a contended host):
 The staggered start adds 1.9 s to the drain time. Its gain was not isolated: starts 0 to 60 ms apart gave a first-second p99 between 50 and
 620 ms, and 100 ms gave 26 to 97 ms on a quiet host. An earlier version had rejected it as an artifact of one machine. So is the spike.
 
+Both were removed later. They improved figures that no deployment on separate machines would see, and the stagger delayed the old
+primary's elections, which the stale window now measures. Figures from before and after that change are not comparable.
+
 ## Rejected
 
 | Change | Why not |

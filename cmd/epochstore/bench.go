@@ -52,12 +52,14 @@ func setBenchRunner(command *cobra.Command, benchmark func(*bench.Deployment) (b
 	configPath := flags.String("config", "", "configuration `file` of a running test deployment to use in place of a temporary one")
 	faultCommand := flags.String("fault-command", "", "with --config: shell `command` that applies a fault of \"dev fault\", whose words are appended (default: ask)")
 	generators := flags.StringSlice("generators", nil, "with --config: `host:port` of each \"bench generator\" (default: generate the load here)")
+	toleratesFailures := flags.Bool("tolerate-node-failures", false, "with --config: continue when a node stops or restarts other than by the benchmark's faults")
 	for _, name := range []string{"dir", "nodes", "shards", "link-delay", "link-rate"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		runAndPrint := func(deployment *bench.Deployment) error {
+			deployment.ToleratesNodeFailures = *toleratesFailures
 			result, err := benchmark(deployment)
 			if err != nil {
 				return err
@@ -67,8 +69,8 @@ func setBenchRunner(command *cobra.Command, benchmark func(*bench.Deployment) (b
 		if *configPath != "" {
 			return runOnDeployment(command, *configPath, *faultCommand, *generators, runAndPrint)
 		}
-		if *faultCommand != "" || len(*generators) > 0 {
-			return errors.New("--fault-command and --generators need --config")
+		if *faultCommand != "" || len(*generators) > 0 || *toleratesFailures {
+			return errors.New("--fault-command, --generators and --tolerate-node-failures need --config")
 		}
 		if local.LinkBytesPerSecond, err = parseByteCount("--link-rate", *linkRate); err != nil {
 			return err

@@ -85,7 +85,12 @@ func fillBacklog(status *ClusterStatus, taken *snapshot, cluster topology.Site) 
 	shards := taken.shards[cluster]
 	shipped := object.Epoch(math.MaxUint32).GetEndVersion()
 	age, ageByEpoch := 0.0, map[object.Epoch]float64{}
+	status.DeferredObjects = new(int64)
 	for _, state := range shards {
+		*status.DeferredObjects += state.Status.DeferredObjects
+		if seconds := state.Progress.RoundTrip.Seconds(); seconds > 0 && (status.LinkRoundTripSeconds == nil || seconds < *status.LinkRoundTripSeconds) {
+			status.LinkRoundTripSeconds = &seconds
+		}
 		shipped = object.MinVersion(shipped, state.Status.Shipped)
 		age = max(age, state.BacklogAgeSeconds)
 		if oldest := state.Status.OldestChange; oldest.Time != 0 {

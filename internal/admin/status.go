@@ -75,6 +75,10 @@ type ClusterStatus struct {
 	// BacklogByEpoch has an entry for each epoch with unshipped changes. Epoch 0
 	// is the copy to a rebuilt cluster.
 	BacklogByEpoch []EpochBacklog `json:"backlog_by_epoch"`
+	// DeferredObjects is the part of the backlog that waits for its content to be shipped.
+	DeferredObjects *int64 `json:"deferred_objects"`
+	// LinkRoundTripSeconds is the shortest that a shard has measured to the other cluster.
+	LinkRoundTripSeconds *float64 `json:"link_round_trip_seconds"`
 	// SupersededByEpoch counts the shipped objects of which a part lost to a later write.
 	SupersededByEpoch map[object.Epoch]int64 `json:"superseded_by_epoch"`
 	// ShippedThroughEpoch is the highest epoch whose end every shard's shipped

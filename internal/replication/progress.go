@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,7 +25,9 @@ const (
 type Progress struct {
 	// PeerSilence is the time since the peer's last reply, or since the start of this leadership.
 	PeerSilence time.Duration
-	Epochs      map[object.Epoch]EpochProgress
+	// RoundTrip is the shortest since the peer was last unreachable, or zero before its first reply.
+	RoundTrip time.Duration
+	Epochs    map[object.Epoch]EpochProgress
 }
 
 // EpochProgress describes the shipping of one epoch's changes.
@@ -58,7 +61,7 @@ type progressSample struct {
 type progressMeter struct {
 	mutex       sync.Mutex
 	peerReplyAt time.Time
-	roundTrip   time.Duration            // The shortest since the peer was last unreachable.
+	roundTrip   time.Duration
 	transfers   map[uint64]chunkTransfer // By the position of the deferred entry.
 	samples     []progressSample         // Oldest first.
 }
@@ -69,7 +72,7 @@ type chunkTransfer struct {
 }
 
 func newProgressMeter() *progressMeter {
-	return &progressMeter{peerReplyAt: time.Now(), roundTrip: requestTimeout, transfers: map[uint64]chunkTransfer{}}
+	return &progressMeter{peerReplyAt: time.Now(), transfers: map[uint64]chunkTransfer{}}
 }
 
 func (m *progressMeter) recordPeerReply(roundTrip time.Duration) {
@@ -80,7 +83,7 @@ func (m *progressMeter) recordPeerReply(roundTrip time.Duration) {
 		m.samples = nil // The outage must not lower the rates that follow it.
 		m.roundTrip = roundTrip
 	}
-	m.peerReplyAt, m.roundTrip = now, min(m.roundTrip, roundTrip)
+	m.peerReplyAt, m.roundTrip = now, min(cmp.Or(m.roundTrip, roundTrip), roundTrip)
 }
 
 func (m *progressMeter) getPeerContact() (repliedAt time.Time, roundTrip time.Duration) {
@@ -164,7 +167,7 @@ func (m *progressMeter) measureProgress(counters []shard.EpochCounters, stagedBy
 		oldest = m.samples[0]
 	}
 	seconds := max(current.takenAt.Sub(oldest.takenAt), progressInterval).Seconds()
-	progress := Progress{PeerSilence: time.Since(m.peerReplyAt), Epochs: map[object.Epoch]EpochProgress{}}
+	progress := Progress{PeerSilence: time.Since(m.peerReplyAt), RoundTrip: m.roundTrip, Epochs: map[object.Epoch]EpochProgress{}}
 	for epoch, after := range current.epochs {
 		before := oldest.epochs[epoch]
 		computeRate := func(objectCount, byteCount int64) Rate {

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -117,10 +119,15 @@ func (g *Generator) sampleUrgentChanges() []history.Operation {
 	return sample
 }
 
-// WaitForUrgentChanges returns when reads on the new primary show every sampled delete and ACL change.
-func (g *Generator) WaitForUrgentChanges(_ None, _ *None) error {
+// CheckUrgentChanges fails unless reads on the new primary show every sampled delete and ACL change.
+func (g *Generator) CheckUrgentChanges(_ None, _ *None) error {
 	return workload.RunClosedLoop(g.ctx, urgentPollerCount, workload.EnumerateKeys(0, len(g.urgentChanges)), func(request workload.Request) error {
-		return waitUntilVisible(g.ctx, g.driver, &g.urgentChanges[request.Key], urgentPollInterval)
+		ctx, cancel := context.WithTimeout(g.ctx, stallTimeout)
+		defer cancel()
+		if change := &g.urgentChanges[request.Key]; waitUntilVisible(ctx, g.driver, change, urgentPollInterval) != nil {
+			return fmt.Errorf("no read shows the shipped change %v", change)
+		}
+		return nil
 	})
 }
 

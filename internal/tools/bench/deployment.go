@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -21,6 +22,10 @@ const requestTimeout = 10 * time.Second
 
 // Deployment is the operator's access to the deployment under test.
 type Deployment struct {
+	// ToleratesNodeFailures lets a benchmark continue when a node stops or restarts other than by its own faults.
+	ToleratesNodeFailures bool
+
+	findCrashes        func() error // Nil unless this process supervises the nodes.
 	file               *config.File
 	applyFault         FaultFunc
 	generatorAddresses []string
@@ -91,16 +96,19 @@ func (d *Deployment) readSample(ctx context.Context) (sample, error) {
 	// Every shard's own evidence of a drain precedes the control group's record of it.
 	shippedThrough := status.Clusters[status.Primary.GetPeer()].ShippedThroughEpoch
 	current := sample{
-		epoch:      status.Epoch,
-		primary:    status.Primary,
-		isDrained:  len(status.UndrainedEpochs) == 0 || shippedThrough != nil && *shippedThrough >= status.Epoch-1,
-		isSettled:  status.IsSettled(),
-		cpuSeconds: map[topology.NodeID]float64{},
+		epoch:                status.Epoch,
+		primary:              status.Primary,
+		isDrained:            len(status.UndrainedEpochs) == 0 || shippedThrough != nil && *shippedThrough >= status.Epoch-1,
+		isSettled:            status.IsSettled(),
+		linkRoundTripSeconds: *cmp.Or(status.Clusters[status.Primary].LinkRoundTripSeconds, new(0.0)),
+		cpuSeconds:           map[topology.NodeID]float64{},
 	}
 	for _, cluster := range topology.Clusters {
 		current.backlogs[cluster] = unknownBacklog
-		if count := status.Clusters[cluster].BacklogObjects; count != nil {
-			current.backlogs[cluster] = *count
+		reported := status.Clusters[cluster]
+		if current.shipping[cluster] = reported.Shipping; reported.BacklogObjects != nil {
+			current.backlogs[cluster], current.remainingBytes[cluster] = *reported.BacklogObjects, *reported.RemainingBytes
+			current.hasOnlyContent[cluster] = *reported.BacklogObjects == *reported.DeferredObjects
 		}
 	}
 	for _, node := range status.Nodes {

@@ -12,7 +12,7 @@ import (
 )
 
 // The latency gates: p99 during the drain may exceed the baseline by the larger
-// of a factor and a margin, and has an absolute limit for small bodies.
+// of a factor and a margin, and has an absolute limit for small bodies. Requests that pulled have their own gate.
 const (
 	latencyFactor             = 1.25
 	latencyMarginMilliseconds = 5
@@ -35,7 +35,12 @@ type FailbackResult struct {
 	SupersededShare         float64 `json:"superseded_share"`    // Of the backlog's objects.
 	// RestartSeconds ends when every shard of the old primary answers.
 	RestartSeconds float64 `json:"restart_seconds"`
-	// UrgentSeconds ends when reads show a sample of the deletes and ACL changes that need no body.
+	// StaleWindowSeconds ends with the last read that missed an acknowledged change of the old primary,
+	// unless the missed body has 1 MB or more. LargeStaleWindowSeconds covers those.
+	StaleWindowSeconds        float64 `json:"stale_window_seconds"`
+	LargeStaleWindowSeconds   float64 `json:"stale_window_over_1_mb_seconds"`
+	LinkRoundTripMilliseconds float64 `json:"link_round_trip_ms"`
+	// UrgentSeconds ends when the new primary has merged every delete and ACL change that needs no body, without pulls.
 	UrgentSeconds float64 `json:"deletes_and_acls_visible_seconds"`
 	// AgreeSeconds ends when both backlogs are empty. The load stops when the drain ends.
 	AgreeSeconds float64 `json:"agree_seconds"`
@@ -69,13 +74,13 @@ func RunFailback(ctx context.Context, deployment *Deployment, options FailbackOp
 	if options.BaselineDuration < time.Second {
 		return nil, fmt.Errorf("the baseline duration is %v, but must be at least 1s", options.BaselineDuration)
 	}
-	r, err := beginRun(ctx, deployment, options.Load, progress)
+	r, ctx, err := beginRun(ctx, deployment, options.Load, progress)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
 	f := &failback{run: r, result: FailbackResult{Deployment: deployment.describe(), Options: options}}
-	for _, step := range []func(context.Context) error{f.buildBacklog, f.failOver, f.drainBacklog, f.collectFigures, f.evaluateGates} {
+	for _, step := range []func(context.Context) error{f.buildBacklog, f.failOver, f.drainBacklog, f.collectFigures, f.evaluateGates, f.measureStaleWindows} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
@@ -122,9 +127,13 @@ func (f *failback) drainBacklog(ctx context.Context) (err error) {
 	f.printProgress("%v restarts, fenced, and drains its backlog into %v under that load.", f.primary, f.primary.GetPeer())
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		err := f.generators.runStep(groupCtx, "WaitForUrgentChanges", None{})
-		f.result.UrgentSeconds = time.Since(f.restartedAt).Seconds()
-		return err
+		// Earlier reads of the sample would pull it.
+		shipped, err := f.monitor.waitForSample(groupCtx, func(current sample) bool { return current.isDrained || current.hasOnlyContent[f.primary] })
+		if err != nil {
+			return err
+		}
+		f.result.UrgentSeconds = shipped.receivedAt.Sub(f.restartedAt).Seconds()
+		return f.generators.runStep(groupCtx, "CheckUrgentChanges", None{})
 	})
 	group.Go(func() error {
 		drained, err := f.waitForSample(groupCtx, "the old epoch is drained", func(current sample) bool { return current.isDrained })
@@ -140,6 +149,7 @@ func (f *failback) drainBacklog(ctx context.Context) (err error) {
 		return err
 	}
 	agreed, err := f.waitUntilClustersAgree(ctx)
+	f.result.LinkRoundTripMilliseconds = 1e3 * agreed.linkRoundTripSeconds
 	f.result.AgreeSeconds = agreed.receivedAt.Sub(f.restartedAt).Seconds()
 	return err
 }
@@ -175,9 +185,10 @@ func (f *failback) evaluateGates(ctx context.Context) (err error) {
 	}
 	getLimit := func(baseline float64) float64 { return max(baseline*latencyFactor, baseline+latencyMarginMilliseconds) }
 	result.addGate("failed requests during the drain", float64(result.Drain.FailedCount), 0)
-	result.addGate("write p99 against the baseline (ms)", result.Drain.Writes.P99, getLimit(result.Baseline.Writes.P99))
-	result.addGate("read p99 against the baseline (ms)", result.Drain.Reads.P99, getLimit(result.Baseline.Reads.P99))
+	result.addGate("write p99 against the baseline (ms)", result.Drain.UnpulledWrites.P99, getLimit(result.Baseline.Writes.P99))
+	result.addGate("read p99 against the baseline (ms)", result.Drain.UnpulledReads.P99, getLimit(result.Baseline.Reads.P99))
 	result.addGate("p99 for bodies under 1 MB (ms)", max(result.Drain.SmallWrites.P99, result.Drain.SmallReads.P99), latencyLimitMilliseconds)
+	result.addGate("p99 of pulled requests (ms)", result.Drain.SmallPulled.P99, result.LinkRoundTripMilliseconds+2*result.Baseline.Writes.P99)
 	result.addGate("changes per object in the backlog", float64(result.Backlog.ChangeCount)/float64(result.Backlog.ObjectCount), 2)
 
 	// Even a backlog that does not grow holds the writes in flight, so it may vary by one second of them.

@@ -43,6 +43,7 @@ type Generator struct {
 	backlogStart, backlogEnd int
 	urgentChanges            []history.Operation
 	foreground               *foreground
+	staleReads               StaleReads
 }
 
 func (g *Generator) countHotKeys() int {
@@ -161,7 +162,7 @@ func (g *Generator) Check(_ None, report *history.Report) error {
 	if err := g.driver.ReadFinalState(g.ctx, g.assignment.Load.Concurrency); err != nil {
 		return err
 	}
-	*report = history.Check(g.driver.GetHistory(), history.Options{})
+	*report = history.Check(g.driver.GetHistory(), history.Options{OnStaleRead: g.newStaleReadObserver()})
 	return nil
 }
 

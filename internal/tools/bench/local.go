@@ -52,5 +52,6 @@ func RunLocally(ctx context.Context, options LocalOptions, benchmark func(*Deplo
 	if err != nil {
 		return err
 	}
+	deployment.findCrashes = cluster.FindCrashes
 	return errors.Join(benchmark(deployment), deployment.Close())
 }

@@ -25,15 +25,19 @@ type Windows struct {
 // Measurement describes the foreground requests that were due in one window.
 // Latency runs from the scheduled send time and includes failed requests.
 type Measurement struct {
-	Writes, Reads           latency.Histogram
-	SmallWrites, SmallReads latency.Histogram
-	HottestKeys             latency.Histogram
-	SendDelay               latency.Histogram // From the scheduled to the actual send time.
-	ReplicationLag          latency.Histogram
-	AcknowledgedCount       int64
-	UploadedByteCount       int64
-	FailedCount             int64
-	FirstFailure            string
+	Writes, Reads latency.Histogram
+	// These leave out the requests that waited for a pull.
+	UnpulledWrites, UnpulledReads latency.Histogram
+	SmallWrites, SmallReads       latency.Histogram
+
+	SmallPulled       latency.Histogram
+	HottestKeys       latency.Histogram
+	SendDelay         latency.Histogram // From the scheduled to the actual send time.
+	ReplicationLag    latency.Histogram
+	AcknowledgedCount int64
+	UploadedByteCount int64
+	FailedCount       int64
+	FirstFailure      string
 	// FirstWriteTimes holds, by epoch, when the first write was acknowledged.
 	FirstWriteTimes map[object.Epoch]time.Duration
 }
@@ -66,9 +70,14 @@ func (g *Generator) Measure(windows Windows, measurements *[]Measurement) error 
 }
 
 func (g *Generator) recordOperation(m *Measurement, operation *history.Operation) {
-	all, small := &m.Reads, &m.SmallReads
+	all, unpulled, small := &m.Reads, &m.UnpulledReads, &m.SmallReads
 	if operation.Kind.IsWrite() {
-		all, small = &m.Writes, &m.SmallWrites
+		all, unpulled, small = &m.Writes, &m.UnpulledWrites, &m.SmallWrites
+	}
+	if operation.Pull == history.PullNone {
+		unpulled.Record(operation.GetLatency())
+	} else {
+		small = &m.SmallPulled
 	}
 	bodySize := g.driver.GetBodySize(operation)
 	all.Record(operation.GetLatency())
@@ -103,6 +112,9 @@ func (m *Measurement) recordWriteTime(epoch object.Epoch, at time.Duration) {
 func (m *Measurement) add(other *Measurement) {
 	m.Writes.Add(other.Writes)
 	m.Reads.Add(other.Reads)
+	m.UnpulledWrites.Add(other.UnpulledWrites)
+	m.UnpulledReads.Add(other.UnpulledReads)
+	m.SmallPulled.Add(other.SmallPulled)
 	m.SmallWrites.Add(other.SmallWrites)
 	m.SmallReads.Add(other.SmallReads)
 	m.HottestKeys.Add(other.HottestKeys)
@@ -129,6 +141,10 @@ type Traffic struct {
 	FirstFailure       string          `json:"first_failure,omitempty"`
 	Writes             latency.Summary `json:"writes"`
 	Reads              latency.Summary `json:"reads"`
+	UnpulledWrites     latency.Summary `json:"writes_without_pulls"`
+	UnpulledReads      latency.Summary `json:"reads_without_pulls"`
+	PulledShare        float64         `json:"pulled_share"` // Of all requests.
+	SmallPulled        latency.Summary `json:"pulled_under_1_mb"`
 	SmallWrites        latency.Summary `json:"writes_under_1_mb"`
 	SmallReads         latency.Summary `json:"reads_under_1_mb"`
 	HottestKeys        latency.Summary `json:"hottest_keys"`
@@ -140,7 +156,7 @@ type Traffic struct {
 
 func (m *Measurement) summarize(length time.Duration, busyCoreCount float64) Traffic {
 	seconds := length.Seconds()
-	return Traffic{
+	traffic := Traffic{
 		Seconds:            seconds,
 		WritesPerSecond:    float64(m.AcknowledgedCount) / seconds,
 		MegabytesPerSecond: float64(m.UploadedByteCount) / 1e6 / seconds,
@@ -148,6 +164,9 @@ func (m *Measurement) summarize(length time.Duration, busyCoreCount float64) Tra
 		FirstFailure:       m.FirstFailure,
 		Writes:             m.Writes.Summarize(),
 		Reads:              m.Reads.Summarize(),
+		UnpulledWrites:     m.UnpulledWrites.Summarize(),
+		UnpulledReads:      m.UnpulledReads.Summarize(),
+		SmallPulled:        m.SmallPulled.Summarize(),
 		SmallWrites:        m.SmallWrites.Summarize(),
 		SmallReads:         m.SmallReads.Summarize(),
 		HottestKeys:        m.HottestKeys.Summarize(),
@@ -155,4 +174,7 @@ func (m *Measurement) summarize(length time.Duration, busyCoreCount float64) Tra
 		ReplicationLag:     m.ReplicationLag.Summarize(),
 		CPUPerWrite:        busyCoreCount * 1e6 * seconds / float64(max(1, m.AcknowledgedCount)),
 	}
+	requestCount := traffic.Writes.Count + traffic.Reads.Count
+	traffic.PulledShare = float64(requestCount-traffic.UnpulledWrites.Count-traffic.UnpulledReads.Count) / float64(max(1, requestCount))
+	return traffic
 }

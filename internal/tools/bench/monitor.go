@@ -3,10 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -15,7 +17,7 @@ import (
 const (
 	sampleInterval = 200 * time.Millisecond
 	// stallTimeout ends a wait in which no backlog has reached a new minimum for this long.
-	stallTimeout = 3 * time.Minute
+	stallTimeout = 45 * time.Second
 	// unknownBacklog stands for the backlog of a cluster in which some shard did not answer.
 	unknownBacklog = -1
 )
@@ -28,8 +30,12 @@ type sample struct {
 	isDrained               bool
 	isSettled               bool                         // Drained, and both backlogs are empty.
 	backlogs                [topology.ClusterB + 1]int64 // In objects.
-	cpuSeconds              map[topology.NodeID]float64  // Of each node that answered, since it started.
-	peakMemoryBytes         int64                        // Of the largest node.
+	remainingBytes          [topology.ClusterB + 1]int64
+	hasOnlyContent          [topology.ClusterB + 1]bool // Every change that needs no large body has shipped.
+	shipping                [topology.ClusterB + 1]admin.ShippingState
+	linkRoundTripSeconds    float64
+	cpuSeconds              map[topology.NodeID]float64 // Of each node that answered, since it started.
+	peakMemoryBytes         int64                       // Of the largest node.
 }
 
 func (s sample) getBacklog(cluster topology.Site) *int64 {
@@ -56,7 +62,8 @@ type monitor struct {
 	lastError error
 }
 
-func startMonitor(ctx context.Context, readSample func(context.Context) (sample, error)) *monitor {
+// startMonitor passes each sample to observe, and an empty one after a failed attempt.
+func startMonitor(ctx context.Context, readSample func(context.Context) (sample, error), observe func(sample)) *monitor {
 	ctx, cancel := context.WithCancel(ctx)
 	m := &monitor{cancel: cancel}
 	m.poller.Go(func() {
@@ -68,6 +75,7 @@ func startMonitor(ctx context.Context, readSample func(context.Context) (sample,
 				m.samples = append(m.samples, current)
 			}
 			m.mutex.Unlock()
+			observe(current)
 			if wait.Sleep(ctx, sampleInterval-time.Since(requestedAt)) != nil {
 				return
 			}
@@ -101,14 +109,17 @@ func (m *monitor) findSample(at time.Time) sample {
 func (m *monitor) waitForSample(ctx context.Context, isDone func(sample) bool) (sample, error) {
 	start, progressAt := time.Now(), time.Now()
 	lowestBacklogs := map[topology.Site]int64{}
+	var last sample
 	for seenCount := 0; time.Since(progressAt) < stallTimeout; {
 		for _, current := range m.listSamples(start)[seenCount:] {
 			if seenCount++; isDone(current) {
 				return current, nil
 			}
+			last = current
 			for _, cluster := range topology.Clusters {
-				if lowest, found := lowestBacklogs[cluster]; current.backlogs[cluster] != unknownBacklog && (!found || current.backlogs[cluster] < lowest) {
-					lowestBacklogs[cluster], progressAt = current.backlogs[cluster], time.Now()
+				backlog := current.backlogs[cluster] + current.remainingBytes[cluster]
+				if lowest, found := lowestBacklogs[cluster]; current.backlogs[cluster] != unknownBacklog && (!found || backlog < lowest) {
+					lowestBacklogs[cluster], progressAt = backlog, time.Now()
 				}
 			}
 		}
@@ -118,7 +129,8 @@ func (m *monitor) waitForSample(ctx context.Context, isDone func(sample) bool) (
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return sample{}, errors.Join(errors.New("no backlog has shrunk for "+stallTimeout.String()), m.lastError)
+	return sample{}, errors.Join(fmt.Errorf("no backlog has shrunk for %v; shipping is %q on a and %q on b",
+		stallTimeout, last.shipping[topology.ClusterA], last.shipping[topology.ClusterB]), m.lastError)
 }
 
 // countBusyCores returns the mean CPU use of all nodes between start and end, in cores.

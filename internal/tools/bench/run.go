@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -26,6 +27,8 @@ type run struct {
 	deployment *Deployment
 	generators generatorPool
 	monitor    *monitor
+	nodes      nodeWatch
+	cancel     context.CancelCauseFunc
 	progress   io.Writer
 	startedAt  time.Time
 	// primary is the cluster that accepted writes when the run began.
@@ -35,23 +38,37 @@ type run struct {
 }
 
 // beginRun connects to the generators, preloads a new bucket and waits until both clusters hold it.
-func beginRun(ctx context.Context, deployment *Deployment, load Load, progress io.Writer) (*run, error) {
+// The returned context ends when a node fails.
+func beginRun(ctx context.Context, deployment *Deployment, load Load, progress io.Writer) (*run, context.Context, error) {
 	if err := load.validate(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	generators, err := deployment.connectGenerators(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	r := &run{deployment: deployment, generators: generators, monitor: startMonitor(ctx, deployment.readSample), progress: progress, startedAt: time.Now()}
+	r := &run{deployment: deployment, generators: generators, progress: progress, startedAt: time.Now()}
+	ctx, r.cancel = context.WithCancelCause(ctx)
+	r.monitor = startMonitor(ctx, deployment.readSample, r.cancelIfNodeFailed)
 	if err := r.preload(ctx, load); err != nil {
 		r.close()
-		return nil, err
+		return nil, nil, err
 	}
-	return r, nil
+	return r, ctx, nil
+}
+
+func (r *run) cancelIfNodeFailed(current sample) {
+	if findCrashes := r.deployment.findCrashes; findCrashes != nil {
+		if findCrashes() != nil { // RunLocally quotes the logs.
+			r.cancel(errors.New("a node has crashed"))
+		}
+	} else if err := r.nodes.checkSample(current); err != nil && !r.deployment.ToleratesNodeFailures {
+		r.cancel(fmt.Errorf("%w; pass --tolerate-node-failures if that is intended", err))
+	}
 }
 
 func (r *run) close() {
+	r.cancel(nil)
 	r.monitor.stop()
 	r.generators.close()
 }
@@ -117,6 +134,7 @@ func (r *run) countOperations(ctx context.Context) (total int) {
 }
 
 func (r *run) applyFault(ctx context.Context, words ...string) (time.Time, error) {
+	defer r.nodes.suspendWatch()()
 	startedAt, err := r.deployment.applyFault(ctx, words...)
 	if err != nil {
 		return startedAt, fmt.Errorf("fault %q: %w", strings.Join(words, " "), err)

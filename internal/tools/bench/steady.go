@@ -97,11 +97,14 @@ func RunSteady(ctx context.Context, deployment *Deployment, options SteadyOption
 	if options.Duration < time.Second {
 		return nil, fmt.Errorf("the duration is %v, but must be at least 1s", options.Duration)
 	}
-	r, err := beginRun(ctx, deployment, options.Load, progress)
+	r, ctx, err := beginRun(ctx, deployment, options.Load, progress)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
+	if options.Event == ExternalFaults {
+		defer r.nodes.suspendWatch()()
+	}
 	s := &steady{run: r, result: SteadyResult{Deployment: deployment.describe(), Options: options, PreloadPerSecond: r.preloadRate}}
 	for _, step := range []func(context.Context) error{s.runLoad, s.restoreDeployment, s.collectFigures, s.evaluateGates} {
 		if err := step(ctx); err != nil {

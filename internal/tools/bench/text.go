@@ -20,6 +20,11 @@ func (t *table) addTraffic(label string, traffic Traffic) {
 	t.addRow(label, "%s writes/s, %d failed requests, %.0f µs of server CPU per write", formatCount(traffic.WritesPerSecond), traffic.FailedCount, traffic.CPUPerWrite)
 	t.addRow("  writes", "%v", traffic.Writes)
 	t.addRow("  reads", "%v", traffic.Reads)
+	if traffic.PulledShare > 0 {
+		t.addRow("  writes without pulls", "%v", traffic.UnpulledWrites)
+		t.addRow("  reads without pulls", "%v", traffic.UnpulledReads)
+		t.addRow("  pulled", "%v (%.2f%% of requests)", traffic.SmallPulled, 100*traffic.PulledShare)
+	}
 	t.addRow("  hottest keys", "%v", traffic.HottestKeys)
 	if traffic.ReplicationLag.Count > 0 {
 		t.addRow("  replication lag", "%v", traffic.ReplicationLag)
@@ -56,6 +61,7 @@ func (r *FailbackResult) Format() string {
 	t.addRow("Deployment", "%v", r.Deployment)
 	t.addDrain(r)
 	t.addRow("  old primary up", "%.1f s", r.RestartSeconds)
+	t.addRow("  stale window", "%.1f s (bodies over 1 MB: %.1f s)", r.StaleWindowSeconds, r.LargeStaleWindowSeconds)
 	t.addRow("  deletes and ACLs visible", "%.1f s (%s objects)", r.UrgentSeconds, formatCount(r.Backlog.UrgentCount))
 	t.addRow("  clusters agree", "%.1f s", r.AgreeSeconds)
 	t.addRow("  superseded", "%.1f%% of objects", 100*r.SupersededShare)
@@ -73,6 +79,7 @@ func (r *FailbackResult) FormatOverview() string {
 	t.addDrain(r)
 	t.addRow("Users meanwhile", "%s writes/s, %d failed requests; write p99 %.1f ms, against %.1f ms before the drain",
 		formatCount(r.Drain.WritesPerSecond), r.Drain.FailedCount, r.Drain.Writes.P99, r.Baseline.Writes.P99)
+	t.addRow("Reads were current after", "%.1f s", r.StaleWindowSeconds)
 	t.addRow("Changed on both clusters", "%s objects", formatCount(r.Backlog.ConflictCount))
 	t.addRow("", "%s old uploads arrived and kept the newer tags, headers or ACL", formatCount(r.Backlog.MergedCount))
 	t.addRow("", "%s old uploads did not undo a newer delete", formatCount(r.Backlog.DeletedCount))

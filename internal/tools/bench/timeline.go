@@ -16,6 +16,7 @@ type TimelinePoint struct {
 	FailedCount  int64   `json:"failed_requests"`
 	WriteP99     float64 `json:"write_p99_ms"`
 	ReadP99      float64 `json:"read_p99_ms"`
+	PulledP99    float64 `json:"pulled_p99_ms"` // The other percentiles leave these requests out.
 	ServerCPUUse float64 `json:"busy_server_cores"`
 }
 
@@ -34,8 +35,9 @@ func (r *run) measureTimeline(ctx context.Context, origin, end time.Time) ([]Tim
 			BacklogB:     status.getBacklog(topology.ClusterB),
 			WriteCount:   measurement.AcknowledgedCount,
 			FailedCount:  measurement.FailedCount,
-			WriteP99:     measurement.Writes.Summarize().P99,
-			ReadP99:      measurement.Reads.Summarize().P99,
+			WriteP99:     measurement.UnpulledWrites.Summarize().P99,
+			ReadP99:      measurement.UnpulledReads.Summarize().P99,
+			PulledP99:    measurement.SmallPulled.Summarize().P99,
 			ServerCPUUse: r.monitor.countBusyCores(windowStart, windowStart.Add(time.Second)),
 		}
 	}

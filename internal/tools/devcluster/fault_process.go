@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"syscall"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -14,18 +13,7 @@ import (
 func (c *Cluster) StopCluster(site topology.Site) { c.killNodes(c.ListNodes(site)) }
 
 // StartCluster starts all stopped nodes at site, on their disks. It does not wait for them to boot.
-func (c *Cluster) StartCluster(site topology.Site) error {
-	interval := chooseCPUShare(len(c.GetConfig().Nodes), c.coreCount).startInterval
-	for index, id := range c.ListNodes(site) {
-		if index > 0 {
-			time.Sleep(interval)
-		}
-		if err := c.StartNode(id); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (c *Cluster) StartCluster(site topology.Site) error { return c.startNodes(c.ListNodes(site)) }
 
 // KillNode kills node id with SIGKILL, if it is running, and waits for it to exit.
 func (c *Cluster) KillNode(id topology.NodeID) { c.killNodes([]topology.NodeID{id}) }

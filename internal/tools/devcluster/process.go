@@ -30,8 +30,8 @@ type process struct {
 	bottleneckGeneration atomic.Uint64
 }
 
-// startProcess runs command, which ends if the current process does. A timerSlack of zero is the system's default.
-func startProcess(command *exec.Cmd, timerSlack time.Duration) (*process, error) {
+// startProcess runs command, which ends if the current process does.
+func startProcess(command *exec.Cmd) (*process, error) {
 	command.SysProcAttr = newProcessAttributes()
 	// The node exits when this pipe closes.
 	if _, err := command.StdinPipe(); err != nil {
@@ -41,12 +41,8 @@ func startProcess(command *exec.Cmd, timerSlack time.Duration) (*process, error)
 	started := make(chan error)
 	go func() {
 		// Linux sends the parent-death signal when the thread that started the process exits.
-		// The thread stays locked, so its timer slack ends with it.
 		runtime.LockOSThread()
-		err := setTimerSlack(timerSlack)
-		if err == nil {
-			err = command.Start()
-		}
+		err := command.Start()
 		started <- err
 		if err == nil {
 			_ = command.Wait() // The exit status is in command.ProcessState.
@@ -116,10 +112,12 @@ func (c *Cluster) launchNode(id topology.NodeID) (*process, error) {
 	command := exec.Command(c.options.Binary, "dev", "node", "--dir", c.options.Directory, id.String())
 	command.Stdout, command.Stderr = log, log
 	command.ExtraFiles = []*os.File{c.lock}
+	// With the default GOMAXPROCS, each process would spin idle threads on cores that the others
+	// need. The cores are divided among one cluster's nodes, because only the primary serves reads.
+	threadCount := max(2, c.coreCount/max(1, len(c.file.Nodes)/2))
 	// Later entries win, so the caller's environment overrides the runtime settings.
-	share := chooseCPUShare(len(c.file.Nodes), c.coreCount)
-	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(share.threadCount)}, os.Environ(), c.options.Environment)
-	return startProcess(command, share.timerSlack)
+	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ(), c.options.Environment)
+	return startProcess(command)
 }
 
 func (c *Cluster) getRunningProcess(id topology.NodeID) *process {

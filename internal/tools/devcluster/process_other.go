@@ -2,15 +2,10 @@
 
 package devcluster
 
-import (
-	"syscall"
-	"time"
-)
+import "syscall"
 
 // newProcessAttributes hides the terminal's signals from a node. If the supervisor exits while the
 // node is paused, the node's process group is orphaned and receives SIGHUP.
 func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }
-
-func setTimerSlack(time.Duration) error { return nil }

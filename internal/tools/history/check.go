@@ -32,6 +32,9 @@ type Options struct {
 	// AbandonedEpochs lists undrained epochs whose cluster was destroyed. Their
 	// acknowledged writes may be lost.
 	AbandonedEpochs []object.Epoch
+	// OnStaleRead, if set, is called concurrently for each read of an undrained primary that lags the
+	// other cluster. missedContent wrote or saw the content that it lacks, or is nil if it lacks only an edit.
+	OnStaleRead func(read, missedContent *Operation)
 }
 
 // Check checks every operation of the history, in O(n log n) time on all cores.
@@ -130,6 +133,9 @@ func (c *keyChecker) classifyOperation(operation *Operation) {
 		c.report.UnknownWriteCount++
 	case !isWrite && operation.Outcome.IsAnswer():
 		c.report.AnsweredReadCount++
+	}
+	if operation.Pull != PullNone {
+		c.report.PulledCount++
 	}
 	if !isWellFormed(operation) {
 		c.addViolation(RuleReply, "%v", operation)

@@ -101,6 +101,18 @@ func (o Outcome) String() string {
 // IsAnswer reports whether the request was executed.
 func (o Outcome) IsAnswer() bool { return o <= NotFound }
 
+// Pull is a reply's header x-epochstore-pulled.
+type Pull uint8
+
+// The values of the header.
+const (
+	PullNone       Pull = iota
+	PullMerged          // The request waited until the object had the old primary's changes.
+	PullIncomplete      // It waited, and then proceeded without them.
+)
+
+func (p Pull) String() string { return [...]string{"none", "merged", "incomplete"}[p] }
+
 // Version is an object.Version packed into one integer with the same order.
 type Version uint64
 
@@ -161,6 +173,7 @@ type Operation struct {
 	Node              uint16 // The index of the node in SentTo.
 	Kind              Kind
 	Outcome           Outcome
+	Pull              Pull
 	Observed          object.Registers
 	SentTo            topology.Site
 	Cluster           topology.Site // That answered. It differs from SentTo only during a switchover.
@@ -219,8 +232,8 @@ func (o *Operation) GetScheduledTime() time.Duration {
 
 func (o *Operation) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%v key %d at %v%d [%v, %v] %v (cluster %v, status %d, epoch %d, primary %t, drained %t)",
-		o.Kind, o.Key, o.SentTo, o.Node, o.Start, o.End, o.Outcome, o.Cluster, o.Status, o.Epoch, o.IsPrimary, o.IsDrained)
+	fmt.Fprintf(&text, "%v key %d at %v%d [%v, %v] %v (cluster %v, status %d, epoch %d, primary %t, drained %t, pull %v)",
+		o.Kind, o.Key, o.SentTo, o.Node, o.Start, o.End, o.Outcome, o.Cluster, o.Status, o.Epoch, o.IsPrimary, o.IsDrained, o.Pull)
 	for index, name := range object.RegisterNames {
 		hasValue := (o.Observed | o.Kind.GetWrittenRegisters()).Has(1 << index)
 		if hasValue || o.Versions[index] != 0 {

@@ -65,7 +65,7 @@ type completion struct {
 // checkRealTimeOrder sweeps over the answers in time and keeps, for each cluster,
 // the floor that the operations ended so far have proved. An operation that
 // begins later must respect the floor of its own cluster, and that of the other
-// cluster too if it is a write or a read from a drained primary.
+// cluster too if it is a write, or a read from a primary that has drained or pulled the key.
 func (c *keyChecker) checkRealTimeOrder() {
 	var floors [topology.ClusterB + 1]floor
 	c.completions = c.completions[:0]
@@ -78,8 +78,10 @@ func (c *keyChecker) checkRealTimeOrder() {
 			return hasEnded
 		})
 		bound := floors[operation.Cluster]
-		if operation.IsAcknowledgedWrite() || operation.IsPrimary && operation.IsDrained {
+		if operation.IsAcknowledgedWrite() || operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged) {
 			bound.raise(&floors[operation.Cluster.GetPeer()])
+		} else if c.options.OnStaleRead != nil && operation.IsPrimary && !operation.Kind.IsWrite() {
+			c.reportIfStale(operation, bound, &floors[operation.Cluster.GetPeer()])
 		}
 		var proved floor
 		switch {
@@ -93,6 +95,24 @@ func (c *keyChecker) checkRealTimeOrder() {
 			proved = c.newObjectFloor(operation)
 		}
 		c.completions = append(c.completions, completion{operation, proved})
+	}
+}
+
+// reportIfStale calls Options.OnStaleRead unless read respects peer as well as bound.
+func (c *keyChecker) reportIfStale(read *Operation, bound floor, peer *floor) {
+	bound.raise(peer)
+	if read.Outcome == NotFound {
+		if _, isExplained := c.explainAbsence(read, &bound); !isExplained {
+			c.options.OnStaleRead(read, bound.proofs[ContentIndex])
+		}
+		return
+	}
+	for index, version := range read.Versions {
+		if version < bound.versions[index] {
+			missedContents := [object.RegisterCount]*Operation{ContentIndex: bound.proofs[ContentIndex]}
+			c.options.OnStaleRead(read, missedContents[index])
+			return
+		}
 	}
 }
 
@@ -137,23 +157,30 @@ func (c *keyChecker) checkRead(read *Operation, bound *floor) {
 	}
 }
 
-// checkAbsence finds the lowest delete that explains why operation found no object, and returns the floor that this proves.
 func (c *keyChecker) checkAbsence(operation *Operation, bound *floor) floor {
+	proved, isExplained := c.explainAbsence(operation, bound)
+	if !isExplained {
+		c.addViolation(RuleFreshness, "no delete explains %v after %v", operation, bound.proofs[ContentIndex])
+	}
+	return proved
+}
+
+// explainAbsence finds the lowest delete that explains why operation found no object, and returns the floor that this proves.
+func (c *keyChecker) explainAbsence(operation *Operation, bound *floor) (proved floor, isExplained bool) {
 	content := bound.versions[ContentIndex]
 	if !bound.isPresent {
-		return floor{}
+		return floor{}, true
 	}
 	if c.hasUnknownDelete(operation.End) {
-		return newFloor(Versions{ContentIndex: content + 1}, operation, false)
+		return newFloor(Versions{ContentIndex: content + 1}, operation, false), true
 	}
 	position, _ := slices.BinarySearchFunc(c.deletes, content, func(deletion *commit, version Version) int {
 		return cmp.Compare(deletion.version, version)
 	})
 	for _, deletion := range c.deletes[position:] {
 		if deletion.operation.Start <= operation.End {
-			return newFloor(deletion.operation.Versions, operation, false)
+			return newFloor(deletion.operation.Versions, operation, false), true
 		}
 	}
-	c.addViolation(RuleFreshness, "no delete explains %v after %v", operation, bound.proofs[ContentIndex])
-	return floor{}
+	return floor{}, false
 }

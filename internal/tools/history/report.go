@@ -42,6 +42,7 @@ type Report struct {
 	AcknowledgedWriteCount int `json:"acknowledged_writes"`
 	UnknownWriteCount      int `json:"unknown_writes"`
 	AnsweredReadCount      int `json:"answered_reads"`
+	PulledCount            int `json:"pulled_requests"`
 	FinalKeyCount          int `json:"keys_checked_on_both_clusters"`
 	// UndecidedCount counts the linearizability searches that ran out of steps.
 	// All other rules were still checked for their keys.
@@ -56,6 +57,7 @@ func (r *Report) Add(other Report) {
 	r.AcknowledgedWriteCount += other.AcknowledgedWriteCount
 	r.UnknownWriteCount += other.UnknownWriteCount
 	r.AnsweredReadCount += other.AnsweredReadCount
+	r.PulledCount += other.PulledCount
 	r.FinalKeyCount += other.FinalKeyCount
 	r.UndecidedCount += other.UndecidedCount
 	r.ViolationCount += other.ViolationCount

@@ -21,6 +21,12 @@ func (e *exchange) decodeReply(operation *history.Operation) {
 	operation.Outcome = e.classifyReply(operation.Kind)
 	operation.IsPrimary = string(header.Peek("X-Epochstore-Role")) == "primary"
 	operation.IsDrained = string(header.Peek("X-Epochstore-Undrained")) == "false"
+	switch string(header.Peek("X-Epochstore-Pulled")) {
+	case "true":
+		operation.Pull = history.PullMerged
+	case "incomplete":
+		operation.Pull = history.PullIncomplete
+	}
 	if cluster, err := topology.ParseCluster(string(header.Peek("X-Epochstore-Cluster"))); err == nil {
 		operation.Cluster = cluster
 	}

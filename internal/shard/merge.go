@@ -159,6 +159,8 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 		if err := tx.referenceBody(body); err != nil {
 			return 0, err
 		}
+	} else {
+		body = rowstore.Body{} // The row's stored content may still change, to the tombstone that covers it.
 	}
 	if !m.IsLegacy {
 		if err := tx.retainOverwritten(row, &merged); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -114,7 +115,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
 	h.startPackStore(endpoint, slowFiles)
 	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
 	var assignments []multiraft.Assignment

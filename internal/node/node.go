@@ -218,7 +218,7 @@ func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
 	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler})
 	n.stopLater(server.Close)
 	n.startFragmentMaintenance(router, server)
 	n.startHealing(router)

@@ -20,7 +20,7 @@ const (
 	urgentRoundInterval = 20 * time.Millisecond
 	// batchLength and maxBatchBodySize keep the reading or merging of one batch to about one scheduler slice.
 	batchLength      = 128
-	maxBatchBodySize = 256 << 10
+	maxBatchBodySize = 192 << 10
 	// maxBatchesInFlight lets the receiver fill one pack, write another and merge a third.
 	maxBatchesInFlight = 3 * packSize / maxBatchBodySize
 	// maxSteadyRoundLength is the number of entries above which a round follows an outage.

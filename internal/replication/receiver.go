@@ -31,6 +31,7 @@ func (s *Service) handle(method transport.Method, handler requestHandler) {
 				request.ReplyError(err)
 			} else {
 				request.Reply(reply)
+				request.ReleasePayload() // After an error, a proposal may still refer to it.
 			}
 		}
 		if w == nil || !s.startGoroutine(serve) {

@@ -3,69 +3,64 @@ package scheduler
 import (
 	"context"
 	"math"
-	"sync"
+	"slices"
 	"time"
 )
 
 const (
-	// minWindow admits one piece of a transfer at a time. maxWindow bounds the memory in flight.
+	// minWindow is one piece of a transfer. maxWindow bounds the memory in flight.
 	minWindow, maxWindow = 64 << 10, 16 << 20
 	// One round trip changes the window by at most these factors.
-	maxGrowth, maxShrink = 1.25, 0.7
+	maxGrowth, maxShrink = 1.5, 0.7
 	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
 	baseRiseDivisor = 32
 )
 
-// Resource hands out credits for the bytes in flight to one disk or one peer. Their number,
-// the window, follows the resource's own delay: it grows until the bytes in flight lengthen
-// the round trip by the tolerated queue delay. It is safe for concurrent use.
+// Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
+// number, the window, follows the resource's own delay: it grows until operations wait half as long
+// behind each other as they take alone. It is safe for concurrent use.
 type Resource struct {
-	scheduler *Scheduler
+	dispatcher
+	network *network // Set for a peer in the node's own cluster.
 
-	mutex         sync.Mutex
-	waiters       Queue[*waiter]
 	window        float64
-	inFlight      int64
+	inFlight      []*operation // Oldest first.
+	inFlightBytes int64
 	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
-}
-
-type waiter struct {
-	byteCount int64
-	admitted  chan struct{}
 }
 
 // Credit is the permission for one operation on a Resource.
 type Credit struct {
 	resource  *Resource // Nil for a user's operation.
-	byteCount int64
+	operation *operation
 	start     time.Time
 }
 
 // NewResource returns an idle resource, such as a disk.
-func (s *Scheduler) NewResource() *Resource { return &Resource{scheduler: s, window: minWindow} }
+func (s *Scheduler) NewResource() *Resource {
+	r := &Resource{window: minWindow}
+	r.hasCapacity, r.begin = r.hasCreditLocked, r.beginOperationLocked
+	return r
+}
 
 // Acquire waits for the turn of an operation of byteCount bytes, in the class of ctx. A user's
 // operation never waits. The caller must release the credit when the work is done.
 func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error) {
-	class := GetClass(ctx)
-	if class == ClassUser {
+	if GetClass(ctx) == ClassUser {
 		return Credit{}, nil
 	}
-	queued := &waiter{byteCount: byteCount, admitted: make(chan struct{})}
-	r.mutex.Lock()
-	r.waiters.Push(class, queued)
-	r.admitWaitersLocked()
-	r.mutex.Unlock()
-	select {
-	case <-queued.admitted:
-	case <-ctx.Done():
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.waiters.Remove(class, func(other *waiter) bool { return other == queued }) {
-			return Credit{}, ctx.Err()
+	credit := Credit{resource: r, operation: &operation{byteCount: max(byteCount, 1)}}
+	if err := r.waitForStart(ctx, credit.operation); err != nil {
+		return Credit{}, err
+	}
+	if r.network != nil {
+		if err := r.network.waitForTurn(ctx, byteCount); err != nil {
+			credit.Cancel()
+			return Credit{}, err
 		}
 	}
-	return Credit{resource: r, byteCount: byteCount, start: time.Now()}, nil
+	credit.start = time.Now()
+	return credit, nil
 }
 
 // Release returns the credit. The time since Acquire counts as a round trip unless err is set.
@@ -74,38 +69,48 @@ func (c Credit) Release(err error) {
 	if r == nil {
 		return
 	}
+	roundTrip := time.Since(c.start)
+	if err == nil && r.network != nil {
+		r.network.observeRoundTrip(roundTrip)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.resizeLocked(time.Since(c.start), float64(c.byteCount)/float64(max(r.inFlight, 1)))
+		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
 	}
-	r.inFlight -= c.byteCount
-	r.admitWaitersLocked()
+	index := slices.Index(r.inFlight, c.operation)
+	r.inFlight, r.inFlightBytes = slices.Delete(r.inFlight, index, index+1), r.inFlightBytes-c.operation.byteCount
+	r.dispatchLocked()
 }
 
 // Cancel returns a credit that was not used.
 func (c Credit) Cancel() { c.Release(context.Canceled) }
 
-func (r *Resource) resizeLocked(roundTrip time.Duration, weight float64) {
+// hasCreditLocked leaves out the oldest operation. However large that is, the
+// bytes behind it must keep the resource busy while its credit travels back.
+func (r *Resource) hasCreditLocked() bool {
+	return len(r.inFlight) == 0 || float64(r.inFlightBytes-r.inFlight[0].byteCount) < r.window
+}
+
+// beginOperationLocked spreads a window over half a round trip, so that it is no burst.
+func (r *Resource) beginOperationLocked(started *operation) time.Duration {
+	r.inFlight, r.inFlightBytes = append(r.inFlight, started), r.inFlightBytes+started.byteCount
+	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
+}
+
+// resizeWindowLocked learns from an operation that had the given share of the bytes in flight.
+func (r *Resource) resizeWindowLocked(roundTrip time.Duration, share float64) {
 	switch {
 	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:
 		r.baseRoundTrip = roundTrip
 	case r.window == minWindow: // Sending less would not shorten the round trip.
 		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
 	}
-	target := 2*r.baseRoundTrip + SliceDuration
-	factor := min(max(float64(target)/float64(roundTrip+1), maxShrink), maxGrowth)
-	if factor < 1 || r.isFullLocked() { // Only a window that is in use may grow.
-		r.window = min(max(r.window*math.Pow(factor, weight), minWindow), maxWindow)
-	}
-}
-
-func (r *Resource) isFullLocked() bool { return float64(r.inFlight) >= r.window }
-
-func (r *Resource) admitWaitersLocked() {
-	for r.waiters.Len() > 0 && !r.isFullLocked() {
-		next := r.waiters.Pop()
-		r.inFlight += next.byteCount
-		close(next.admitted)
+	// The operation's own share of the delay is its transmission, not a queue.
+	queueDelay := (1 - share) * float64(roundTrip-r.baseRoundTrip)
+	base, tolerated := float64(r.baseRoundTrip), float64(r.baseRoundTrip/2+SliceDuration)
+	factor := min(max((base+tolerated)/(base+queueDelay+1), maxShrink), maxGrowth)
+	if factor < 1 || !r.hasCreditLocked() { // Only a window that is in use may grow.
+		r.window = min(max(r.window*math.Pow(factor, share), minWindow), maxWindow)
 	}
 }

@@ -7,9 +7,8 @@
 package scheduler
 
 import (
-	"context"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
@@ -18,14 +17,37 @@ import (
 // SliceDuration is the most background work that a user's request should find ahead of it in any queue.
 const SliceDuration = time.Millisecond
 
+// userIdleTimeout is the time without a user's request after which background work runs at full speed.
+const userIdleTimeout = time.Second
+
 // Scheduler holds the resources of one node. It is safe for concurrent use.
 type Scheduler struct {
+	network    *network
+	processors *processors
+
+	startTime time.Time
+	idleAt    atomic.Int64 // The time since startTime from which the node has no users.
+
 	mutex sync.Mutex
 	peers map[topology.NodeID]*Resource
 }
 
 // New returns the scheduler of an idle node.
-func New() *Scheduler { return &Scheduler{peers: map[topology.NodeID]*Resource{}} }
+func New() *Scheduler {
+	s := &Scheduler{processors: newProcessors(), startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
+	s.network = newNetwork(s)
+	return s
+}
+
+// ObserveUserRequest reports that the node is serving a user's read or write.
+func (s *Scheduler) ObserveUserRequest() {
+	s.idleAt.Store(int64(time.Since(s.startTime) + userIdleTimeout))
+}
+
+// mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
+func (s *Scheduler) mustYield(class Class) bool {
+	return class >= ClassRepair && int64(time.Since(s.startTime)) < s.idleAt.Load()
+}
 
 // GetPeer returns the resource that stands for the network path to node.
 func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {
@@ -33,16 +55,7 @@ func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {
 	defer s.mutex.Unlock()
 	if s.peers[node] == nil {
 		s.peers[node] = s.NewResource()
+		s.peers[node].network = s.network
 	}
 	return s.peers[node]
-}
-
-// RunSlice runs work, which should compute for about SliceDuration, in the turn of the class of ctx.
-// work may read the index, but must not wait for the network, the log or another slice.
-func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	defer runtime.Gosched()
-	return work()
 }

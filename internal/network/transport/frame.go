@@ -78,7 +78,7 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	if err := checkPayloadSize(size); err != nil {
 		return frameHeader{}, nil, err
 	}
-	payload := make([]byte, size)
+	payload := allocatePayload(size)
 	if _, err := io.ReadFull(r.source, payload); err != nil {
 		return frameHeader{}, nil, err
 	}

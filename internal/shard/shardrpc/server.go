@@ -28,6 +28,7 @@ const (
 type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
+	Scheduler *scheduler.Scheduler
 }
 
 // Server answers the requests that Routers send to this node's shards.
@@ -39,6 +40,7 @@ type Server struct {
 	uploads       uploadBacklogs
 	pullers       sync.Map // From topology.ShardID to Puller. It is empty unless an epoch is undrained.
 	writeHandlers map[transport.Method]func(Request)
+	scheduler     *scheduler.Scheduler
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -49,6 +51,7 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		transport:   options.Transport,
 		host:        options.Host,
+		scheduler:   options.Scheduler,
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
 		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
@@ -109,6 +112,9 @@ func (r Request) Reply(parts ...[]byte) {
 	}
 	r.call.Reply(parts...)
 }
+
+// ReleasePayload lets the transport reuse the memory of Payload, which nothing may refer to afterwards.
+func (r Request) ReleasePayload() { r.call.ReleasePayload() }
 
 // replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
 func (r Request) replyToWrite(result *shard.WriteResult) {
@@ -188,6 +194,9 @@ func (s *Server) HandleBlocking(method transport.Method, handler func(Request) e
 // handleIfServing is Handle for users' requests, which a restored shard refuses until it is reconciled.
 func (s *Server) handleIfServing(method transport.Method, handler func(Request)) {
 	s.Handle(method, func(request Request) {
+		if isUserMethod(method) {
+			s.scheduler.ObserveUserRequest()
+		}
 		if !isServing(request.Group, request.incarnation) {
 			request.ReplyError(ErrUnavailable)
 			return
@@ -249,4 +258,8 @@ func getShard(group *multiraft.Group) *shard.Shard { return group.GetStateMachin
 
 func (s *Server) announceLeader(request Request) {
 	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(shardReference{ID: request.ID}))
+}
+
+func isUserMethod(method transport.Method) bool {
+	return method >= methodPropose && method <= methodList
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -39,7 +40,7 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	requireNoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.SkipMarks()
-	server := NewServer(ServerOptions{Transport: endpoint, Host: host})
+	server := NewServer(ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
 	server.HandleRead(methodTest, handler)
 	t.Cleanup(func() {
 		server.Close()

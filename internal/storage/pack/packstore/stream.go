@@ -87,8 +87,14 @@ type incomingTable struct {
 type incomingStream struct {
 	cancel     context.CancelCauseFunc
 	hasPiece   chan struct{}
-	pieces     [][]byte
+	pieces     []receivedPiece
 	nextOffset int64
+	taken      *transport.Request // Holds the piece that the disk is writing.
+}
+
+type receivedPiece struct {
+	data    []byte
+	request *transport.Request // Holds data.
 }
 
 func (s *Store) handleWrite(request *transport.Request) {
@@ -132,7 +138,7 @@ func (s *Store) handleAppend(request *transport.Request) {
 	var header pieceHeader
 	piece, err := header.UnmarshalMsg(request.Payload)
 	if err == nil {
-		err = s.incoming.addPiece(header, piece)
+		err = s.incoming.addPiece(header, receivedPiece{piece, request})
 	}
 	if err != nil {
 		s.incoming.endStream(header.Stream, err)
@@ -147,7 +153,7 @@ func (s *Store) handleAbort(request *transport.Request) {
 	}
 }
 
-func (t *incomingTable) addPiece(header pieceHeader, piece []byte) error {
+func (t *incomingTable) addPiece(header pieceHeader, piece receivedPiece) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	stream := t.streams[header.Stream]
@@ -160,13 +166,17 @@ func (t *incomingTable) addPiece(header pieceHeader, piece []byte) error {
 		return errBufferFull
 	}
 	stream.pieces = append(stream.pieces, piece)
-	stream.nextOffset += int64(len(piece))
-	t.bufferedBytes += len(piece)
+	stream.nextOffset += int64(len(piece.data))
+	t.bufferedBytes += len(piece.data)
 	wait.Notify(stream.hasPiece)
 	return nil
 }
 
+// receivePiece returns the next piece of stream, which is valid until the next call.
 func (t *incomingTable) receivePiece(ctx context.Context, stream *incomingStream) ([]byte, error) {
+	if stream.taken != nil {
+		stream.taken.ReleasePayload()
+	}
 	for {
 		if piece, found := t.takePiece(stream); found {
 			return piece, nil
@@ -187,7 +197,7 @@ func (t *incomingTable) takePiece(stream *incomingStream) (piece []byte, found b
 	if len(stream.pieces) == 0 {
 		return nil, false
 	}
-	piece, stream.pieces[0] = stream.pieces[0], nil
+	piece, stream.taken, stream.pieces[0] = stream.pieces[0].data, stream.pieces[0].request, receivedPiece{}
 	stream.pieces = stream.pieces[1:]
 	t.bufferedBytes -= len(piece)
 	return piece, true
@@ -201,7 +211,7 @@ func (t *incomingTable) endStream(id uint64, cause error) {
 		delete(t.streams, id)
 		stream.cancel(cause)
 		for _, piece := range stream.pieces {
-			t.bufferedBytes -= len(piece)
+			t.bufferedBytes -= len(piece.data)
 		}
 		stream.pieces = nil
 	}

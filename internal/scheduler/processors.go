@@ -1,0 +1,59 @@
+package scheduler
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const elasticShare = 1.0 / 8
+
+// processors runs the slices of elastic work, on at most elasticShare of the node's processors. The Go
+// runtime has no priorities, so this is what leaves a processor free when a user's request arrives.
+type processors struct {
+	dispatcher
+	runningCount int
+}
+
+func newProcessors() *processors {
+	p := &processors{}
+	p.hasCapacity = func() bool { return float64(p.runningCount) < getElasticProcessorCount() }
+	p.begin = func(*operation) time.Duration {
+		p.runningCount++
+		return 0
+	}
+	return p
+}
+
+func getElasticProcessorCount() float64 { return elasticShare * float64(runtime.GOMAXPROCS(0)) }
+
+// RunSlice runs work, which should compute for about SliceDuration, in the turn of the class of ctx.
+// work may read the index, but must not wait for the network, the log or another slice.
+func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if s.mustYield(GetClass(ctx)) {
+		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
+			return err
+		}
+		defer s.processors.endSlice(time.Now())
+	}
+	defer runtime.Gosched()
+	return work()
+}
+
+// endSlice charges the wall time of a slice, which includes one pass through the run
+// queue. So the busier the processors are, the less elastic work they get.
+func (p *processors) endSlice(start time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningCount--
+	if count := getElasticProcessorCount(); count < 1 {
+		p.postponeLocked(min(time.Duration(float64(time.Since(start))*(1/count-1)), maxSlicePause))
+	}
+	p.dispatchLocked()
+}
+
+// maxSlicePause bounds the effect of a slice that was stalled rather than busy.
+const maxSlicePause = 100 * SliceDuration

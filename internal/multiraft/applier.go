@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -160,7 +161,24 @@ func (a *applier) run() {
 	}
 }
 
+// applyEntries answers the users who await task before it applies the entries behind theirs.
 func (a *applier) applyEntries(task applyTask) error {
+	count := len(task.entries)
+	for count > 0 && !isUserEntry(task.entries[count-1].proposals) {
+		count--
+	}
+	if count > 0 && count < len(task.entries) {
+		if err := a.applyBatch(applyTask{entries: task.entries[:count]}); err != nil {
+			return err
+		}
+		clear(task.entries[:count]) // They are answered, whatever becomes of the rest.
+		task.entries = task.entries[count:]
+		runtime.Gosched() // The goroutines that send the answers are queued on this processor.
+	}
+	return a.applyBatch(task)
+}
+
+func (a *applier) applyBatch(task applyTask) error {
 	a.applyMutex.Lock()
 	defer a.applyMutex.Unlock()
 	defer func() {

@@ -26,6 +26,8 @@ const (
 	// pipelineBytes is the size at which queued proposals no longer wait for the
 	// previous entry to commit.
 	pipelineBytes = 512 << 10
+	// maxUserEntriesInFlight lets most commands enter the log at once. Each further entry costs messages and a sync.
+	maxUserEntriesInFlight = 2
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
 	backgroundSliceBytes = 16 << 10
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
@@ -64,8 +66,8 @@ type Group struct {
 	reads        []func(error)
 	// While an entry or a read index is in flight, its completion starts the next
 	// one, so new requests need not wake the Raft loop.
-	isEntryInFlight bool
-	isReadInFlight  bool
+	inFlight       entryCounts
+	isReadInFlight bool
 }
 
 // GetID returns the group's ID.
@@ -145,11 +147,11 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	g.outstandingProposals.Add(1)
 	if next.class != scheduler.ClassUser {
 		g.background.Push(next.class, next)
-		return !g.isEntryInFlight, nil
+		return g.inFlight == entryCounts{}, nil
 	}
 	g.proposals = append(g.proposals, next)
 	g.queuedBytes += len(next.data)
-	return !g.isEntryInFlight || g.queuedBytes >= pipelineBytes, nil
+	return g.inFlight.user < maxUserEntriesInFlight || g.queuedBytes >= pipelineBytes, nil
 }
 
 // ReadIndex calls done with nil once the state machine reflects every command
@@ -185,25 +187,36 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 	return !g.isReadInFlight, nil
 }
 
-// takeProposals returns the queued proposals of users and a slice of the others,
-// or none if they should wait for the entry in flight.
-func (g *Group) takeProposals(isEntryInFlight bool, tick int) (users, background []proposal) {
+// takeProposals returns the queued proposals of users, unless they should wait for the entries in
+// flight, and a slice of the others. That slice shares the messages and the sync of the users' entry.
+func (g *Group) takeProposals(inFlight entryCounts, tick int) (users, background []proposal) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.proposals) > 0 && (!isEntryInFlight || g.queuedBytes >= pipelineBytes) {
+	if len(g.proposals) > 0 && (inFlight.user < maxUserEntriesInFlight || g.queuedBytes >= pipelineBytes) {
 		users, g.lastUserTick = g.proposals, tick
 		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
+		inFlight.user++
 	}
+	if inFlight.background == 0 && (inFlight.user == 0 || users != nil) && g.background.Len() > 0 {
+		background = g.takeBackgroundSliceLocked(tick)
+		inFlight.background++
+	}
+	if !g.id.IsControl() {
+		g.inFlight = inFlight
+	}
+	return users, background
+}
+
+func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
 	byteLimit := backgroundSliceBytes
 	if tick-g.lastUserTick > userIdleTicks {
 		byteLimit = maxEntryBytes
 	}
-	for byteCount := 0; !isEntryInFlight && g.background.Len() > 0 && byteCount < byteLimit; {
+	for byteCount := 0; g.background.Len() > 0 && byteCount < byteLimit; {
 		next := g.background.Pop()
-		background, byteCount = append(background, next), byteCount+len(next.data)
+		slice, byteCount = append(slice, next), byteCount+len(next.data)
 	}
-	g.isEntryInFlight = isEntryInFlight || len(users)+len(background) > 0 && !g.id.IsControl()
-	return users, background
+	return slice
 }
 
 // takeReads returns the queued reads, or none if they should wait for the read
@@ -227,7 +240,7 @@ func (g *Group) setLeaderTerm(term uint64) {
 	for g.background.Len() > 0 {
 		proposals = append(proposals, g.background.Pop())
 	}
-	g.leaderTerm, g.isEntryInFlight, g.isReadInFlight = term, false, false
+	g.leaderTerm, g.inFlight, g.isReadInFlight = term, entryCounts{}, false
 	g.proposals, g.queuedBytes, g.reads = nil, 0, nil
 	g.mutex.Unlock()
 	g.failProposals(proposals, ErrNotLeader)

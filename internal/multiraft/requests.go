@@ -28,7 +28,7 @@ type readBatch struct {
 
 // submitRequests passes queued proposals and reads to Raft.
 //
-// A shard keeps one small entry in flight. Whatever arrives meanwhile forms the
+// A shard keeps a few small entries in flight. Whatever arrives meanwhile forms the
 // next entry, whose message also carries the new commit index. The batch size
 // thus follows the load, without a timer. Control groups cross slow links and
 // have little traffic, so they do not wait.
@@ -43,7 +43,7 @@ func (r *replica) submitRequests() {
 	isControl := r.group.id.IsControl()
 	r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
 	if status.LeadTransferee == raft.None {
-		users, background := r.group.takeProposals(!isControl && status.Commit < r.leader.lastIndex, r.loop.tick)
+		users, background := r.group.takeProposals(r.countEntriesInFlight(status.Commit), r.loop.tick)
 		r.propose(users)
 		r.propose(background)
 	}
@@ -54,6 +54,23 @@ func (r *replica) submitRequests() {
 		r.node.ReadIndex(appendUvarints(nil, r.leader.term, r.leader.readSequence))
 		r.group.host.counters.readIndexes.Add(1)
 	}
+}
+
+// entryCounts counts the entries of users' commands and of background commands.
+type entryCounts struct{ user, background int }
+
+// countEntriesInFlight counts the proposed entries that further ones should wait for.
+func (r *replica) countEntriesInFlight(commitIndex uint64) (counts entryCounts) {
+	for _, proposed := range r.proposed {
+		switch {
+		case r.group.id.IsControl() || proposed.id.Term != r.leader.term || proposed.id.Index <= commitIndex:
+		case isUserEntry(proposed.proposals):
+			counts.user++
+		default:
+			counts.background++
+		}
+	}
+	return counts
 }
 
 func (r *replica) propose(proposals []proposal) {

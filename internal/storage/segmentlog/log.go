@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	defaultSegmentSize  = 64 << 20
-	defaultCacheBytes   = 16 << 20
-	defaultSyncInterval = 5 * time.Millisecond
+	defaultSegmentSize = 64 << 20
+	defaultCacheBytes  = 16 << 20
 
 	// maxPayloadSize keeps every offset within 32 bits.
 	maxPayloadSize = 1 << 30
@@ -51,9 +50,6 @@ type Options struct {
 	SegmentSize int
 	// CacheBytes is the amount of recently appended data that stays in memory.
 	CacheBytes int
-	// SyncInterval is the longest interval to which the log paces its group
-	// commits. The pace follows the disk's latency. Default 5 ms.
-	SyncInterval time.Duration
 	// ReserveBytes is the free space below which IsFull reports true. GetReserveBytes has the default.
 	ReserveBytes uint64
 }
@@ -105,7 +101,6 @@ type Log struct {
 func Open(options Options) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	options.CacheBytes = cmp.Or(options.CacheBytes, min(defaultCacheBytes, options.SegmentSize))
-	options.SyncInterval = cmp.Or(options.SyncInterval, defaultSyncInterval)
 	if options.SegmentSize < 0 || options.SegmentSize > maxPayloadSize {
 		return nil, fmt.Errorf("SegmentSize %d is outside the range 0 to %d", options.SegmentSize, maxPayloadSize)
 	}

@@ -13,11 +13,6 @@ import (
 // mistaken for a torn write.
 const confirmationDelay = time.Second
 
-// pacingFactor is the interval between group commits as a multiple of their
-// average duration. Back-to-back commits saturate a shared disk, which raises
-// both latency and CPU use (journal/segment-log.md).
-const pacingFactor = 4
-
 // A segment's disk space is reserved in two steps: 1/firstPreallocationDivisor of it,
 // which is all that an idle node needs, and then the rest. With more steps the file's
 // extents outgrow its inode, and every fsync writes another block (journal/segment-log.md).
@@ -31,8 +26,7 @@ type writer struct {
 	segment       uint32
 	allocatedSize int64
 
-	lastCommit      time.Time
-	averageDuration time.Duration
+	lastCommit time.Time
 
 	extents   []extent
 	callbacks []func()
@@ -60,7 +54,6 @@ func (w *writer) commitUntilClosed() error {
 				idleTimer.Reset(confirmationDelay)
 				isTimerRunning = true
 			}
-			time.Sleep(min(l.options.SyncInterval, pacingFactor*w.averageDuration) - time.Since(w.lastCommit))
 		case <-idleTimer.C:
 			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
 				idleTimer.Reset(remaining)
@@ -108,7 +101,6 @@ func (w *writer) commit() error {
 		l.syncCount.Add(1)
 		duration := time.Since(w.lastCommit)
 		l.syncNanoseconds.Add(int64(duration))
-		w.averageDuration += (duration - w.averageDuration) / 8
 	}
 	for _, callback := range w.callbacks {
 		callback()

@@ -35,12 +35,13 @@ type blobActivity struct {
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	if c.Group.GetShortage() != segmentlog.ShortageNone || c.options.ArePackDisksFull() {
-		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull)
+		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeout)
 	}
-	return c.dropBlobs(ctx, releasedBlobTimeout)
+	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)
 }
 
-func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout time.Duration) error {
+// dropBlobs applies releasedTimeout to replaced content, and transferTimeout to what the other cluster has staged.
+func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, transferTimeout time.Duration) error {
 	blobs, err := c.Shard.ListUnreferencedBlobs()
 	if err != nil {
 		return err
@@ -56,7 +57,8 @@ func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout time.Dura
 			continue
 		}
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount, idleSince: previous.idleSince}
-		if idleTime := now.Sub(previous.idleSince); idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedTimeout {
+		idleTime := now.Sub(previous.idleSince)
+		if idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedTimeout || blob.IsFromPeer && idleTime > transferTimeout {
 			idle = append(idle, blob)
 		}
 	}

@@ -32,6 +32,7 @@ var (
 // maintainedShard is a shard with one replica and a running Service. Its peer never ships.
 type maintainedShard struct {
 	*Leader
+	service       *Service
 	t             *testing.T
 	sequence      uint64
 	clockOffset   atomic.Int64
@@ -72,7 +73,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 		_, _ = store.Close(), log.Close()
 	})
 	time.Sleep(5 * time.Second) // For the election.
-	s.Leader = service.runner.GetWorker(0).Leader
+	s.service, s.Leader = service, service.runner.GetWorker(0).Leader
 	chunk := make([]byte, videoPart.Size)
 	requireValue(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: videoPart.Blob, Anchor: videoPart.Blob, CRC: object.ComputeCRC(chunk)}, chunk)))
 	return s

@@ -23,6 +23,7 @@ type blobState struct {
 	IsReleased bool // It has been referenced before.
 	// ExtraReferenceCount is the number of references to a referenced blob beyond the first.
 	ExtraReferenceCount uint32
+	IsFromPeer          bool // As in StageChunk.
 }
 
 // loadBlob returns the state of a blob, which is zero if it has no chunk.
@@ -167,6 +168,7 @@ type UnreferencedBlob struct {
 	ChunkCount uint32
 	IndexLimit uint32 // Above the index of every chunk.
 	IsReleased bool   // Its content was replaced; otherwise it is being staged, or was abandoned.
+	IsFromPeer bool   // As in StageChunk.
 	WasRead    bool   // Its anchor was read since the previous listing.
 }
 
@@ -182,7 +184,7 @@ func (s *Shard) ListUnreferencedBlobs() ([]UnreferencedBlob, error) {
 		_, wasRead := readAnchors[blob.Anchor]
 		blobs = append(blobs, UnreferencedBlob{
 			ID: object.BlobID(rowKey[1:]), Anchor: blob.Anchor, ChunkCount: blob.ChunkCount, IndexLimit: blob.IndexLimit,
-			IsReleased: blob.IsReleased, WasRead: wasRead,
+			IsReleased: blob.IsReleased, IsFromPeer: blob.IsFromPeer, WasRead: wasRead,
 		})
 		return true
 	})

@@ -3346,8 +3346,8 @@ func (z *PackedBody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PackedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -3364,6 +3364,7 @@ func (z *PackedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Extent")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -3408,6 +3409,14 @@ func (z *PackedChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromPeer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3422,7 +3431,7 @@ func (z *PackedChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackedChunk) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + z.Extent.Msgsize()
+	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + z.Extent.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -4220,8 +4229,8 @@ func (z *SettledEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -4234,6 +4243,7 @@ func (z *StageChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Index)
 	o = msgp.AppendUint32(o, z.CRC)
+	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -4278,6 +4288,14 @@ func (z *StageChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromPeer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4292,7 +4310,7 @@ func (z *StageChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageChunk) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -5519,8 +5537,8 @@ func (z WriteStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Anchor")
@@ -5531,6 +5549,7 @@ func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendBool(o, z.IsReleased)
 	o = msgp.AppendUint32(o, z.ExtraReferenceCount)
+	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -5591,6 +5610,14 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromPeer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5605,7 +5632,7 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blobState) Msgsize() (s int) {
-	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

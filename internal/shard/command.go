@@ -248,6 +248,8 @@ type StageChunk struct {
 	Anchor object.BlobID
 	Index  uint32
 	CRC    uint32
+	// IsFromPeer marks a chunk that the other cluster sends again if it is dropped.
+	IsFromPeer bool
 }
 
 // FenceBucket makes the shard reject writes to Bucket from gateways whose

@@ -1,0 +1,29 @@
+# Finding the bodies to pack and to rewrite
+
+## Problem
+
+Compaction scanned the whole index twice per cycle, and a cycle started whenever the log had grown by a quarter. With packs the log stays small and the
+index does not, so the scans would never end. The packer and the rewriter also need to get from a segment or a pack to its rows. The rejected options
+below are design arguments; they were not built.
+
+## From a segment to its rows
+
+| Option | Result |
+|---|---|
+| A replicated queue of unpacked keys | It serves only the leader. It knows no segments, and misses bodies that a snapshot or a repair appended |
+| A count of references per segment | One release too many would delete a live body, and the packer would still need the keys |
+| A local list of row keys per segment, written by the batch that sets the row | Chosen. A segment without a list is provably unreferenced |
+
+The list also replaced the tracking of bodies that a batch moves behind a scan. It costs each replica one lookup per body. Its pages have dense numbers and are
+read by key, because an iterator would sort the memtable every second.
+
+On 2 x 5 local nodes with a pack age of 3 s, a node's log stayed between 265 and 393 MiB during 18 s of 128 KiB uploads at 75 MB/s. At 11,750 uploads of
+4 KiB a second, the node's share was 9.6 MB/s. It packed 6 MB/s for nine seconds and then 13 MB/s, and its log grew to 521 MiB. That run was too short to show a level.
+
+## From a pack to its rows
+
+A reverse index would double the rows that a drain writes. A table that remaps offsets would leave the rows alone, but needs the set of dead bodies of each pack and
+a further lookup in every read. A manifest inside the pack costs the index nothing. It cannot name a body that later moved to a retained row, so a rewrite scans the
+retained rows if a pack has more references than its manifest leads to.
+
+A pack has the size of a segment, not 256 MiB. It is built in memory, and a full disk's reserve must hold the copy of one.

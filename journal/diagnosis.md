@@ -18,3 +18,6 @@ first has no value. An object now weighs 4 KiB plus its size. In the drain above
 
 **What failed.** Just after a failover, the 10 s window still held the old epoch's last writes, so the net shrinkage was tiny: one sample said 131 s with about
 25 s left. An ended epoch now uses the shipping rate.
+
+A replica first counted as complete once it could vote. The test of a wiped node then found no degraded shard with 55.6 of 60 MB written, because
+a replica may vote as soon as its entries are in memory. It now counts once they are applied and synced.

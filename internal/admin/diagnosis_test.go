@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -97,6 +98,13 @@ func TestDiagnosis(t *testing.T) {
 		"an isolated node":  {func(s reportSet) { s.reports["b2"].Usage.ViewAgeSeconds = nil }, kinds{problem.NodeIsolated}, "b2"},
 		"a dead witness":    {func(s reportSet) { s.removeReports("witness0") }, kinds{problem.NodeDown}, "witness0"},
 		"a pending epoch":   {func(s reportSet) { s.Pending = &control.EpochRecord{Epoch: 2} }, kinds{problem.EpochPending}, "Epoch 2"},
+		"a slow node": {func(s reportSet) {
+			s.a.Health.SlowNodes = []control.SlowNode{{Node: s.a.Placement[0][1], Symptom: control.SymptomSync}}
+		}, kinds{problem.NodeSlow}, "median: a1"},
+		"a restoring shard": {func(s reportSet) {
+			s.reports["b0"].Shards, s.b.Health.UnavailableShards = nil, allShards
+			s.b.Restores = map[topology.ShardID]control.ShardRestore{0: {Incarnation: 2, Seed: multiraft.Seed{Node: s.b.Placement[0][0]}}}
+		}, kinds{problem.ShardsRestoring}, "from a"},
 		"a dead shard": {func(s reportSet) {
 			s.removeReports("b0", "b2")
 			s.b.Health.UnavailableShards = allShards

@@ -94,7 +94,7 @@ func (s *Server) listCompleteReplicas() (shards []topology.ShardID) {
 	for _, group := range s.options.Host.ListGroups() {
 		status := group.GetStatus()
 		isVoter := slices.Contains(status.Voters, s.options.Transport.GetSelf())
-		if !group.GetID().IsControl() && isVoter && !status.Recovering && !status.IsStale && !status.IsImporting {
+		if !group.GetID().IsControl() && isVoter && !status.Recovering && !status.IsStale && !status.IsCatchingUp {
 			shards = append(shards, topology.ShardID(group.GetID()))
 		}
 	}

@@ -137,6 +137,9 @@ func buildStatus(recent []*snapshot) *Status {
 		status.Clusters[cluster].Packs = buildPackStatus(taken, cluster)
 		status.Clusters[cluster].Disks = sumDisks(status.listNodes(cluster))
 		status.Clusters[cluster].State = status.deriveClusterState(cluster)
+		if status.IsViewOutdated {
+			status.Clusters[cluster].LastReportedBacklog = nil // The control group may have later reports.
+		}
 		status.Clusters[cluster].Traffic = measureTraffic(recent[0], taken, cluster)
 	}
 	status.IsLinkDown = taken.isLinkDown() && status.Clusters[topology.ClusterA].State != ClusterDown && status.Clusters[topology.ClusterB].State != ClusterDown

@@ -364,5 +364,12 @@ func (r *replica) advanceMark() EntryID {
 	if c.nextMarkSync <= r.loop.completedSyncs.Load() {
 		c.mark, c.nextMark, c.nextMarkSync = c.nextMark, r.applied.entry, r.lastSync
 	}
+	if r.group.GetStatus().IsCatchingUp {
+		r.publishStatus()
+	}
 	return c.mark
+}
+
+func (r *replica) isCatchingUp() bool {
+	return !r.group.id.IsControl() && (r.snapshot.isRunning || r.confirmation.mark.isBefore(r.confirmation.groupLast))
 }

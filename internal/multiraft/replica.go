@@ -247,14 +247,14 @@ func (r *replica) send(message *raftpb.Message) {
 
 func (r *replica) publishStatus() {
 	status := &Status{
-		Leader:      r.leaderID,
-		IsLeader:    r.leader != nil,
-		Term:        r.node.BasicStatus().Term,
-		Voters:      r.applied.membership.voters,
-		Learners:    r.applied.membership.learners,
-		Recovering:  !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
-		IsStale:     r.state.isStale || r.confirmation.isGroupBehind,
-		IsImporting: r.snapshot.isRunning,
+		Leader:       r.leaderID,
+		IsLeader:     r.leader != nil,
+		Term:         r.node.BasicStatus().Term,
+		Voters:       r.applied.membership.voters,
+		Learners:     r.applied.membership.learners,
+		Recovering:   !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
+		IsStale:      r.state.isStale || r.confirmation.isGroupBehind,
+		IsCatchingUp: r.isCatchingUp(),
 	}
 	if r.leader != nil {
 		status.followerShortage = r.leader.followerShortage

@@ -102,6 +102,7 @@ func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
 	f.KillNode(dead)
 	status := f.expectDiagnosis([]*consoleTab{tab}, problem.ClusterDown, problem.NodeDown, problem.ShardsDegraded, problem.EpochUndrained)
 	f.requireContains(status.Headline, "Cluster b is primary in epoch 2", "Nodes at site b are unreachable", "An epoch of cluster a is undrained")
+	tab.waitForText(status.Headline)
 	tab.runActions(chromedp.Click(chromedp.CSS(`[data-node="b1"]`)))
 	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects", "b → a blocked")
 	tab.checkLayout("outage")

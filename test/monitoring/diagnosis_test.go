@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -22,9 +23,13 @@ var (
 	witness0 = topology.NewNodeID(topology.Witness, 0)
 )
 
-// listAlertedProblems leaves out the problems that need no action, which a busy machine can cause.
+var ignoredSeries = regexp.MustCompile(`_bucket\{|kind="NodeSlow"`)
+
+// listAlertedProblems leaves out the problems that have no alert, and NodeSlow, which a busy machine can cause.
 func listAlertedProblems(status *admin.Status) []problem.Problem {
-	return slices.DeleteFunc(slices.Clone(status.Problems), func(found problem.Problem) bool { return found.Severity == problem.Info })
+	return slices.DeleteFunc(slices.Clone(status.Problems), func(found problem.Problem) bool {
+		return found.Severity == problem.Info || found.Kind == problem.NodeSlow
+	})
 }
 
 func hasOnlyProblems(status *admin.Status, expected ...problem.Kind) bool {
@@ -49,7 +54,7 @@ func (f *fixture) expectDiagnosis(tabs []*consoleTab, expected ...problem.Kind) 
 	}
 	f.requireContains(f.RunCommand("status"), texts...)
 	for _, tab := range tabs {
-		tab.waitForText(append(texts, status.Headline)...)
+		tab.waitForText(texts...)
 		_, metrics := f.fetchPage(f.getAdminURL(tab.node, "/metrics"))
 		f.expectAlerts(metrics, listAlertedProblems(status))
 	}
@@ -62,7 +67,7 @@ func (f *fixture) expectAlerts(metrics string, expected []problem.Problem) {
 	type mapping = map[string]any
 	var series, alertTests []mapping
 	for line := range strings.Lines(metrics) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), "} "); strings.HasPrefix(name, "epochstore_") && !strings.Contains(name, "_bucket{") {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), "} "); strings.HasPrefix(name, "epochstore_") && !ignoredSeries.MatchString(name) {
 			series = append(series, mapping{"series": name + "}", "values": strings.Repeat(value+" ", 31)})
 		}
 	}

@@ -1,9 +1,10 @@
 package shard
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"flag"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -28,6 +29,8 @@ var (
 	testRecordCount = flag.Int("record-count", 750_000, "records that a benchmark's node starts with")
 	testChangeRate  = flag.Float64("change-rate", 25_000, "changes a second in a benchmark")
 	testMemoryBytes = flag.Int("memory-bytes", 0, "rowstore.Options.MemoryBytes in a benchmark")
+	testDirectory   = flag.String("store-directory", "", "directory that keeps a benchmark's store for further runs with the same -record-count")
+	testIsUncached  = flag.Bool("uncached", false, "evict the index from the page cache ten times a second in a benchmark")
 )
 
 const (
@@ -52,6 +55,8 @@ type testNode struct {
 	sequence     uint64 // The number of changes generated.
 	record       object.Record
 	encoded      []byte // The commands of the current round.
+	openTime time.Duration // The CPU time of the latest openStore.
+	openDuration time.Duration
 }
 
 // testBatch is one call of Apply.
@@ -61,7 +66,7 @@ type testBatch struct {
 }
 
 func newTestNode(b *testing.B) *testNode {
-	directory, onFatal := b.TempDir(), func(err error) { b.Error(err) }
+	directory, onFatal := cmp.Or(*testDirectory, b.TempDir()), func(err error) { b.Error(err) }
 	n := &testNode{b: b, random: rand.New(rand.NewPCG(1, 0)), body: make([]byte, 1)}
 	var err error
 	n.log, err = segmentlog.Open(segmentlog.Options{FS: vfs.Default, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
@@ -70,25 +75,28 @@ func newTestNode(b *testing.B) *testNode {
 	n.openStore()
 	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
 
-	for _, shard := range n.shards {
-		n.apply(testBatch{shard, []multiraft.Command{n.encodeCommand(&CountUsage{EndRowKey: objectRowsEnd}, 0)}})
+	if stored, found := n.store.GetMetadata(testSequenceKey); found {
+		n.sequence = binary.BigEndian.Uint64(stored)
+		n.random = rand.New(rand.NewPCG(1, n.sequence))
+	} else {
+		n.fillArchive()
 	}
-	merge := &Merge{Epoch: 1}
-	// Like the failback benchmark, this loads the hot keys, which have the lowest numbers, last.
-	for number := *testRecordCount / testShardCount; number > 0; n.encoded = n.encoded[:0] {
-		for merge.Offers = merge.Offers[:0]; len(merge.Offers) < testOffersPerMerge; number-- {
-			merge.Offers = append(merge.Offers, n.makeOffer(makeTestKey(uint64(number)), OperationPut))
-		}
-		commands := []multiraft.Command{n.encodeCommand(merge, len(merge.Offers))}
-		for _, shard := range n.shards {
-			n.apply(testBatch{shard, commands})
-		}
-	}
+	// Like the failback benchmark, this loads the hot keys last.
+	n.mergePackedRecords(testHotKeyCount/testShardsPerCluster, func(number uint64) object.Key { return makeTestKey(scatterNumber(number)) })
 	n.waitUntilIdle()
+	b.Cleanup(func() {
+		n.store.SetMetadata(testSequenceKey, binary.BigEndian.AppendUint64(nil, n.sequence))
+		requireNoError(b, n.store.Flush())
+	})
+	if *testIsUncached {
+		go evictPageCache(b.Context(), n.storeOptions.Directory)
+	}
 	return n
 }
 
 func (n *testNode) openStore() {
+	start, startTime := time.Now(), n.getCPUTime()
+	defer func() { n.openDuration, n.openTime = time.Since(start), n.getCPUTime()-startTime }()
 	var err error
 	n.store, err = rowstore.Open(n.storeOptions)
 	requireNoError(n.b, err)
@@ -106,13 +114,9 @@ func (n *testNode) waitUntilIdle() {
 	}
 }
 
-func makeTestKey(number uint64) object.Key {
-	return object.Key{Bucket: 1, Name: fmt.Sprintf("photos/%016x.jpg", number*0x9e3779b97f4a7c15)}
-}
-
 // drawChange follows workload.Mix. A hot key's rank is log-uniform, which approximates Zipf 0.99.
 func (n *testNode) drawChange() (object.Key, Operation) {
-	key := makeTestKey(uint64(math.Pow(testHotKeyCount, n.random.Float64())) / testShardsPerCluster)
+	key := makeTestKey(scatterNumber(uint64(math.Pow(testHotKeyCount, n.random.Float64())) / testShardsPerCluster))
 	switch percent := n.random.IntN(100); {
 	case percent < 42:
 		return makeTestKey(n.random.Uint64()), OperationPut
@@ -127,10 +131,14 @@ func (n *testNode) drawChange() (object.Key, Operation) {
 func (n *testNode) makeRecord() *object.Record {
 	n.sequence++
 	number := strconv.FormatUint(n.sequence, 10)
+	checksum := object.Checksum{Algorithm: "CRC32", Digest: binary.BigEndian.AppendUint32(nil, n.random.Uint32())}
 	n.record = object.Record{
-		Content: object.Content{Size: int64(len(n.body)), InlineCRC: object.ComputeCRC(n.body), Owner: "root"},
-		Headers: object.Headers{ModifiedAt: 1 << 40, Values: []object.Pair{{Name: "x-amz-meta-write", Value: number}}},
-		Tags:    object.Tags{Values: []object.Pair{{Name: "write", Value: number}}},
+		Content: object.Content{Size: int64(len(n.body)), MD5: n.drawDigest(), Checksum: checksum, InlineCRC: object.ComputeCRC(n.body), Owner: testArchiveOwner},
+		Headers: object.Headers{
+			ModifiedAt: 1<<40 + int64(n.sequence)*1000,
+			Values:     []object.Pair{{Name: "content-type", Value: "image/jpeg"}, {Name: "x-amz-meta-write", Value: number}},
+		},
+		Tags: object.Tags{Values: []object.Pair{{Name: "write", Value: number}}},
 	}
 	return &n.record
 }
@@ -185,6 +193,19 @@ func (n *testNode) makeMerge(count int) []multiraft.Command {
 	return []multiraft.Command{n.encodeCommand(merge, count)}
 }
 
+// makeArchiveMerge is makeMerge for a backlog that changes old objects, drawn uniformly, in place of hot ones.
+func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	for index := range merge.Offers {
+		key := makeTestKey(n.random.Uint64())
+		if n.random.IntN(100) < 23 {
+			key = makeArchiveKey(n.random.Uint64N(countArchiveKeys()))
+		}
+		merge.Offers[index] = n.makeOffer(key, OperationPut)
+	}
+	return []multiraft.Command{n.encodeCommand(merge, count)}
+}
+
 func (n *testNode) apply(applied testBatch) {
 	batch := applied.shard.table.Load().NewBatch()
 	requireNoError(n.b, applied.shard.Apply(batch, applied.commands))
@@ -228,7 +249,11 @@ func (n *testNode) reportCost(cpuTime time.Duration, changeCount int, latencies 
 	n.b.ReportMetric(0, "ns/op")
 	n.b.ReportMetric(float64(cpuTime)/float64(changeCount), "cpu-ns/change")
 	n.b.ReportMetric(float64(latencies[len(latencies)*999/1000].Microseconds()), "p99.9-µs/batch")
+	n.b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs/batch")
 	n.b.ReportMetric(float64(status.VmHWM>>20), "peak-MiB")
+	n.b.ReportMetric(float64(n.store.GetStatistics().IndexSizeBytes>>20), "index-MiB")
+	n.b.ReportMetric(float64(n.openDuration.Milliseconds()), "open-ms")
+	n.b.ReportMetric(float64(n.openTime.Milliseconds()), "open-cpu-ms")
 }
 
 // BenchmarkApply measures the CPU time of the whole process per change, flushes and
@@ -243,6 +268,7 @@ func BenchmarkApply(b *testing.B) {
 		{"leader", 4, (*testNode).makeWrites},
 		{"follower", 40, (*testNode).makeWrites},
 		{"merge", testOffersPerMerge, (*testNode).makeMerge},
+		{"archive", testOffersPerMerge, (*testNode).makeArchiveMerge},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			n := newTestNode(b)

@@ -90,6 +90,7 @@ func (g generation) newRowIterator(reader pebble.Reader, lower, upper []byte) (*
 	if upper == nil {
 		options.UpperBound = g.makeKey(kindRow+1, nil)
 	}
+	options.PointKeyFilters = makePrefixFilters(options.LowerBound, options.UpperBound)
 	return reader.NewIter(options)
 }
 

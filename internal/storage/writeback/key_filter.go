@@ -46,9 +46,14 @@ func newKeyFilter(keyCount int64) *keyFilter {
 	return &keyFilter{words: make([]atomic.Uint64, min(max(keyCount*filterGrowthFactor/filterKeysPerWord, minFilterWordCount), maxFilterWordCount))}
 }
 
+// locateFilterBits returns the bits of hash in a Bloom filter of wordCount words.
+func locateFilterBits(hash uint64, wordCount int) (index, mask uint64) {
+	return hash >> 32 * uint64(wordCount) >> 32, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+}
+
 func (f *keyFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
-	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
-	return &f.words[hash>>32*uint64(len(f.words))>>32], mask
+	index, mask := locateFilterBits(hash, len(f.words))
+	return &f.words[index], mask
 }
 
 func (f *keyFilter) mayContain(hash uint64) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
@@ -18,6 +19,8 @@ const (
 	level0CompactionThreshold = 32
 	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
 	maxSublevelCount = 200
+	// sstableSize is the same on every level, which keeps each compaction and each Bloom filter small.
+	sstableSize = 32 << 20
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
@@ -42,12 +45,17 @@ func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { onError(info.Details) },
 		},
 	}
-	options.TargetFileSizes[0] = 32 << 20
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = sstableSize
+	}
+	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newPrefixCollector}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 16 << 10 // Pebble's writer hands every block to another goroutine.
 	options.Levels[0].IndexBlockSize = 64 << 10
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	compression := pebble.DBCompressionFastest
+	compression.Levels[0] = sstable.NoCompression // These sstables are soon rewritten.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	options.EnsureDefaults()
 	return options
 }

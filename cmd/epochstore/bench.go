@@ -14,8 +14,8 @@ import (
 const generatorCoreDivisor = 3
 
 func newBenchCommand() *cobra.Command {
-	command := newGroupCommand("bench", "Measure failback, steady load or any S3 endpoint")
-	command.AddCommand(newBenchFailbackCommand(), newBenchSteadyCommand(), newBenchS3Command(), newBenchGeneratorCommand())
+	command := newGroupCommand("bench", "Measure failback, steady load, listings or any S3 endpoint")
+	command.AddCommand(newBenchFailbackCommand(), newBenchSteadyCommand(), newBenchListCommand(), newBenchS3Command(), newBenchGeneratorCommand())
 	return command
 }
 

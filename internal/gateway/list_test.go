@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,6 +55,26 @@ func TestListingPagesOverSkewedShardsAndLostNode(t *testing.T) {
 					t.Fatalf("query %+v lists %q, expected %q", query, actual, expected)
 				}
 			}
+		}
+	})
+}
+
+func TestConcurrentListingsSeeTheirOwnWrites(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for client := range 12 {
+			clients.Go(func() {
+				query := ListQuery{Prefix: fmt.Sprintf("albums/%d/", client), Limit: 1 + client}
+				var expected []string
+				for index := range 8 {
+					expected = append(expected, fmt.Sprint(query.Prefix, index))
+					requireValue(h.putData(expected[index], nil, Condition{}))
+					if actual := h.listAll(query); !slices.Equal(actual, expected) {
+						t.Errorf("query %+v lists %q, expected %q", query, actual, expected)
+					}
+				}
+			})
 		}
 	})
 }

@@ -54,8 +54,8 @@ type testNode struct {
 	body         []byte
 	sequence     uint64 // The number of changes generated.
 	record       object.Record
-	encoded      []byte // The commands of the current round.
-	openTime time.Duration // The CPU time of the latest openStore.
+	encoded      []byte        // The commands of the current round.
+	openTime     time.Duration // The CPU time of the latest openStore.
 	openDuration time.Duration
 }
 

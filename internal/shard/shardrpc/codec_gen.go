@@ -882,24 +882,29 @@ func (z *chunkReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *listReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Revision)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
-	for za0001 := range z.Entries {
-		o, err = z.Entries[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.HasMore)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Redirects)))
-	for za0002 := range z.Redirects {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, uint32(z.Redirects[za0002].Shard))
-		o = msgp.AppendUint32(o, uint32(z.Redirects[za0002].Leader))
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pages[za0001].Entries)))
+		for za0002 := range z.Pages[za0001].Entries {
+			o, err = z.Pages[za0001].Entries[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001, "Entries", za0002)
+				return
+			}
+		}
+		o = msgp.AppendBool(o, z.Pages[za0001].HasMore)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Redirects)))
+	for za0003 := range z.Redirects {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Redirects[za0003].Shard))
+		o = msgp.AppendUint32(o, uint32(z.Redirects[za0003].Leader))
 	}
 	return
 }
@@ -924,76 +929,107 @@ func (z *listReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries")
+			err = msgp.WrapError(err, "Pages")
 			return
 		}
-		if cap(z.Entries) >= int(zb0002) {
-			z.Entries = (z.Entries)[:zb0002]
+		if cap(z.Pages) >= int(zb0002) {
+			z.Pages = (z.Pages)[:zb0002]
 		} else {
-			z.Entries = make([]ListEntry, zb0002)
+			z.Pages = make([]nodePage, zb0002)
 		}
-		for za0001 := range z.Entries {
-			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Pages {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Entries", za0001)
+				err = msgp.WrapError(err, "Pages", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0001, "Entries")
+					return
+				}
+				if cap(z.Pages[za0001].Entries) >= int(zb0004) {
+					z.Pages[za0001].Entries = (z.Pages[za0001].Entries)[:zb0004]
+				} else {
+					z.Pages[za0001].Entries = make([]ListEntry, zb0004)
+				}
+				for za0002 := range z.Pages[za0001].Entries {
+					bts, err = z.Pages[za0001].Entries[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pages", za0001, "Entries", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Pages[za0001].HasMore, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0001, "HasMore")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasMore")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Redirects")
 			return
 		}
-		if cap(z.Redirects) >= int(zb0003) {
-			z.Redirects = (z.Redirects)[:zb0003]
+		if cap(z.Redirects) >= int(zb0005) {
+			z.Redirects = (z.Redirects)[:zb0005]
 		} else {
-			z.Redirects = make([]redirect, zb0003)
+			z.Redirects = make([]redirect, zb0005)
 		}
-		for za0002 := range z.Redirects {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0003 := range z.Redirects {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Redirects", za0002)
+				err = msgp.WrapError(err, "Redirects", za0003)
 				return
 			}
-			for zb0004 > 0 {
+			for zb0006 > 0 {
 				{
-					var zb0005 uint32
-					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Redirects", za0002, "Shard")
+						err = msgp.WrapError(err, "Redirects", za0003, "Shard")
 						return
 					}
-					z.Redirects[za0002].Shard = topology.ShardID(zb0005)
+					z.Redirects[za0003].Shard = topology.ShardID(zb0007)
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				{
-					var zb0006 uint32
-					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Redirects", za0002, "Leader")
+						err = msgp.WrapError(err, "Redirects", za0003, "Leader")
 						return
 					}
-					z.Redirects[za0002].Leader = topology.NodeID(zb0006)
+					z.Redirects[za0003].Leader = topology.NodeID(zb0008)
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1020,10 +1056,14 @@ func (z *listReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *listReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Entries {
-		s += z.Entries[za0001].Msgsize()
+	for za0001 := range z.Pages {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0002 := range z.Pages[za0001].Entries {
+			s += z.Pages[za0001].Entries[za0002].Msgsize()
+		}
+		s += msgp.BoolSize
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Redirects) * (14 + msgp.Uint32Size + msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Redirects) * (14 + msgp.Uint32Size + msgp.Uint32Size))
 	return
 }
 
@@ -1039,10 +1079,13 @@ func (z *listRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Shards[za0001].ID))
 		o = msgp.AppendUint32(o, z.Shards[za0001].Incarnation)
 	}
-	o, err = z.Query.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Query")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
+	for za0002 := range z.Queries {
+		o, err = z.Queries[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1107,10 +1150,23 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Query.UnmarshalMsg(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Query")
+			err = msgp.WrapError(err, "Queries")
 			return
+		}
+		if cap(z.Queries) >= int(zb0005) {
+			z.Queries = (z.Queries)[:zb0005]
+		} else {
+			z.Queries = make([]ListQuery, zb0005)
+		}
+		for za0002 := range z.Queries {
+			bts, err = z.Queries[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Queries", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1129,7 +1185,87 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *listRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (16 + msgp.Uint32Size + msgp.Uint32Size)) + z.Query.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (16 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Queries {
+		s += z.Queries[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *nodePage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasMore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]ListEntry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodePage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

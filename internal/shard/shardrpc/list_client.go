@@ -22,6 +22,12 @@ type Page struct {
 	Revision    uint64 // The highest catalog revision that any shard has seen.
 }
 
+// listRound holds the answers to one query, which together cover every shard.
+type listRound struct {
+	pages    []nodePage
+	revision uint64
+}
+
 // List returns the first query.Limit entries over all shards of cluster. Each
 // shard is read linearizably.
 //
@@ -33,21 +39,20 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 	limit := query.Limit
 	for isFirstRound := true; ; isFirstRound = false {
 		query.Limit = limit + 1 - len(page.Entries) // One more entry shows whether the page is truncated.
-		replies, err := r.collectPages(ctx, cluster, query, isFirstRound)
+		round, err := r.collectRound(ctx, cluster, query, isFirstRound)
 		if err != nil {
 			return Page{}, err
 		}
-		entries, hasMore := mergePages(replies)
+		entries, hasMore := mergePages(round.pages)
+		page.Entries = slices.Grow(page.Entries, len(entries))
 		for _, entry := range entries {
 			if entry.IsDeleted {
 				query.From = entry.Position.Name
 			} else {
-				page.Entries, query.After = append(page.Entries, entry), entry.Position
+				page.Entries, query.After = append(page.Entries, *entry), entry.Position
 			}
 		}
-		for _, reply := range replies {
-			page.Revision = max(page.Revision, reply.Revision)
-		}
+		page.Revision = max(page.Revision, round.revision)
 		if len(page.Entries) > limit {
 			page.Entries, page.IsTruncated = page.Entries[:limit], true
 		}
@@ -57,33 +62,61 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 	}
 }
 
-// mergePages returns the sorted union of replies, up to the first position
+// mergePages returns the sorted union of pages, up to the first position
 // after which some node has more entries.
-func mergePages(replies []*listReply) (entries []ListEntry, hasMore bool) {
+func mergePages(pages []nodePage) (entries []*ListEntry, hasMore bool) {
 	var bound ListPosition
-	for _, reply := range replies {
-		entries = append(entries, reply.Entries...)
-		if reply.HasMore {
-			if last := reply.Entries[len(reply.Entries)-1].Position; !hasMore || last.Compare(bound) < 0 {
+	for _, page := range pages {
+		for index := range page.Entries {
+			entries = append(entries, &page.Entries[index])
+		}
+		if page.HasMore {
+			if last := page.Entries[len(page.Entries)-1].Position; !hasMore || last.Compare(bound) < 0 {
 				bound, hasMore = last, true
 			}
 		}
 	}
 	if hasMore {
-		entries = slices.DeleteFunc(entries, func(entry ListEntry) bool { return entry.Position.Compare(bound) > 0 })
+		entries = slices.DeleteFunc(entries, func(entry *ListEntry) bool { return entry.Position.Compare(bound) > 0 })
 	}
-	slices.SortFunc(entries, func(x, y ListEntry) int { return x.Position.Compare(y.Position) })
-	return slices.CompactFunc(entries, func(x, y ListEntry) bool { return x.Position.Compare(y.Position) == 0 }), hasMore
+	slices.SortFunc(entries, func(x, y *ListEntry) int { return x.Position.Compare(y.Position) })
+	return slices.CompactFunc(entries, func(x, y *ListEntry) bool { return x.Position.Compare(y.Position) == 0 }), hasMore
 }
 
-// collectPages returns replies that together cover every shard of cluster.
-func (r *Router) collectPages(ctx context.Context, cluster topology.Site, query ListQuery, limitsToShare bool) ([]*listReply, error) {
+// collectRound batches only a first round in this node's cluster. A later round may read whole
+// pages or many deleted records, and the other cluster waits until what it has read is shipped.
+func (r *Router) collectRound(ctx context.Context, cluster topology.Site, query ListQuery, isFirstRound bool) (listRound, error) {
+	if isFirstRound && cluster == r.transport.GetSelf().GetSite() {
+		return r.listBatcher.collectRound(ctx, query)
+	}
+	rounds, err := r.collectRounds(ctx, cluster, []ListQuery{query}, isFirstRound)
+	if err != nil {
+		return listRound{}, err
+	}
+	return rounds[0], nil
+}
+
+func (r *Router) collectLocalRounds(ctx context.Context, queries []ListQuery) ([]listRound, error) {
+	return r.collectRounds(ctx, r.transport.GetSelf().GetSite(), queries, true)
+}
+
+func (r *Router) countLocalNodes() (count int) {
+	for _, node := range r.getConfiguration().Nodes {
+		if node.ID.GetSite() == r.transport.GetSelf().GetSite() {
+			count++
+		}
+	}
+	return count
+}
+
+// collectRounds returns one round for each of queries.
+func (r *Router) collectRounds(ctx context.Context, cluster topology.Site, queries []ListQuery, limitsToShare bool) ([]listRound, error) {
 	routes := r.routes[cluster]
 	pending := make([]*route, 0, len(routes))
 	for index := range routes {
 		pending = append(pending, &routes[index])
 	}
-	var replies []*listReply
+	rounds := make([]listRound, len(queries))
 	deadline := getDeadline(ctx)
 	for attemptCount := 1; ; attemptCount++ {
 		routesByNode := map[topology.NodeID][]*route{}
@@ -98,24 +131,28 @@ func (r *Router) collectPages(ctx context.Context, cluster topology.Site, query 
 			refusal error
 		)
 		for node, nodeRoutes := range routesByNode {
-			nodeQuery := query
-			if limitsToShare {
-				nodeQuery.Limit = min(query.Limit, query.Limit*len(nodeRoutes)*5/(len(routes)*4)+minNodePageSize)
+			nodeQueries := slices.Clone(queries)
+			for index, query := range queries {
+				if limitsToShare {
+					nodeQueries[index].Limit = min(query.Limit, query.Limit*len(nodeRoutes)*5/(len(routes)*4)+minNodePageSize)
+				}
 			}
 			calls.Go(func() {
-				reply, uncovered, err := r.listNode(ctx, node, nodeRoutes, nodeQuery, deadline)
+				reply, uncovered, err := r.listNode(ctx, node, nodeRoutes, nodeQueries, deadline)
 				mutex.Lock()
 				defer mutex.Unlock()
 				if pending = append(pending, uncovered...); err != nil {
 					refusal = err
 				} else if reply != nil {
-					replies = append(replies, reply)
+					for index, page := range reply.Pages {
+						rounds[index] = listRound{pages: append(rounds[index].pages, page), revision: max(rounds[index].revision, reply.Revision)}
+					}
 				}
 			})
 		}
 		calls.Wait()
 		if refusal != nil || len(pending) == 0 {
-			return replies, refusal
+			return rounds, refusal
 		}
 		if !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			return nil, fmt.Errorf("%s: %w", pending[0].address, ErrUnavailable)
@@ -123,10 +160,10 @@ func (r *Router) collectPages(ctx context.Context, cluster topology.Site, query 
 	}
 }
 
-// listNode asks node for a page of routes. It returns the reply, if any, and
+// listNode asks node for the pages of routes. It returns the reply, if any, and
 // the routes to ask again.
-func (r *Router) listNode(ctx context.Context, node topology.NodeID, routes []*route, query ListQuery, deadline time.Time) (*listReply, []*route, error) {
-	request := listRequest{Query: query}
+func (r *Router) listNode(ctx context.Context, node topology.NodeID, routes []*route, queries []ListQuery, deadline time.Time) (*listReply, []*route, error) {
+	request := listRequest{Queries: queries}
 	for _, target := range routes {
 		request.Shards = append(request.Shards, r.getReference(target.address))
 	}

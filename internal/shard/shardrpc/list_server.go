@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -22,7 +23,7 @@ type nodeListing struct {
 }
 
 // handleList confirms the leadership of each requested shard, and then merges
-// one page from those that this node leads.
+// the pages from those that this node leads.
 func (s *Server) handleList(call *transport.Request) {
 	listing := &nodeListing{server: s, call: call}
 	if _, err := listing.request.UnmarshalMsg(call.Payload); err != nil {
@@ -59,13 +60,12 @@ func (l *nodeListing) resolveShard(read Request, leader topology.NodeID) {
 	if len(l.reads)+len(l.reply.Redirects) < len(l.request.Shards) {
 		return
 	}
-	if !l.server.bulkWorkers.submit(readTask{request: Request{call: l.call}, handler: l.sendPage}) {
+	if !l.server.bulkWorkers.submit(readTask{request: Request{call: l.call}, handler: l.sendPages}) {
 		l.call.ReplyError(ErrOverloaded)
 	}
 }
 
-func (l *nodeListing) sendPage(request Request) (err error) {
-	query := &l.request.Query
+func (l *nodeListing) readPage(query *ListQuery) (page nodePage, err error) {
 	cursors := make([]cursor, 0, len(l.reads))
 	for _, read := range l.reads {
 		opened, openError := openCursor(read.Shard, query)
@@ -76,13 +76,25 @@ func (l *nodeListing) sendPage(request Request) (err error) {
 		l.reply.Revision = max(l.reply.Revision, read.Shard.GetRevision())
 	}
 	if err == nil {
-		l.reply.Entries, l.reply.HasMore = mergeCursors(cursors, query)
+		page.Entries, page.HasMore = mergeCursors(cursors, query)
 	}
 	for _, opened := range cursors {
 		err = errors.Join(err, opened.close())
 	}
-	if err != nil {
-		return err
+	return page, err
+}
+
+// matchesAnyPrefix reports whether a change to key can affect one of the pages.
+func (l *nodeListing) matchesAnyPrefix(key object.Key) bool {
+	return slices.ContainsFunc(l.request.Queries, func(query ListQuery) bool { return query.matchesPrefix(key) })
+}
+
+func (l *nodeListing) sendPages(request Request) (err error) {
+	l.reply.Pages = make([]nodePage, len(l.request.Queries))
+	for index := range l.reply.Pages {
+		if l.reply.Pages[index], err = l.readPage(&l.request.Queries[index]); err != nil {
+			return err
+		}
 	}
 	if slices.ContainsFunc(l.reads, Request.hasOutlivedTerm) {
 		l.reply = listReply{Redirects: l.reply.Redirects}
@@ -97,7 +109,7 @@ func (l *nodeListing) sendPage(request Request) (err error) {
 			if err != nil {
 				return err
 			}
-			observed = append(observed, observation{shard: read.Shard, version: version, includesKey: query.matchesPrefix})
+			observed = append(observed, observation{shard: read.Shard, version: version, includesKey: l.matchesAnyPrefix})
 		}
 	}
 	return l.server.replyOnceShipped(request, observed, func() error {

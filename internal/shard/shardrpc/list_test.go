@@ -76,9 +76,9 @@ func TestMergedPagesEqualNaiveListing(t *testing.T) {
 			owner := rapid.SampledFrom(cursors).Draw(t, "shard").(*sliceCursor)
 			owner.names = append(owner.names, name)
 		}
-		var replies []*listReply
+		var replies []nodePage
 		for nodeCursors := range slices.Chunk(cursors, shardsPerNode) {
-			reply := new(listReply)
+			var reply nodePage
 			reply.Entries, reply.HasMore = mergeCursors(nodeCursors, query)
 			replies = append(replies, reply)
 		}

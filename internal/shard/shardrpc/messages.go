@@ -22,7 +22,7 @@ import (
 //msgp:replace transport.Method with:uint16
 //msgp:replace PullResult with:uint8
 //msgp:vartuple writeDependency objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
-//msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply redirect
+//msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply nodePage redirect
 
 // writeDependency precedes a write whose result depends on the state of Key.
 type writeDependency struct {
@@ -157,17 +157,21 @@ type shardReference struct {
 	Incarnation uint32
 }
 
-// listRequest asks one node for a merged page of the shards that it leads.
+// listRequest asks one node, for each query, for a merged page of the shards that it leads.
 type listRequest struct {
-	Shards []shardReference
-	Query  ListQuery
+	Shards  []shardReference
+	Queries []ListQuery
 }
 
 type listReply struct {
 	Revision  uint64
-	Entries   []ListEntry
-	HasMore   bool
-	Redirects []redirect // The shards that Entries does not cover.
+	Pages     []nodePage // One per query, or none if every shard is in Redirects.
+	Redirects []redirect // The shards that Pages do not cover.
+}
+
+type nodePage struct {
+	Entries []ListEntry
+	HasMore bool
 }
 
 type redirect struct {

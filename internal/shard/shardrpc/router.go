@@ -43,11 +43,13 @@ type Router struct {
 	ticker           sharedTicker
 	waiters          sync.Pool // Of *waiter.
 	retryCount       atomic.Uint64
+	listBatcher      listBatcher // For this node's own cluster.
 }
 
 // NewRouter returns the Router of a node. A transport can have only one.
 func NewRouter(t *transport.Transport, getConfiguration func() *control.Configuration) *Router {
 	r := &Router{transport: t, getConfiguration: getConfiguration}
+	r.listBatcher = listBatcher{countNodes: r.countLocalNodes, collectRounds: r.collectLocalRounds}
 	r.waiters.New = func() any { return newWaiter() }
 	for _, cluster := range topology.Clusters {
 		r.routes[cluster] = newRoutes(cluster, getConfiguration().ShardCount)

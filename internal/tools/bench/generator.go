@@ -44,6 +44,7 @@ type Generator struct {
 	urgentChanges            []history.Operation
 	foreground               *foreground
 	staleReads               StaleReads
+	archivedCount            atomic.Int64 // The uploads of UploadArchive.
 }
 
 func (g *Generator) countHotKeys() int {
@@ -153,7 +154,7 @@ func (g *Generator) BuildBacklog(backlog BacklogRequest, _ *None) error {
 
 // CountOperations returns the number of requests that have finished.
 func (g *Generator) CountOperations(_ None, count *int) error {
-	*count = g.driver.GetHistory().Len() + g.fillerDriver.GetHistory().Len()
+	*count = g.driver.GetHistory().Len() + g.fillerDriver.GetHistory().Len() + int(g.archivedCount.Load())
 	return nil
 }
 

@@ -46,7 +46,7 @@ func listNaively(names []string, query *ListQuery) (listed []string) {
 	return slices.Compact(listed)
 }
 
-func getNames(entries []ListEntry) (names []string) {
+func getNames(entries []*ListEntry) (names []string) {
 	for _, entry := range entries {
 		names = append(names, entry.Position.Name)
 	}

@@ -58,9 +58,9 @@ func (c *prefixCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
 	return nil
 }
 
-// FinishTable appends one byte per directory, and at most one per key.
+// FinishTable appends one byte per directory, and at most two per key.
 func (c *prefixCollector) FinishTable(buffer []byte) ([]byte, error) {
-	words := make([]uint64, min(len(c.hashes), c.keyCount)/filterKeysPerWord+1)
+	words := make([]uint64, min(len(c.hashes), 2*c.keyCount)/filterKeysPerWord+1)
 	for _, hash := range c.hashes {
 		index, mask := locateFilterBits(hash, len(words))
 		words[index] |= mask

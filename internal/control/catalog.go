@@ -170,6 +170,10 @@ func (c *Catalog) putRows(rows ...*catalogRow) {
 		}
 		c.updateIndexes(row, (*btree.BTreeG[*catalogRow]).Set, +1)
 	}
+	c.evictTombstones()
+}
+
+func (c *Catalog) evictTombstones() {
 	for c.indexes[indexTombstones].Len() > maxCatalogTombstones {
 		oldest, _ := c.indexes[indexTombstones].Min()
 		c.rows[oldest.Kind].Delete(oldest.Name)
@@ -185,10 +189,14 @@ func (c *Catalog) updateIndexes(row *catalogRow, update func(*btree.BTreeG[*cata
 			update(c.indexes[index], row)
 		}
 	}
+	c.totals.addRow(row, sign)
+}
+
+func (t *catalogTotals) addRow(row *catalogRow, sign int) {
 	if !row.isTombstone() {
-		c.totals.rowCounts[row.Kind] += sign
-		c.totals.size += sign * row.estimateSize()
-		c.totals.excessSettingsSize += sign * row.Bucket.getExcessSettingsSize()
+		t.rowCounts[row.Kind] += sign
+		t.size += sign * row.estimateSize()
+		t.excessSettingsSize += sign * row.Bucket.getExcessSettingsSize()
 	}
 }
 

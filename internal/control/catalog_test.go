@@ -178,3 +178,12 @@ func BenchmarkCreateBucket(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkLoadCatalog(b *testing.B) {
+	files := fileStore{vfs.NewMem(), "/"}
+	requireNoError(b, (&configurationStore{fileStore: files}).saveConfiguration(newLargeState(b, 100_000).Configuration))
+	for b.Loop() {
+		_, err := (&configurationStore{fileStore: files}).loadConfiguration()
+		requireNoError(b, err)
+	}
+}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,36 +66,37 @@ func (s *configurationStore) loadConfiguration() (*Configuration, error) {
 	if err := configuration.checkFormat(); err != nil {
 		return nil, err
 	}
-	configuration.Catalog = NewCatalog()
-	configuration.historyStart = configuration.CatalogRevision
 	path := s.getPath(s.saved.CatalogFile.getName())
-	if err := s.readRows(path, configuration.Catalog); err != nil {
+	catalog, err := s.readCatalog(path)
+	if err != nil {
 		s.saved.Configuration = nil
 		return configuration.withCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", errDamagedCatalog, path, err)
 	}
+	configuration.Catalog, catalog.historyStart = catalog, configuration.CatalogRevision
 	return configuration, nil
 }
 
-func (s *configurationStore) readRows(path string, catalog *Catalog) error {
+func (s *configurationStore) readCatalog(path string) (*Catalog, error) {
 	file, err := s.fileSystem.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	var actual catalogFile
-	expected := s.saved.CatalogFile
-	decoder := json.NewDecoder(bufio.NewReaderSize(io.TeeReader(io.LimitReader(file, expected.Length), &actual), catalogPageSize))
-	for decoder.More() {
-		row := new(catalogRow)
-		if err := errors.Join(decoder.Decode(row), checkRowKinds(row)); err != nil {
-			return err
-		}
-		catalog.putRows(row)
+	expected, loader := s.saved.CatalogFile, newCatalogLoader()
+	lines := bufio.NewScanner(io.TeeReader(io.LimitReader(file, expected.Length), &actual))
+	lines.Buffer(make([]byte, catalogPageSize), int(expected.Length)+1)
+	for lines.Scan() {
+		loader.addRow(bytes.Clone(lines.Bytes()))
+	}
+	catalog, err := loader.buildCatalog()
+	if err := errors.Join(lines.Err(), err); err != nil {
+		return nil, err
 	}
 	if actual.Length != expected.Length || actual.CRC != expected.CRC {
-		return fmt.Errorf("read %d bytes with CRC %08x, expected %d bytes with CRC %08x", actual.Length, actual.CRC, expected.Length, expected.CRC)
+		return nil, fmt.Errorf("read %d bytes with CRC %08x, expected %d bytes with CRC %08x", actual.Length, actual.CRC, expected.Length, expected.CRC)
 	}
-	return nil
+	return catalog, nil
 }
 
 // saveConfiguration is atomic and durable.

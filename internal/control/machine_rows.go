@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,16 +28,23 @@ func setRow(batch *rowstore.Batch, key string, value any) error {
 
 // scanRows decodes each row whose key starts with prefix, and passes it to visit.
 func scanRows[Value any](table *rowstore.Table, prefix string, visit func(*Value) error) error {
+	return scanEncodedRows(table, prefix, func(encoded []byte) error {
+		value := new(Value)
+		if err := json.Unmarshal(encoded, value); err != nil {
+			return err
+		}
+		return visit(value)
+	})
+}
+
+// scanEncodedRows is scanRows without the decoding. The argument of visit is valid during the call.
+func scanEncodedRows(table *rowstore.Table, prefix string, visit func([]byte) error) error {
 	iterator, err := table.NewIterator([]byte(prefix), []byte(prefix+"\xff"))
 	if err != nil {
 		return err
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value := new(Value)
-		if err = json.Unmarshal(iterator.Row().Value, value); err == nil {
-			err = visit(value)
-		}
-		if err != nil {
+		if err := visit(iterator.Row().Value); err != nil {
 			return errors.Join(fmt.Errorf("load control row %q: %w", iterator.Key(), err), iterator.Close())
 		}
 	}
@@ -56,12 +64,14 @@ func writeCatalogRows(batch *rowstore.Batch, rows iter.Seq[*catalogRow]) error {
 }
 
 func loadCatalogRows(table *rowstore.Table) (*Catalog, error) {
-	catalog := NewCatalog()
-	return catalog, scanRows(table, catalogKeyPrefix, func(row *catalogRow) error {
-		err := checkRowKinds(row)
-		if err == nil {
-			catalog.putRows(row)
-		}
-		return err
+	loader := newCatalogLoader()
+	scanError := scanEncodedRows(table, catalogKeyPrefix, func(encoded []byte) error {
+		loader.addRow(bytes.Clone(encoded))
+		return nil
 	})
+	catalog, err := loader.buildCatalog()
+	if err := errors.Join(scanError, err); err != nil {
+		return nil, fmt.Errorf("load the catalog's rows: %w", err)
+	}
+	return catalog, nil
 }

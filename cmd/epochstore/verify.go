@@ -20,7 +20,7 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Compare the records of both clusters and name the keys that differ.
 
 It is safe under load: changes made after it starts are left out. It exits with
-status 0 only if every earlier change is in both clusters.
+status 0 only if every earlier change is in both clusters. Progress goes to standard error.
 
 An object of which one cluster has no record is "missing". It may have been
 deleted there, so --repair copies it only from a cluster named in --restore-from.
@@ -46,6 +46,7 @@ names the objects that a cluster cannot read.`,
 			}
 			options.RestoreFrom = append(options.RestoreFrom, source)
 		}
+		options.OnProgress = newVerifyProgressPrinter(command.ErrOrStderr())
 		result, err := client.Verify(command.Context(), options)
 		if err != nil {
 			return fmt.Errorf("cannot compare the clusters: %w", err)

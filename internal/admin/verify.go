@@ -21,8 +21,10 @@ const (
 	// DefaultShippingTimeout is the default of VerifyOptions.ShippingTimeout.
 	DefaultShippingTimeout = 5 * time.Second
 
-	// verifyConcurrency is the number of shards that are compared at a time.
-	verifyConcurrency = 4
+	// One shard is compared at a time for every nodesPerComparison nodes of the deployment, and at least
+	// minVerifyConcurrency. So a node spends about a quarter of a core, whatever the size of its cluster.
+	nodesPerComparison   = 4
+	minVerifyConcurrency = 4
 )
 
 // VerifyOptions configures Verify.
@@ -37,6 +39,16 @@ type VerifyOptions struct {
 	// RestoreFrom lists the clusters from which Repair also copies an object of
 	// which the other cluster has no record. That can undo a deletion.
 	RestoreFrom []topology.Site
+	// OnProgress, unless nil, is called after each step of the comparison, never concurrently.
+	OnProgress func(VerifyProgress)
+}
+
+// VerifyProgress describes how far Verify is.
+type VerifyProgress struct {
+	ObjectCount                    int64 // The objects compared so far.
+	ExpectedObjectCount            int64 // The primary's objects at the start, or zero if that is unknown.
+	FinishedShardCount, ShardCount int
+	BodyBytes                      int64
 }
 
 // VerifyResult is the outcome of a comparison.
@@ -84,8 +96,12 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	if options.Bodies {
 		v.result.Bodies = &BodyResult{Unreadable: []UnreadableObject{}}
 	}
+	v.progress.ShardCount = v.result.ShardCount
+	if options.OnProgress != nil {
+		v.progress.ExpectedObjectCount = c.countPrimaryObjects(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(verifyConcurrency)
+	group.SetLimit(max(minVerifyConcurrency, len(shipped.answers)/nodesPerComparison))
 	for id := range topology.ShardID(v.result.ShardCount) {
 		comparison := &shardComparison{verification: v, id: id, bounds: map[topology.Site]versionBounds{}}
 		for _, cluster := range topology.Clusters {
@@ -106,6 +122,16 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount && v.result.UnshippedShardCount == 0 &&
 		(!options.Bodies || v.result.Bodies.UnreadableCount == 0)
 	return &v.result, nil
+}
+
+// countPrimaryObjects returns zero if the count is unavailable, as it is soon after an upgrade.
+func (c *Client) countPrimaryObjects(ctx context.Context) (count int64) {
+	if report, err := c.GetBucketUsage(ctx, 0); err == nil {
+		for _, usage := range report.Buckets {
+			count += usage.Objects
+		}
+	}
+	return count
 }
 
 // waitForShipping returns two snapshots of all shards: the first that it can
@@ -146,8 +172,19 @@ type verification struct {
 	options VerifyOptions
 	buckets bucketNames
 
-	mutex  sync.Mutex
-	result VerifyResult
+	mutex    sync.Mutex
+	result   VerifyResult
+	progress VerifyProgress
+}
+
+// updateProgress runs update with the mutex held, and then reports the progress.
+func (v *verification) updateProgress(update func()) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	update()
+	if v.options.OnProgress != nil {
+		v.options.OnProgress(v.progress)
+	}
 }
 
 type shardComparison struct {
@@ -171,13 +208,15 @@ func (s *shardComparison) compareShard(ctx context.Context) error {
 		if err := s.comparePartitions(ctx, request); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		for index, cluster := range topology.Clusters {
-			s.result.Objects[cluster] += digests[index].ObjectCount
-		}
-		s.mutex.Unlock()
+		s.updateProgress(func() {
+			for index, cluster := range topology.Clusters {
+				s.result.Objects[cluster] += digests[index].ObjectCount
+			}
+			s.progress.ObjectCount += max(digests[0].ObjectCount, digests[1].ObjectCount)
+		})
 		from = keys.To
 	}
+	s.updateProgress(func() { s.progress.FinishedShardCount++ })
 	return nil
 }
 

@@ -106,6 +106,7 @@ func (v *verification) checkReplica(ctx context.Context, node topology.NodeID, r
 		attempt, cancel := context.WithTimeout(ctx, shardCallTimeout)
 		check, err := transport.CallJSON[shard.BodyCheck](attempt, v.client.transport, node, transport.LaneBulk, methodCheckBodies, request)
 		cancel()
+		v.updateProgress(func() { v.progress.BodyBytes += check.ByteCount })
 		total.BodyCount, total.ByteCount = total.BodyCount+check.BodyCount, total.ByteCount+check.ByteCount
 		total.RepairedCount, total.Unreadable = total.RepairedCount+check.RepairedCount, append(total.Unreadable, check.Unreadable...)
 		if request.Input.From = check.Next; err != nil || check.Next == nil {

@@ -141,9 +141,13 @@ func TestVerifyNamesEveryDifferenceAcrossRanges(t *testing.T) {
 	}
 
 	synctest.Test(t, func(t *testing.T) {
-		result, err := startMemoryClusters(t, records).Verify(t.Context(), VerifyOptions{})
+		var steps []VerifyProgress
+		result, err := startMemoryClusters(t, records).Verify(t.Context(), VerifyOptions{OnProgress: func(step VerifyProgress) { steps = append(steps, step) }})
 		if err != nil {
 			t.Fatal(err)
+		}
+		if first, last := steps[0], steps[len(steps)-1]; first.ObjectCount > maxRangeRecords || last.ObjectCount != sharedCount || last.FinishedShardCount != last.ShardCount {
+			t.Errorf("progress went from %+v to %+v, expected steps of one range up to %d objects", first, last, sharedCount)
 		}
 		var actual []string
 		for _, difference := range result.Differences {

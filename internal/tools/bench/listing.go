@@ -64,7 +64,7 @@ func RunListing(ctx context.Context, deployment *Deployment, options ListingOpti
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	r, err := beginRun(ctx, deployment, options.Load, progress)
+	r, ctx, err := beginRun(ctx, deployment, options.Load, progress)
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,8 @@ type leaseState struct {
 	catalogExpiresAt time.Time // MaxCatalogAge after the last renewal whose Configuration was adopted.
 	allowsStaleReads bool
 
+	uploadHold *uploadHold // The latest one, or nil.
+
 	leaseEpoch object.Epoch
 	expiresAt  time.Time
 	lapseAt    time.Time     // expiresAt, or when the node became eligible if that is later.

@@ -25,6 +25,7 @@ const (
 	methodGetSurvey
 	methodFetchCatalog
 	methodAllowStaleReads
+	methodHoldUploads
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.

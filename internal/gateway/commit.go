@@ -45,6 +45,9 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 // commit applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
 func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+	if body != nil && body.size > maxSmallBody {
+		defer g.control.AdmitUpload(ctx)()
+	}
 	if err := g.admission.beginRequest(); err != nil {
 		return WriteResult{}, err
 	}

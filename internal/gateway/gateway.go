@@ -26,6 +26,7 @@ import (
 type Control interface {
 	GetConfiguration() *control.Configuration
 	Refresh(ctx context.Context) (*control.Configuration, error)
+	AdmitUpload(ctx context.Context) (release func())
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ConfirmWrite(ctx context.Context, epoch object.Epoch) error
 	ReleaseWrite()

@@ -175,6 +175,8 @@ func (c *scriptedControl) Refresh(context.Context) (*control.Configuration, erro
 	return c.known, nil
 }
 
+func (c *scriptedControl) AdmitUpload(context.Context) func() { return func() {} }
+
 func (c *scriptedControl) AcquireWrite(context.Context) (object.Epoch, error) {
 	if c.isFenced.Load() {
 		return 0, control.ErrNotPrimary

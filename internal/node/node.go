@@ -224,6 +224,7 @@ func (n *Node) startDataPath() error {
 	n.startHealing(router)
 
 	service := replication.Start(replication.Options{
+		IsShippingUrgent: n.control.IsShippingUrgent,
 		Packs:            n.packs,
 		Scheduler:        n.scheduler,
 		Transport:        n.transport,

@@ -59,20 +59,13 @@ func (w *worker) runOfferLane(ctx context.Context) {
 			delay = retryDelay
 		case isCopying:
 			delay = 0
-		case w.isShippingUrgent():
+		case w.options.IsShippingUrgent():
 			delay = urgentRoundInterval - time.Since(start)
 		}
 		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
-}
-
-// isShippingUrgent reports whether requests wait for the offer lane: writes that a
-// switchover holds, or reads that are forwarded after it.
-func (w *worker) isShippingUrgent() bool {
-	configuration := w.options.GetConfiguration()
-	return configuration.IsSwitchingOver() || configuration.Forwarding
 }
 
 // runRound ships every claimed entry. Its last acknowledgement claims the

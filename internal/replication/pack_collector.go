@@ -14,6 +14,8 @@ const (
 	// A pack of received bodies is written once it has packSize bytes, or maxPackAge after its first body.
 	packSize   = 8 << 20
 	maxPackAge = 500 * time.Millisecond
+	// urgentPackAge replaces maxPackAge while requests wait for replication.
+	urgentPackAge = 25 * time.Millisecond
 	// minPackedBacklogBytes is the sender's backlog from which bodies bypass the receiver's log.
 	// A smaller one would wait for maxPackAge and then make a small pack.
 	minPackedBacklogBytes = packSize / 2
@@ -27,6 +29,7 @@ var packBuffers = sync.Pool{New: func() any { return new(packBuffer) }}
 // packCollector gathers the bodies of many requests from the peer in packs of one shard.
 type packCollector struct {
 	writer     *packwriter.Writer
+	isUrgent   func() bool
 	goroutines *sync.WaitGroup
 
 	lock    chan struct{} // A semaphore that guards filling, and its pack.
@@ -79,11 +82,23 @@ func (c *packCollector) addBodies(ctx context.Context, add func(*packwriter.Pack
 	return shared, nil
 }
 
+// waitUntilFilled reports false if shared becomes due before it is full.
+func (c *packCollector) waitUntilFilled(shared *sharedPack) bool {
+	for start := time.Now(); ; {
+		select {
+		case <-shared.filled:
+			return true
+		case <-time.After(urgentPackAge):
+			if c.isUrgent() || time.Since(start) >= maxPackAge {
+				return false
+			}
+		}
+	}
+}
+
 // commitPack writes shared when it is due, and closes it after its requests.
 func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buffer *packBuffer) {
-	select {
-	case <-shared.filled:
-	case <-time.After(maxPackAge):
+	if !c.waitUntilFilled(shared) {
 		c.lock <- struct{}{}
 		if c.filling == shared {
 			c.filling = nil

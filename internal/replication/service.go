@@ -36,6 +36,7 @@ type Options struct {
 	Scheduler        *scheduler.Scheduler
 	Packs            packwriter.Store
 	GetConfiguration func() *control.Configuration
+	IsShippingUrgent func() bool // Whether requests wait for replication.
 	Logger           *slog.Logger
 }
 

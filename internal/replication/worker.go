@@ -52,7 +52,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		identity:     identity,
 		contentBytes: [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
 		blobLocks:    blobLocks{held: map[object.BlobID]chan struct{}{}},
-		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
+		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
 		peerProbe:    make(chan struct{}, 1),
 		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		promotions:   make(chan object.Key, maxQueuedPromotions),

@@ -24,6 +24,8 @@ const (
 	// normal doubles whenever it is slow again within maxRecoveryRoundCount.
 	minRecoveryRoundCount = int(15 * time.Second / planInterval)
 	maxRecoveryRoundCount = int(16 * time.Minute / planInterval)
+	// elevatedRoundPenalty keeps a node slow while it is elevated in a tenth of the rounds, and tolerates noise.
+	elevatedRoundPenalty = 10
 )
 
 // signal holds one kind of latency for the nodes of a cluster that have a measurement.
@@ -106,7 +108,7 @@ type latencyHistory struct {
 	// outlierScore rises in each round in which the node is an outlier, and falls twice as fast in the others.
 	outlierScore int
 	symptom      control.Symptom // Of the last round in which it was an outlier.
-	normalRounds int             // Consecutive.
+	normalRounds int             // Since it became slow, less elevatedRoundPenalty for each other round.
 	// recoveryRoundCount is the normalRounds that end the slow state. It is zero for the minimum.
 	recoveryRoundCount  int
 	roundsSinceRecovery int
@@ -120,6 +122,9 @@ func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, isSlow
 		h.outlierScore = max(h.outlierScore-2, 0)
 	}
 	if h.normalRounds++; slices.ContainsFunc(signals, func(s signal) bool { return s.isElevated(node) }) {
+		h.normalRounds = max(h.normalRounds-elevatedRoundPenalty, 0)
+	}
+	if !isSlow {
 		h.normalRounds = 0
 	}
 	switch h.roundsSinceRecovery++; {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -22,6 +23,8 @@ const (
 	targetSwitchoverLag = 400 * time.Millisecond
 	maxSwitchoverLag    = control.SwitchoverTimeout / 2
 	steadySampleCount   = 3
+	// uploadHoldInterval leaves no gap between two holds.
+	uploadHoldInterval = control.UploadHoldDuration * 5 / 6
 )
 
 // Failover makes cluster the primary without waiting for the other one, and
@@ -162,18 +165,35 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 	})
 	var trend lagTrend
 	for {
-		start := time.Now()
-		written, _ := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
-		_, isShipped := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool {
-			return reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
-		})
+		lag, isShipped := o.measureLag(ctx, primary, shardCount)
 		if !isShipped {
 			return fmt.Errorf("the replication lag of cluster %s did not settle below %v: %w", primary, maxSwitchoverLag, context.Cause(ctx))
 		}
-		if trend.addSample(time.Since(start)) {
+		if trend.addSample(lag) {
 			return nil
 		}
 	}
+}
+
+// measureLag waits until primary has shipped its present changes. It holds large uploads meanwhile,
+// so that they cannot outrun the link, and leave no backlog for which a switchover would hold all writes.
+func (o *Operator) measureLag(ctx context.Context, primary topology.Site, shardCount int) (lag time.Duration, isShipped bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer cancel()
+	start := time.Now()
+	o.HoldUploads(ctx)
+	renewals.Go(func() {
+		for wait.Sleep(ctx, uploadHoldInterval-time.Since(start)%uploadHoldInterval) == nil {
+			o.HoldUploads(ctx)
+		}
+	})
+	written, _ := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
+	_, isShipped = o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool {
+		return reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
+	})
+	return time.Since(start), isShipped
 }
 
 // lagTrend follows consecutive measurements of the replication lag.

@@ -126,7 +126,7 @@ func (w *worker) selectContentClass(priority shard.Priority) scheduler.Class {
 func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
 	shipAtPriority := func(ctx context.Context, priority shard.Priority) (*object.Record, shard.Outcome, error) {
 		s.priority = priority
-		return w.shipObject(scheduler.WithClass(ctx, w.selectContentClass(priority)), s)
+		return w.shipObject(scheduler.WithClass(ctx, w.selectContentClass(priority)), &s)
 	}
 	interruptible, interrupt := context.WithCancel(ctx)
 	defer interrupt()

@@ -220,7 +220,7 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 
 // addDeferred makes command defer an entry, or clear it if an earlier one stands for its changes.
 func (w *worker) addDeferred(command *shard.Acknowledge, deferred shard.DeferredEntry) {
-	if into := w.shipments.coalesceEntry(w.Shard, &deferred); into != 0 {
+	if into := w.shipments.coalesceEntry(w.Shard.HasDeferred, &deferred); into != 0 {
 		command.AddCoalesced(&deferred.Entry, into)
 	} else {
 		command.Deferred = append(command.Deferred, deferred)

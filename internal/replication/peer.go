@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -52,6 +53,9 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
 	reply, err = w.options.Router.CallWithReceipt(ctx, address, lane, r.method, onReceipt, append([][]byte{shardrpc.EncodeMessage(&sent)}, r.payload...)...)
 	if err != nil {
+		if ctx.Err() == nil && (errors.Is(err, shardrpc.ErrUnavailable) || errors.Is(err, shardrpc.ErrOutcomeUnknown)) {
+			w.setPeerDown(true) // A heartbeat finds the next leader at less cost than a batch.
+		}
 		return nil, err
 	}
 	w.progress.recordPeerReply(time.Since(sentAt))
@@ -116,10 +120,14 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	_, err = w.callPeer(ctx, request{method: methodOffer, shipped: shipped, payload: [][]byte{shard.EncodeCommand(&shard.Merge{})}})
+	w.setPeerDown(err != nil)
+	return err
+}
+
+func (w *worker) setPeerDown(isDown bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isPeerDown = err != nil
-	return err
+	w.isPeerDown = isDown
 }
 
 // waitForPeer returns once the last heartbeat has succeeded. While the peer is

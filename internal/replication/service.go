@@ -111,7 +111,7 @@ func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Ke
 	if w == nil {
 		return multiraft.ErrNotLeader
 	}
-	_, _, err := w.shipObject(ctx, shipment{key: key, restoresMissing: true})
+	_, _, err := w.shipObject(ctx, &shipment{key: key, restoresMissing: true})
 	return err
 }
 

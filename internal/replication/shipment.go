@@ -1,35 +1,42 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// chunksPerProbe is how many chunks are sent between two checks that the
-// content has not been superseded in the meantime.
-const chunksPerProbe = 32
+// maxAnswerAge is the time after which the peer is asked again whether it needs the content.
+const maxAnswerAge = time.Second
 
-var errContentRefused = errors.New("the peer still needs the content after receiving it")
+var (
+	errContentRefused  = errors.New("the peer still needs the content after receiving it")
+	errContentObsolete = errors.New("the peer no longer needs the content")
+)
 
 // shipment is the transfer of one object together with its content.
 type shipment struct {
 	key             object.Key
 	priority        shard.Priority
 	restoresMissing bool
+	answeredAt      time.Time            // When the peer last answered an offer.
 	readEpoch       object.Epoch         // See header.ReadEpoch.
 	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
 // that record, or nil if there is none, and the peer's answer.
-func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
+func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, shard.Outcome, error) {
 	s.readEpoch = w.Shard.GetEpoch()
 	// The entry may have waited long, so ask again before any byte is read.
 	record, err := w.Shard.GetRecord(s.key)
@@ -42,8 +49,8 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 	}
 
 	if record.Content.IsInline() {
-		record, outcome, err = w.shipInlineBody(ctx, s, record.Content.Size)
-	} else if err = w.shipChunks(ctx, s, record); err == nil {
+		record, outcome, err = w.shipInlineBody(ctx, s, record)
+	} else if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
 		record, outcome, err = w.offerLatestMetadata(ctx, s, record)
 	}
 	if err == nil && outcome == shard.OutcomeNeedContent {
@@ -52,24 +59,26 @@ func (w *worker) shipObject(ctx context.Context, s shipment) (*object.Record, sh
 	return record, outcome, err
 }
 
-func (w *worker) offerRecord(ctx context.Context, r request, s shipment, record *object.Record, body []byte) (shard.Outcome, error) {
+func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record *object.Record, body []byte) (shard.Outcome, error) {
 	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil}}}
 	r.readEpoch = s.readEpoch
 	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
 	if err != nil {
 		return 0, err
 	}
+	s.answeredAt = time.Now()
 	return outcomes[0], nil
 }
 
-// beginContent waits until byteCount bytes of s may be sent, and returns their request. The caller
-// passes it to the peer, and calls end after the reply. If it sends nothing, it cancels the credit.
-func (w *worker) beginContent(ctx context.Context, s shipment, byteCount int64) (r request, end func(), err error) {
+// beginContent waits until byteCount bytes of the content of record may be sent, and returns their request.
+// The caller passes it to the peer, and calls end after the reply. If it sends nothing, it cancels the credit.
+// The wait can be long, so it fails with errContentObsolete if the content was superseded or pulled meanwhile.
+func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (r request, end func(), err error) {
 	inFlight := w.contentBytes[s.priority]
 	if err := inFlight.Acquire(ctx, byteCount); err != nil {
 		return request{}, nil, err
 	}
-	credit, err := w.link.Acquire(ctx, byteCount)
+	credit, err := w.acquireLinkIfNeeded(ctx, s, record, byteCount)
 	if err != nil {
 		inFlight.Release(byteCount)
 		return request{}, nil, err
@@ -77,8 +86,34 @@ func (w *worker) beginContent(ctx context.Context, s shipment, byteCount int64) 
 	return request{lane: transport.LaneBackground, credit: credit}, func() { inFlight.Release(byteCount) }, nil
 }
 
-func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*object.Record, shard.Outcome, error) {
-	r, end, err := w.beginContent(ctx, s, size)
+func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (scheduler.Credit, error) {
+	if time.Since(s.answeredAt) > maxAnswerAge {
+		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || outcome != shard.OutcomeNeedContent {
+			return scheduler.Credit{}, cmp.Or(err, errContentObsolete)
+		}
+	}
+	credit, err := w.link.Acquire(ctx, byteCount)
+	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
+	if err == nil && w.isSuperseded(s.key, &record.Content) {
+		credit.Cancel()
+		return scheduler.Credit{}, errContentObsolete
+	}
+	return credit, err
+}
+
+// isSuperseded reports whether a delete or a write of the peer has replaced content. A later upload
+// to this cluster does not count, or a key that changes faster than it ships would never ship.
+func (w *worker) isSuperseded(key object.Key, content *object.Content) bool {
+	current, err := w.Shard.GetRecord(key)
+	return err == nil && current != nil && current.Content.Version != content.Version &&
+		(current.Content.Deleted || topology.GetOwner(current.Content.Version.Epoch) != w.cluster)
+}
+
+func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
+	r, end, err := w.beginContent(ctx, s, offered, offered.Content.Size)
+	if errors.Is(err, errContentObsolete) {
+		return w.offerLatestMetadata(ctx, s, offered)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -94,7 +129,7 @@ func (w *worker) shipInlineBody(ctx context.Context, s shipment, size int64) (*o
 
 // offerLatestMetadata publishes the staged content of shipped. An edit that was
 // made during the transfer, such as a revocation, takes effect in the same step.
-func (w *worker) offerLatestMetadata(ctx context.Context, s shipment, shipped *object.Record) (*object.Record, shard.Outcome, error) {
+func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *object.Record) (*object.Record, shard.Outcome, error) {
 	record, err := w.Shard.GetRecord(s.key)
 	if err != nil {
 		return nil, 0, err
@@ -108,7 +143,7 @@ func (w *worker) offerLatestMetadata(ctx context.Context, s shipment, shipped *o
 
 // shipChunks stages the chunks of record that the peer lacks. It stops early if
 // the peer no longer needs them.
-func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Record) error {
+func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) error {
 	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
 	if err != nil {
 		return err
@@ -120,13 +155,8 @@ func (w *worker) shipChunks(ctx context.Context, s shipment, record *object.Reco
 	}
 	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
 	transfers, ctx := errgroup.WithContext(ctx)
-	for index, chunk := range missing {
-		if index%chunksPerProbe == chunksPerProbe-1 {
-			if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || outcome != shard.OutcomeNeedContent {
-				return errors.Join(transfers.Wait(), err)
-			}
-		}
-		r, end, err := w.beginContent(ctx, s, chunk.size)
+	for _, chunk := range missing {
+		r, end, err := w.beginContent(ctx, s, record, chunk.size)
 		if err != nil {
 			return errors.Join(transfers.Wait(), err)
 		}

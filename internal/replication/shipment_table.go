@@ -41,14 +41,14 @@ func newShipmentTable() *shipmentTable {
 
 // coalesceEntry returns the position of an earlier deferred entry of the same epoch that will ship the changes
 // of deferred, because its shipment has yet to read the record. If it returns zero, the caller defers it.
-func (t *shipmentTable) coalesceEntry(replica *shard.Shard, deferred *shard.DeferredEntry) uint64 {
+func (t *shipmentTable) coalesceEntry(isDeferred func(shard.Priority, uint64, object.Key) bool, deferred *shard.DeferredEntry) uint64 {
 	key, priority := deferred.Entry.Key, deferred.Priority
 	hash := maphash.Comparable(t.seed, key) + uint64(deferred.Entry.GetEpoch())*shard.PriorityCount + uint64(priority)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	latest := &t.deferrals[hash%deferralCacheSize]
 	if latest.hash == hash && latest.position < deferred.Entry.Position && t.isWaitingLocked(key, priority, latest.position) &&
-		replica.HasDeferred(priority, latest.position, key) {
+		isDeferred(priority, latest.position, key) {
 		return latest.position
 	}
 	*latest = deferral{hash: hash, position: deferred.Entry.Position}

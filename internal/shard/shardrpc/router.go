@@ -72,8 +72,9 @@ func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane,
 	return r.callWithGracePeriod(ctx, address, lane, method, 0, parts...)
 }
 
-// CallWithReceipt is Call that also calls onReceipt, once per attempt, when the request has
-// crossed the network. That can be long before its reply. onReceipt must not block.
+// CallWithReceipt is Call that also calls onReceipt when the request has crossed the network. That
+// can be long before its reply. onReceipt must not block. Unless it is nil, the request is sent only
+// once, because a repetition would bypass the caller's flow control.
 func (r *Router) CallWithReceipt(ctx context.Context, address Address, lane transport.Lane, method transport.Method, onReceipt func(error), parts ...[]byte) ([]byte, error) {
 	return r.repeatAttempt(ctx, address, attempt{lane: lane, method: method, onReceipt: onReceipt}, 0, parts)
 }
@@ -109,7 +110,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 			deadline = call.deadline
 		}
 		// The cause is formatted, not wrapped: it describes only the last attempt.
-		if !r.waitBeforeRetry(ctx, attemptCount, deadline) {
+		if call.onReceipt != nil || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			if mayHaveEffect {
 				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
 			}

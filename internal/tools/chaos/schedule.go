@@ -61,6 +61,7 @@ func ListFaults() []Fault {
 		{"switchover", "switch over to the standby", epochCommands, (*injection).switchOver},
 		{"failback", "cut the link, kill the primary, fail over and drain it", nodeProcesses | network | epochCommands, (*injection).failBack},
 		{"failover-during-drain", "fail over twice, leaving two backlogs", network | epochCommands, (*injection).failOverDuringDrain},
+		{"interrupt-pulls", "during a slow drain, kill the old primary again or fail over to it", nodeProcesses | network | epochCommands, (*injection).interruptPulls},
 		{"forced-failover", "kill the primary and the witness, force a failover and drain", allButClocks, (*injection).forceFailover},
 		{"rebuild", "destroy the drained standby and rebuild it from the primary", allButClocks, (*injection).rebuildStandby},
 		{"pause-primary", "SIGSTOP the primary, fail over and resume it", nodeProcesses | epochCommands, (*injection).pausePrimary},

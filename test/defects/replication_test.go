@@ -1,0 +1,34 @@
+//go:build defects
+
+package defects_test
+
+import "testing"
+
+func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
+	patch{
+		"internal/replication/puller.go",
+		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",
+		"var outcomes []byte; go p.worker.receiveOffers(p.context, &header{}, reply)",
+	}.requireTestFailure(t, "./internal/tools/simulation", "TestSeededPullsNeverRegress", "reads neither lag nor regress")
+}
+
+func TestReplicationTestsCatchDefects(t *testing.T) {
+	for name, test := range map[string]struct {
+		patch
+		testName, expectedOutput string
+	}{
+		"an offer from before the failover prevents a pull": {patch{
+			"internal/replication/puller.go", "received.ReadEpoch < p.epoch", "false",
+		}, "TestOfferReadBeforeTheEpochEndedDoesNotPreventPull", "with pull result 0"},
+		"a filter omits purges": {patch{
+			"internal/replication/pull_source.go", "prefixes = append(prefixes, entry.Key)", "",
+		}, "TestPurgeAppliesWithTheFilter", `the read of "album/0"`},
+		"a change coalesces into a shipment that has read its record": {patch{
+			"internal/replication/shipment_table.go", "position >= t.nextPositions[priority]", "true",
+		}, "TestHotKeyHasBoundedEntriesAndDelaysNoOther", "b lacks"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.requireTestFailure(t, "./internal/replication", test.testName, test.expectedOutput)
+		})
+	}
+}

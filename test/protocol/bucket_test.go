@@ -64,12 +64,12 @@ func checkDeleteBucketRace(c client) {
 	}
 }
 
-func TestFailoverEndsUploadsAndProtectsUndrainedBuckets(t *testing.T) {
+func TestFailoverLacksUnshippedUploadsAndProtectsUndrainedBuckets(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
 	old := newClient(t, cluster)
+	cluster.CutLink()
 	video := old.createUpload("video")
 	video.putPart(1, "content")
-	cluster.CutLink()
 	old.putObject("unshipped", "content")
 	cluster.StopCluster(topology.ClusterA)
 	cluster.FailOver(topology.ClusterB)

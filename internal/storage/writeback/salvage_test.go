@@ -64,6 +64,19 @@ func listFiles(t *testing.T, disk vfs.FS, substring string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, substring) })
 }
 
+// damagedSource applies faults only to the source, because a salvaged table can have the same file name.
+type damagedSource struct {
+	vfs.FS
+	disk *faultinject.Disk
+}
+
+func (d damagedSource) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.PathDir(path) == "/" {
+		return d.disk.Open(path, options...)
+	}
+	return d.FS.Open(path, options...)
+}
+
 func TestDamagedBlockCostsOnlyItsTrees(t *testing.T) {
 	for _, isUnreadable := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -76,7 +89,7 @@ func TestDamagedBlockCostsOnlyItsTrees(t *testing.T) {
 			} else {
 				data[len(data)/2] ^= 1
 			}
-			if lostCount := salvageTreeCount - salvageTrees(t, disk, rows); lostCount < 1 || lostCount > 2 {
+			if lostCount := salvageTreeCount - salvageTrees(t, damagedSource{source, disk}, rows); lostCount < 1 || lostCount > 2 {
 				t.Errorf("isUnreadable %t: %d trees were lost, expected the one or two that share the block", isUnreadable, lostCount)
 			}
 		})

@@ -17,8 +17,10 @@ import (
 )
 
 // CreateUpload starts a multipart upload. The upload and its parts replicate like objects.
-func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum) (object.UploadID, error) {
-	write := g.newWrite(shard.OperationCreateUpload, bucket, name, Condition{})
+// The IfMatch and IfAbsent of condition must hold now, and again at the completion.
+func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum, condition Condition) (object.UploadID, error) {
+	write := g.newWrite(shard.OperationCreateUpload, bucket, name, condition)
+	metadata.Headers = appendUploadCondition(metadata.Headers, condition)
 	record := metadata.makeRecord()
 	record.Content.Checksum = checksum
 	// 48 bits of time, so that the uploads of a key list by start time, then 80 random bits.
@@ -124,7 +126,12 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if content.Checksum, err = completion.ComputeChecksum(new(convertUpload(reply.Upload)), selected); err != nil {
 		return WriteResult{}, err
 	}
-	return g.putRecord(ctx, bucket, name, &record, completion.Condition, nil)
+	var condition Condition
+	record.Headers.Values, condition = splitUploadCondition(record.Headers.Values)
+	if condition, err = combineConditions(condition, completion.Condition); err != nil {
+		return WriteResult{}, err
+	}
+	return g.putRecord(ctx, bucket, name, &record, condition, nil)
 }
 
 // findCompletion acknowledges a completion again if the object is its result.
@@ -174,11 +181,12 @@ func (g *Gateway) readUpload(ctx context.Context, bucket Bucket, request shardrp
 
 func convertUpload(stored *shard.Upload) Upload {
 	record := &stored.Record
+	headers, _ := splitUploadCondition(record.Headers.Values)
 	return Upload{
 		ID:          stored.ID,
 		Name:        stored.Key.Name,
 		InitiatedAt: stored.CreatedAt,
-		Metadata:    Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values, Grants: record.ACL.Grants},
+		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants},
 		Checksum:    record.Content.Checksum,
 	}
 }

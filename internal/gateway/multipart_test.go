@@ -10,7 +10,7 @@ import (
 
 func TestMultipartUpload(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		id := requireValue(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}))
+		id := requireValue(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}, Condition{}))
 		uploadPart := func(number uint16, data []byte) PartReference {
 			return PartReference{Number: number, MD5: requireValue(h.UploadPart(h.ctx, h.bucket, "key", id, number, newBody(data, nil))).MD5}
 		}

@@ -72,7 +72,7 @@ func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object
 // restoreParts repeats a multipart upload, which keeps the ETag and allows any size.
 func (g *Gateway) restoreParts(ctx context.Context, bucket Bucket, name string, retained *Object, metadata Metadata, condition Condition) (result WriteResult, err error) {
 	content := &retained.Record.Content
-	id, err := g.CreateUpload(ctx, bucket, name, metadata, object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite})
+	id, err := g.CreateUpload(ctx, bucket, name, metadata, object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}, Condition{})
 	if err != nil {
 		return result, err
 	}

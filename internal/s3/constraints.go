@@ -65,8 +65,8 @@ func isDigestHeader(header object.Pair) bool {
 // evaluatesPreconditions reports whether the handler enforces or refuses each If-* header.
 func (o *operation) evaluatesPreconditions() bool {
 	switch o.name {
-	case "GetObject", "HeadObject", "GetObjectAttributes", "PutObject", "PostObject", "CopyObject", "CompleteMultipartUpload",
-		"DeleteObject", "PutObjectAcl", "PutObjectTagging", "DeleteObjectTagging":
+	case "GetObject", "HeadObject", "GetObjectAttributes", "PutObject", "PostObject", "CopyObject", "CreateMultipartUpload",
+		"CompleteMultipartUpload", "DeleteObject", "PutObjectAcl", "PutObjectTagging", "DeleteObjectTagging":
 		return true
 	}
 	return false

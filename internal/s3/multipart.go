@@ -27,7 +27,11 @@ func createUpload(r *request) error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "x-amz-checksum-type requires x-amz-checksum-algorithm.")
 	}
-	id, err := r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum)
+	condition, err := parseWriteCondition(r.Headers)
+	if err != nil {
+		return err
+	}
+	id, err := r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum, condition)
 	if err != nil {
 		return err
 	}

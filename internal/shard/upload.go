@@ -68,6 +68,17 @@ func makeCompletion(row *recordRow, content *object.Content) *object.Record {
 	return &completion
 }
 
+func (w *Write) startUpload(tx *transaction) (WriteStatus, error) {
+	row, err := tx.loadRecord(w.Key)
+	if err != nil {
+		return 0, err
+	}
+	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
+		return status, nil
+	}
+	return StatusApplied, tx.createUpload(&Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record}, w.Time)
+}
+
 func (tx *transaction) createUpload(upload *Upload, time int64) error {
 	row, err := tx.loadRecord(upload.Key.MakeUploadKey(upload.ID))
 	if err != nil {

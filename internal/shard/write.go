@@ -45,7 +45,7 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 		tx.createLocalUpload(w)
 		return StatusApplied, nil
 	case OperationCreateUpload:
-		return StatusApplied, tx.createUpload(&Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record}, w.Time)
+		return w.startUpload(tx)
 	case OperationPutPart:
 		return tx.putPart(w.Key, *w.UploadID, w.Part, w.Time)
 	case OperationAbortUpload:

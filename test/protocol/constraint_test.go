@@ -21,7 +21,7 @@ func checkNoConditionIsIgnored(c client) {
 	etag := c.putObject("key", "original").header.Get("ETag")
 	upload := c.createUpload("key")
 	for _, request := range [][2]string{
-		{"POST", "key?uploads"}, {"PUT", upload.target + "&partNumber=1"}, {"DELETE", upload.target},
+		{"PUT", upload.target + "&partNumber=1"}, {"DELETE", upload.target},
 		{"GET", "key?tagging"}, {"PUT", "?acl"}, {"POST", "?delete"}, {"DELETE", ""},
 	} {
 		c.send(request[0], request[1], "", "If-Match", `"other"`).expectError(501, "NotImplemented")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -96,5 +98,39 @@ func checkMultipartChecksums(c client) {
 		video.completeWith(video.parts, header, test.expected).expectStatus(200)
 		c.send("HEAD", test.algorithm, "", "x-amz-checksum-mode", "ENABLED").expectHeader(header, test.expected).expectHeader("x-amz-checksum-type", test.kind)
 		c.send("HEAD", test.algorithm+"?partNumber=2", "", "x-amz-checksum-mode", "ENABLED").expectHeader(header, computeChecksum(test.algorithm, second))
+	}
+}
+
+func checkConditionalUploads(c client) {
+	startUpload := func(headers ...string) *upload {
+		started := c.createUpload("key", headers...)
+		started.putPart(1, started.target)
+		return started
+	}
+	c.send("POST", "key?uploads", "", "If-Match", "*").expectError(404, "NoSuchKey")
+	winner, loser := startUpload("If-None-Match", "*"), startUpload("If-None-Match", "*")
+	winner.completeWith(winner.parts).expectStatus(200)
+	loser.completeWith(loser.parts).expectError(412, "PreconditionFailed")
+	etag := winner.completeWith(winner.parts).expectStatus(200).getText("ETag")
+	c.send("POST", "key?uploads", "", "If-None-Match", "*").expectError(412, "PreconditionFailed")
+	c.send("POST", "key?uploads", "", "If-Match", `"other"`).expectError(412, "PreconditionFailed")
+	c.send("POST", "key?uploads", "", "If-None-Match", etag).expectError(501, "NotImplemented")
+
+	winner, loser = startUpload("If-Match", etag), startUpload("If-Match", etag)
+	winner.completeWith(winner.parts, "If-Match", `"other"`).expectError(412, "PreconditionFailed")
+	etag = winner.completeWith(winner.parts).expectStatus(200).getText("ETag")
+	for _, headers := range [][]string{nil, {"If-Match", "*"}, {"If-Match", etag}} {
+		loser.completeWith(loser.parts, headers...).expectError(412, "PreconditionFailed")
+	}
+	c.expectObject("key", winner.target).expectHeader("If-Match", "")
+
+	// minio-go sends its condition only with CreateMultipartUpload.
+	options, content := minio.PutObjectOptions{PartSize: gateway.MinPartSize}, generateContent(gateway.MinPartSize+1)
+	options.SetMatchETag(strings.Trim(etag, `"`))
+	for _, expectedCode := range []string{"", "PreconditionFailed"} {
+		_, err := c.cluster.NewClient(c.endpoint).PutObject(c.t.Context(), c.bucket, "key", strings.NewReader(content), int64(len(content)), options)
+		if minio.ToErrorResponse(err).Code != expectedCode || err != nil && expectedCode == "" {
+			c.t.Errorf("PutObject returned %v, expected the error code %q", err, expectedCode)
+		}
 	}
 }

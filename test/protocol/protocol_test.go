@@ -35,6 +35,7 @@ func TestProtocol(t *testing.T) {
 		{"ExpectContinue", checkExpectContinue},
 		{"MissingLength", checkMissingLength},
 		{"NoConditionIsIgnored", checkNoConditionIsIgnored},
+		{"ConditionalUploads", checkConditionalUploads},
 		{"NoDigestIsIgnored", checkNoDigestIsIgnored},
 		{"FormConstraints", checkFormConstraints},
 		{"ChecksumInQuery", checkChecksumInQuery},

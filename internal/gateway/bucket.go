@@ -30,10 +30,26 @@ type Bucket struct {
 	Cluster topology.Site
 	// AccessKeyID, unless empty, must still exist when a write commits, however long its body took to arrive.
 	AccessKeyID string
+	// Authorizer, unless nil, is asked before a write commits if the bucket's ACL has changed.
+	Authorizer Authorizer
 	// Pulls, unless nil, records the pulls for which operations on the bucket wait.
 	Pulls *PullRecorder
 
 	revision uint64
+}
+
+// Authorizer repeats the authorization of a request.
+type Authorizer interface {
+	// CheckBucketACL returns the request's error if the ACL of current no longer permits it.
+	CheckBucketACL(current Bucket) error
+}
+
+// checkACL authorizes the request again if the ACL of current differs from that of b.
+func (b Bucket) checkACL(current *control.Bucket) error {
+	if b.Authorizer == nil || slices.Equal(current.Grants, b.Grants) {
+		return nil
+	}
+	return b.Authorizer.CheckBucketACL(Bucket{Bucket: current})
 }
 
 func (b Bucket) makeKey(name string) object.Key { return object.Key{Bucket: b.ID, Name: name} }

@@ -120,13 +120,17 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	// The configuration is read after the lease, so it includes every deletion
 	// mark from before this epoch, for which the shard may hold no fence.
 	configuration := g.control.GetConfiguration()
-	switch current := configuration.GetBucket(bucket.Name); {
+	current := configuration.GetBucket(bucket.Name)
+	switch {
 	case current == nil || current.ID != bucket.ID:
 		return WriteResult{}, errStaleConfiguration
 	case bucket.AccessKeyID != "" && configuration.GetAccessKey(bucket.AccessKeyID) == nil:
 		return WriteResult{}, ErrKeyRevoked
 	case current.Deleting:
 		return WriteResult{}, errBucketDeleting
+	}
+	if err := bucket.checkACL(current); err != nil {
+		return WriteResult{}, err
 	}
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
 	var inline []byte

@@ -20,13 +20,25 @@ func (r *request) authorizeBucket() (err error) {
 	if r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName); err != nil {
 		return err
 	}
-	r.bucket.AccessKeyID, r.bucket.Pulls = r.identity.AccessKeyID, &r.pulls
+	r.bucket.AccessKeyID, r.bucket.Authorizer, r.bucket.Pulls = r.identity.AccessKeyID, r, &r.pulls
 	isAllowed := access == checkedByHandler || r.isBucketOwner() ||
 		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
 	if !isAllowed {
 		return errAccessDenied
 	}
 	return checkExpectedOwner(r.Headers, expectedOwnerHeader, r.bucket)
+}
+
+// CheckBucketACL implements gateway.Authorizer.
+func (r *request) CheckBucketACL(current gateway.Bucket) error {
+	permission := r.operation.access.getBucketPermission()
+	if r.operation.name == "PostObject" {
+		permission = object.PermissionWrite
+	}
+	if permission != 0 && !r.hasBucketPermission(current, permission) {
+		return errAccessDenied
+	}
+	return nil
 }
 
 func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket) error {

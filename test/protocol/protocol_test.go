@@ -36,6 +36,7 @@ func TestProtocol(t *testing.T) {
 		{"MissingLength", checkMissingLength},
 		{"NoConditionIsIgnored", checkNoConditionIsIgnored},
 		{"ConditionalUploads", checkConditionalUploads},
+		{"ACLChangeDuringUpload", checkACLChangeDuringUpload},
 		{"NoDigestIsIgnored", checkNoDigestIsIgnored},
 		{"FormConstraints", checkFormConstraints},
 		{"ChecksumInQuery", checkChecksumInQuery},

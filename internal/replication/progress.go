@@ -98,6 +98,7 @@ func (m *progressMeter) beginTransfer(deferred *shard.DeferredEntry, size int64,
 	if deferred == nil {
 		return
 	}
+	size = min(size, deferred.Entry.Size) // The entry of a completed upload omits the parts that have shipped.
 	for _, chunk := range missing {
 		size -= chunk.size
 	}
@@ -125,7 +126,7 @@ func (m *progressMeter) sumStagedBytes(isDeferred func(shard.Priority, uint64, o
 	sums := map[object.Epoch]int64{}
 	for position, transfer := range transfers {
 		if entry := &transfer.deferred.Entry; isDeferred(transfer.deferred.Priority, position, entry.Key) {
-			sums[entry.GetEpoch()] += min(transfer.stagedBytes, entry.Size)
+			sums[entry.GetEpoch()] += min(max(0, transfer.stagedBytes), entry.Size)
 			continue
 		}
 		m.mutex.Lock()

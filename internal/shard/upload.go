@@ -162,8 +162,31 @@ func (tx *transaction) endCompletedUpload(key object.Key, content *object.Conten
 		if err := tx.markDirty(row, completion, time); err != nil {
 			return err
 		}
+		if err := tx.moveBacklogBytes(key, content); err != nil {
+			return err
+		}
 	}
 	return tx.replaceRecord(row, completion, rowstore.Body{})
+}
+
+// moveBacklogBytes makes the backlog count each byte of a completed upload once. The dirty entry of object
+// key takes over the parts whose entries are unclaimed. The other parts have shipped, or are shipping.
+func (tx *transaction) moveBacklogBytes(key object.Key, content *object.Content) error {
+	var size int64
+	row, uploadKey := new(recordRow), key.MakeUploadKey(*content.Upload)
+	for _, part := range content.Parts {
+		err := row.loadStored(tx.batch, uploadKey.MakePartKey(part.Number))
+		if err == nil && row.DirtyPosition >= tx.state.Claimed {
+			size, err = size+part.Size, tx.resizeDirty(row.DirtyPosition, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := row.loadStored(tx.batch, key); err != nil {
+		return err
+	}
+	return tx.resizeDirty(row.DirtyPosition, size)
 }
 
 // ReadUpload returns an open upload and up to limit of its parts, with numbers above

@@ -27,7 +27,11 @@ func (r *testReplica) uploadPart(blob byte, number uint16) object.Part {
 }
 
 func (r *testReplica) completeUpload(parts ...object.Part) WriteResult {
-	return r.write(&Write{Operation: OperationPut, Record: &object.Record{Content: object.Content{Upload: &testUploadID, Parts: parts}}})
+	content := object.Content{Upload: &testUploadID, Parts: parts}
+	for _, part := range parts {
+		content.Size += part.Size
+	}
+	return r.write(&Write{Operation: OperationPut, Record: &object.Record{Content: content}})
 }
 
 // requireUpload checks whether the upload is open, and the first byte of each of its blobs.
@@ -182,4 +186,23 @@ func TestLocalUploadWorksBeforeAndAfterConversion(t *testing.T) {
 		requireStatus(t, primary.completeUpload(kept), StatusApplied)
 		link.requireOnlyObject(map[*object.Part]bool{&kept: true, &unlisted: false})
 	}
+}
+
+func TestBacklogCountsEachUnshippedPartOnce(t *testing.T) {
+	link, shipped := startShippedUpload(t)
+	a := link.a
+	requireBacklogBytes := func(expected int64) {
+		t.Helper()
+		if actual := a.GetBacklogBytes(); actual != expected {
+			t.Fatalf("the backlog has %d bytes, expected %d", actual, expected)
+		}
+	}
+	claimed := a.uploadPart(2, 2)
+	head, _, _ := a.GetDirtyRange()
+	a.run(&Acknowledge{From: head, To: head})
+	unclaimed := a.uploadPart(3, 3)
+	requireStatus(t, a.completeUpload(shipped, claimed, unclaimed), StatusApplied)
+	requireBacklogBytes(claimed.Size + unclaimed.Size)
+	link.finishMaintenance()
+	requireBacklogBytes(0)
 }

@@ -19,6 +19,8 @@ const (
 	NamespaceUploads            // Multipart uploads, in the shard of their object.
 	NamespaceParts              // The parts of those uploads, in the same shard.
 	NamespacePrefixes           // Prefix tombstones, in every shard. The name is the prefix.
+	NamespaceVersions           // Object versions other than the null version, in the shard of their object.
+	NamespaceKeyEdits           // Edits for the versions that have yet to drain, in the same shard.
 )
 
 const namespaceShift = 56
@@ -47,11 +49,11 @@ func (k Key) makeKey(namespace Namespace, name string) Key {
 	return Key{Bucket: k.Bucket&(1<<namespaceShift-1) | BucketID(namespace)<<namespaceShift, Name: name}
 }
 
-// GetObjectKey returns the object that an upload or a part belongs to. For a prefix tombstone
+// GetObjectKey returns the object that an upload, a part or a version belongs to. For a prefix tombstone
 // it returns the bucket and the prefix, and for an object, k.
 func (k Key) GetObjectKey() Key {
 	name := k.Name
-	if namespace := k.GetNamespace(); namespace == NamespaceUploads || namespace == NamespaceParts {
+	if namespace := k.GetNamespace(); namespace != NamespaceObjects && namespace != NamespacePrefixes {
 		name, _, _ = strings.Cut(name, nameTerminator)
 		name = strings.ReplaceAll(name, escapedZero, "\x00")
 	}
@@ -63,8 +65,10 @@ func (k Key) MakePrefixKey() Key { return k.makeKey(NamespacePrefixes, k.Name) }
 
 // MakeUploadPrefix returns the start that is common to the uploads of the objects whose names start with k.Name.
 func (k Key) MakeUploadPrefix() Key {
-	return k.makeKey(NamespaceUploads, strings.ReplaceAll(k.Name, "\x00", escapedZero))
+	return k.makeKey(NamespaceUploads, escapeName(k.Name))
 }
+
+func escapeName(name string) string { return strings.ReplaceAll(name, "\x00", escapedZero) }
 
 // MakeUploadKey returns the key of an upload of object k.
 func (k Key) MakeUploadKey(id UploadID) Key {

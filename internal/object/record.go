@@ -63,6 +63,7 @@ type Content struct {
 	Parts     []Part
 	InlineCRC uint32    // ComputeCRC of an inline body.
 	Upload    *UploadID // The multipart upload that produced the body, if any.
+	Flags     ContentFlags
 }
 
 // Part is one contiguous piece of a body that is not inline.

@@ -39,7 +39,7 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of the registers.
 func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.Unbound, r.MinModifiedAt = nil, 0
+	r.Unbound, r.MinModifiedAt, r.Content.Flags = nil, 0, 0
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
 	if err == nil && (length < RegisterCount || length > lengthWithUnbound) {
 		err = msgp.ArrayError{Wanted: RegisterCount, Got: length}

@@ -137,6 +137,7 @@ type ShardID uint32
 
 // FindShard returns the shard that stores key. The hash is part of the storage format.
 func FindShard(key object.Key, shardCount int) ShardID {
+	key = key.GetObjectKey()
 	shard, _ := bits.Mul64(xxh3.HashStringSeed(key.Name, uint64(key.Bucket)), uint64(shardCount))
 	return ShardID(shard)
 }

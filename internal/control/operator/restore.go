@@ -14,7 +14,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const surveyInterval = 200 * time.Millisecond
+const (
+	surveyInterval = 200 * time.Millisecond
+	// stepDownDelay exceeds the two election timeouts for which a leader can outlast its quorum.
+	stepDownDelay = 2 * time.Second
+)
 
 // clusterSurvey holds the answers of the reachable nodes of one cluster.
 type clusterSurvey map[topology.NodeID]multiraft.Survey
@@ -37,8 +41,12 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	}
 
 	// A shard that only lacks a leader elects one within bootTimeout.
+	deadline := time.Now().Add(bootTimeout)
+	if err := wait.Sleep(ctx, stepDownDelay); err != nil {
+		return nil, err
+	}
 	var survey clusterSurvey
-	for deadline := time.Now().Add(bootTimeout); time.Now().Before(deadline); {
+	for survey == nil || time.Now().Before(deadline) {
 		if configuration, survey, err = o.pollSurvey(ctx, cluster); err != nil {
 			return nil, err
 		}

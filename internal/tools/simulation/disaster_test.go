@@ -205,3 +205,25 @@ func TestRestoreOfBothClustersKeepsTheSurvivorsUnshippedWrites(t *testing.T) {
 		d.checkHistory(driver)
 	})
 }
+
+func TestRestoreIncludesShardWhoseLeaderHasYetToStepDown(t *testing.T) {
+	for survivor := range 3 { // One of them is the leader.
+		synctest.Test(t, func(t *testing.T) {
+			d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+			time.Sleep(pastLease)
+			wiped := slices.Delete(d.listMachines(topology.ClusterB), survivor, survivor+1)
+			for _, m := range wiped {
+				m.stop(0)
+				m.disk = vfs.NewCrashableMem()
+			}
+			// The leader would step down at its first contact with an empty follower.
+			time.AfterFunc(3*time.Second, d.cutRoutes(func(r route) bool { return r.from.GetSite() == topology.ClusterB && r.to.GetSite() == topology.ClusterB }))
+			for _, m := range wiped {
+				m.start()
+			}
+			if restored, err := d.operator.RestoreShards(newRecoveryContext(t), topology.ClusterB, nil, false); err != nil || len(restored) != 1 {
+				t.Errorf("with survivor %d, the restored shards are %v (error %v), expected shard 0", survivor, restored, err)
+			}
+		})
+	}
+}

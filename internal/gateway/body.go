@@ -52,6 +52,7 @@ func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allo
 	}
 	if err != nil {
 		g.releaseBody(&stored)
+		g.discardBlob(ctx, key, &stored, err)
 	}
 	return stored, err
 }

@@ -51,6 +51,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		ModifiedAt: write.Time,
 	}
 	_, err = g.commit(ctx, bucket, write, &stored)
+	g.discardBlob(ctx, write.Key, &stored, err)
 	return convertPart(write.Part), err
 }
 

@@ -32,6 +32,7 @@ func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, rec
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
 	write.Record = record
 	result, err := g.commit(ctx, bucket, write, body)
+	g.discardBlob(ctx, write.Key, body, err)
 	if err == nil {
 		result.describeRecord(record)
 	}

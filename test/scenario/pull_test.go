@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 	f.WaitUntilDrained()
 	f.CutLink()
 	f.uploadVideos(clusterA, expected)
-	for _, key := range append(keys, "created") {
+	for _, key := range slices.Concat(keys, []string{"created"}) {
 		expected[key] = objectState{body: key + strings.Repeat("p", photoSize)}
 		f.applyChanges(clusterA, key, uploadObject(expected[key].body))
 	}

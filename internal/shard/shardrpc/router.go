@@ -101,6 +101,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 		failure := classifyFailure(err)
 		mayHaveEffect = mayHaveEffect || failure.mayHaveEffect
 		switch {
+		case errors.Is(ctx.Err(), context.Canceled): // Replacing the leader would abort the shard's other calls.
 		case !failure.isRefusal:
 			r.replaceLeader(target, call.node, failure.leader)
 		case !mayHaveEffect:

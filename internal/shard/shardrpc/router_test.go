@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -88,6 +89,22 @@ func TestRouterDoesNotRepeatSlowRequest(t *testing.T) {
 		})
 		if _, err := shard.call(t); err != nil || shard.requestCount.Load() != 1 {
 			t.Fatalf("the leader got %d requests and the error is %v, expected one successful request", shard.requestCount.Load(), err)
+		}
+	})
+}
+
+func TestCanceledCallDoesNotDisturbAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {
+			time.AfterFunc(3*time.Second, func() { request.Reply() })
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
+		go func() {
+			_, _ = shard.router.Call(ctx, Address{Cluster: topology.ClusterA}, transport.LaneRequest, methodTest)
+		}()
+		if _, err := shard.call(t); err != nil || shard.requestCount.Load() != 2 {
+			t.Fatalf("the leader got %d requests and the error is %v, expected one request for each call", shard.requestCount.Load(), err)
 		}
 	})
 }

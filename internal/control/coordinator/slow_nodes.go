@@ -14,7 +14,7 @@ import (
 const (
 	// A node is an outlier at outlierRatio times the cluster's median latency. It is
 	// normal again below normalRatio times the median.
-	outlierRatio = 2
+	outlierRatio = 1.75
 	normalRatio  = 1.5
 	// One node can be slow, and one more for every nodesPerSlowNode in its cluster.
 	nodesPerSlowNode = 10
@@ -54,7 +54,7 @@ func (s signal) isOutlier(node topology.NodeID) bool {
 	}
 	latency, median := s.latencies[node], getLowerMedian(s.sorted)
 	highestOfRest := s.sorted[nodeCount-1-getMaxSlowCount(nodeCount)]
-	return latency >= max(outlierRatio*median, median+s.minExcess) && float64(latency) >= normalRatio*float64(highestOfRest)
+	return latency >= median+s.minExcess && float64(latency) >= max(outlierRatio*float64(median), normalRatio*float64(highestOfRest))
 }
 
 // isElevated is false for a node without a measurement.

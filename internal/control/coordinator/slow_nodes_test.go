@@ -1,0 +1,131 @@
+package coordinator
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// latencyRing feeds a detector with the reports of a cluster in which each node leads its two successors.
+type latencyRing struct {
+	view     view
+	health   *control.Health
+	detector slowNodeDetector
+	random   *rand.Rand
+	// factors scales the round trips of each node. Otherwise their median is 3 ms, and their p99 is 14 ms.
+	factors []float64
+}
+
+func getRingNode(index int) topology.NodeID { return topology.NewNodeID(topology.ClusterA, index) }
+
+func newLatencyRing(nodeCount int) *latencyRing {
+	cluster := new(control.Cluster)
+	r := &latencyRing{health: &cluster.Health, detector: slowNodeDetector{}, random: rand.New(rand.NewPCG(1, 2)), factors: slices.Repeat([]float64{1}, nodeCount)}
+	r.view.reports = map[topology.NodeID]control.ReceivedReport{}
+	r.view.configuration = &control.Configuration{Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: cluster}}
+	for index := range nodeCount {
+		r.view.configuration.Nodes = append(r.view.configuration.Nodes, topology.Node{ID: getRingNode(index)})
+	}
+	return r
+}
+
+// drawReports lasts a whole second, as the nodes' windows do.
+func (r *latencyRing) drawReports() {
+	for leader := range r.factors {
+		roundTrips := map[topology.NodeID]time.Duration{}
+		for _, follower := range []int{(leader + 1) % len(r.factors), (leader + 2) % len(r.factors)} {
+			for range 10 {
+				milliseconds := 3 * math.Exp(0.66*r.random.NormFloat64()) * max(r.factors[leader], r.factors[follower])
+				roundTrips[getRingNode(follower)] += time.Duration(milliseconds * float64(time.Millisecond) / 10)
+			}
+		}
+		r.view.reports[getRingNode(leader)] = control.ReceivedReport{NodeReport: control.NodeReport{Latencies: multiraft.Latencies{RoundTrips: roundTrips}}}
+	}
+}
+
+// runUntilChange returns the time until the list of slow nodes changes, or timeout.
+func (r *latencyRing) runUntilChange(timeout time.Duration) time.Duration {
+	for elapsed := time.Duration(0); elapsed < timeout; elapsed += planInterval {
+		if elapsed%time.Second == 0 {
+			r.drawReports()
+		}
+		if slowNodes := r.detector.evaluateRound(&r.view, topology.ClusterA); !slices.Equal(slowNodes, r.health.SlowNodes) {
+			r.health.SlowNodes = slowNodes
+			return elapsed
+		}
+	}
+	return timeout
+}
+
+func TestOnlyTheNodeWithTripleRoundTripsIsSlow(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 10, 40} {
+		ring := newLatencyRing(nodeCount)
+		ring.factors[1] = 3
+		if elapsed := ring.runUntilChange(time.Minute); elapsed > 4*time.Second {
+			t.Errorf("%d nodes: detection took %v", nodeCount, elapsed)
+		}
+		ring.runUntilChange(5 * time.Minute)
+		if found := ring.health.ListSlowNodeIDs(); !slices.Equal(found, []topology.NodeID{getRingNode(1)}) {
+			t.Errorf("%d nodes: %v are slow, expected a1", nodeCount, found)
+		}
+	}
+}
+
+func TestNoNodeIsSlowWithoutALastingOutlier(t *testing.T) {
+	for name, getFactor := range map[string]func(node, nodeCount, second int) float64{
+		"healthy":        func(int, int, int) float64 { return 1 },
+		"uniformly slow": func(int, int, int) float64 { return 50 },
+		"half slow":      func(node, nodeCount, _ int) float64 { return []float64{50, 1}[2*node/nodeCount] },
+		"brief stalls":   func(node, _, second int) float64 { return []float64{100, 1}[min(1, node+second%3)] },
+	} {
+		for _, nodeCount := range []int{3, 10, 20} {
+			ring := newLatencyRing(nodeCount)
+			for second := range 600 {
+				for node := range nodeCount {
+					ring.factors[node] = getFactor(node, nodeCount, second)
+				}
+				if ring.runUntilChange(time.Second); len(ring.health.SlowNodes) > 0 {
+					t.Fatalf("%s, %d nodes: %v are slow after %d s", name, nodeCount, ring.health.SlowNodes, second)
+				}
+			}
+		}
+	}
+}
+
+func TestSlowNodesStayAMinority(t *testing.T) {
+	ring := newLatencyRing(20)
+	for index := range 5 {
+		ring.factors[4*index] = math.Pow(4, float64(index+1))
+		ring.runUntilChange(10 * time.Second)
+	}
+	if len(ring.health.SlowNodes) != 3 {
+		t.Fatalf("%v are slow, expected 3 of 20 nodes", ring.health.SlowNodes)
+	}
+}
+
+func TestRecoveryTakesLongerAfterEachRelapse(t *testing.T) {
+	ring := newLatencyRing(10)
+	expectRecoveryAfter := func(expected time.Duration) {
+		t.Helper()
+		ring.factors[1] = 10
+		ring.runUntilChange(time.Minute)
+		ring.factors[1] = 1
+		if elapsed := ring.runUntilChange(time.Hour); elapsed < expected-time.Second || elapsed >= 2*expected-time.Second {
+			t.Errorf("the recovery took %v, expected %v", elapsed, expected)
+		}
+	}
+	expectRecoveryAfter(15 * time.Second)
+	expectRecoveryAfter(30 * time.Second)
+	expectRecoveryAfter(time.Minute)
+	expectRecoveryAfter(2 * time.Minute)
+	expectRecoveryAfter(4 * time.Minute)
+	expectRecoveryAfter(8 * time.Minute)
+	ring.runUntilChange(20 * time.Minute)
+	expectRecoveryAfter(15 * time.Second)
+}

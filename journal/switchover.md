@@ -118,3 +118,14 @@ activation, with 5 MB/s and 40 ms on the link:
 
 A forwarded read of that upload itself still fails after 5 s. Answering it at once would let the same endpoint return 404 afterwards, and
 answering from the old primary's shards would hide a write that the client has just made.
+
+## Uploads that outrun replication
+
+The command waited for a low lag, but nothing made the lag fall. With four uploaders of 512 KiB at twice the link's rate, it timed out after 30 s.
+Now it asks all nodes, twice a second, to hold the commits of large bodies until its next request. The same test switches over, and its
+longest upload takes 693 ms. The last sample is taken under such a hold, so the seal usually finds no large body to ship.
+
+The hold is not in the configuration, so an interrupted command leaves nothing to undo. A hold that grows until the backlog shrinks would always
+converge, but would delay requests for seconds, so it was not built.
+
+A backlog of 4 to 8 MiB also waited 500 ms for its pack to fill, which held writes for 654 ms in virtual time. Packs are now written after 25 ms while requests wait.

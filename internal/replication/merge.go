@@ -39,7 +39,8 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 	w.counters.offersReceived.Add(uint64(len(merge.Offers)))
 	batch := &receivedBatch{merge: merge, outcomes: make([]byte, len(merge.Offers))}
 	if len(merge.Offers) > 0 {
-		if err := w.options.Scheduler.RunSlice(w.applyDrainFloor(ctx, len(merge.Offers)), func() error { return w.filterOffers(batch, data) }); err != nil {
+		ctx = w.applyDrainFloor(ctx, len(merge.Offers), len(data))
+		if err := w.options.Scheduler.RunSlice(ctx, func() error { return w.filterOffers(batch, data) }); err != nil {
 			return nil, err
 		}
 	}
@@ -65,9 +66,12 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 	return batch.outcomes, nil
 }
 
-// applyDrainFloor raises the class of offers that are within Settings.MinDrainRate.
-func (w *worker) applyDrainFloor(ctx context.Context, offerCount int) context.Context {
-	if scheduler.GetClass(ctx) == scheduler.ClassDrain && w.drainFloor.AllowN(time.Now(), offerCount) {
+// floorObjectSize is the amount of a large body that counts as one object toward Settings.MinDrainRate.
+const floorObjectSize = 16 << 10
+
+// applyDrainFloor raises the class of a request that is within Settings.MinDrainRate, so that it does not yield to users.
+func (w *worker) applyDrainFloor(ctx context.Context, offerCount, byteCount int) context.Context {
+	if scheduler.GetClass(ctx) == scheduler.ClassDrain && w.drainFloor.AllowN(time.Now(), max(offerCount, byteCount/floorObjectSize)) {
 		return scheduler.WithClass(ctx, scheduler.ClassIngest)
 	}
 	return ctx

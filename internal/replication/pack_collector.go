@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
@@ -39,6 +40,7 @@ type packCollector struct {
 // sharedPack is a pack with the requests that have added to it.
 type sharedPack struct {
 	*packwriter.Pack
+	class     scheduler.Class // The lowest of its requests.
 	filled    chan struct{}
 	committed chan struct{} // Closed when err is set.
 	err       error
@@ -75,6 +77,7 @@ func (c *packCollector) addBodies(ctx context.Context, add func(*packwriter.Pack
 		c.goroutines.Go(func() { c.commitPack(ctx, shared, buffer) })
 	}
 	shared.requests.Add(1)
+	shared.class = max(shared.class, scheduler.GetClass(ctx))
 	if add(shared.Pack); shared.GetSize() >= packSize {
 		c.filling = nil
 		close(shared.filled)
@@ -105,7 +108,7 @@ func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buff
 		}
 		<-c.lock
 	}
-	shared.err = shared.Commit(ctx, pack.QuorumStrength)
+	shared.err = shared.Commit(scheduler.WithClass(ctx, shared.class), pack.QuorumStrength)
 	packBuffers.Put(buffer)
 	close(shared.committed)
 	shared.requests.Wait()

@@ -97,7 +97,7 @@ func (w *worker) stageChunk(ctx context.Context, received *header, payload []byt
 		return nil, err
 	}
 	packed := shard.PackedChunk{Blob: chunk.Blob, Anchor: chunk.Anchor, Index: chunk.Index, IsFromPeer: true}
-	release, err := w.packs.storeBodies(ctx, func(p *packwriter.Pack) { packed.Extent = p.Add(shard.MakeChunkBodyKey(chunk.Blob, chunk.Index), data) })
+	release, err := w.packs.storeBodies(w.applyDrainFloor(ctx, 1, len(data)), func(p *packwriter.Pack) { packed.Extent = p.Add(shard.MakeChunkBodyKey(chunk.Blob, chunk.Index), data) })
 	if err != nil {
 		return nil, err
 	}

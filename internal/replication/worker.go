@@ -84,7 +84,9 @@ func (w *worker) Run(ctx context.Context) {
 }
 
 func (w *worker) applySettings(context.Context) error {
-	w.drainFloor.SetLimit(rate.Limit(w.options.GetConfiguration().Settings.MinDrainRate))
+	floor := w.options.GetConfiguration().Settings.MinDrainRate
+	w.drainFloor.SetLimit(rate.Limit(floor))
+	w.drainFloor.SetBurst(floor)
 	return nil
 }
 

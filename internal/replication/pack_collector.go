@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A pack of received bodies is written once it has packSize bytes, or maxPackAge after its first body.
+	// A pack of received bodies is written once it has packSize bytes, or at most maxPackAge after its first body.
 	packSize   = 8 << 20
 	maxPackAge = 500 * time.Millisecond
 	// urgentPackAge replaces maxPackAge while requests wait for replication.
@@ -33,8 +33,10 @@ type packCollector struct {
 	isUrgent   func() bool
 	goroutines *sync.WaitGroup
 
-	lock    chan struct{} // A semaphore that guards filling, and its pack.
+	lock    chan struct{} // A semaphore that guards the rest, and the pack of filling.
 	filling *sharedPack
+	// streamStart is when the current sequence of packs began, and lastOpening when its latest pack was opened.
+	streamStart, lastOpening time.Time
 }
 
 // sharedPack is a pack with the requests that have added to it.
@@ -74,7 +76,8 @@ func (c *packCollector) addBodies(ctx context.Context, add func(*packwriter.Pack
 		}
 		shared = &sharedPack{Pack: opened, filled: make(chan struct{}), committed: make(chan struct{})}
 		c.filling = shared
-		c.goroutines.Go(func() { c.commitPack(ctx, shared, buffer) })
+		ageLimit := c.selectAgeLimit()
+		c.goroutines.Go(func() { c.commitPack(ctx, shared, buffer, ageLimit) })
 	}
 	shared.requests.Add(1)
 	shared.class = max(shared.class, scheduler.GetClass(ctx))
@@ -99,8 +102,19 @@ func (c *packCollector) waitUntilFilled(shared *sharedPack) bool {
 	}
 }
 
+// selectAgeLimit returns how long a new pack waits for bodies: as long as they have been arriving
+// so far. A short backlog thus ends soon, and a long one makes large packs.
+func (c *packCollector) selectAgeLimit() time.Duration {
+	now := time.Now()
+	if now.Sub(c.lastOpening) > 4*maxPackAge {
+		c.streamStart = now
+	}
+	c.lastOpening = now
+	return min(max(now.Sub(c.streamStart), maxPackAge/8), maxPackAge)
+}
+
 // commitPack writes shared when it is due, and closes it after its requests.
-func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buffer *packBuffer) {
+func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buffer *packBuffer, ageLimit time.Duration) {
 	if !c.waitUntilFilled(shared) {
 		c.lock <- struct{}{}
 		if c.filling == shared {

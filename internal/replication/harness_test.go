@@ -124,6 +124,7 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	node.Service = Start(Options{
 		Transport: endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
 		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h}, GetConfiguration: h.configuration.Load, Logger: logger,
+		IsShippingUrgent: func() bool { return false },
 	})
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.ConfirmMarks(nil)

@@ -13,12 +13,13 @@ import (
 
 // Bucket describes one incarnation of a bucket.
 type Bucket struct {
-	ID        object.BucketID `json:"id"`
-	Name      string          `json:"name"`
-	Owner     object.UserID   `json:"owner"`
-	CreatedAt time.Time       `json:"created_at"`
-	Grants    []object.Grant  `json:"grants,omitempty"`
-	CORS      []CORSRule      `json:"cors,omitempty"`
+	ID         object.BucketID  `json:"id"`
+	Name       string           `json:"name"`
+	Owner      object.UserID    `json:"owner"`
+	CreatedAt  time.Time        `json:"created_at"`
+	Grants     []object.Grant   `json:"grants,omitempty"`
+	CORS       []CORSRule       `json:"cors,omitempty"`
+	Versioning VersioningStatus `json:"versioning,omitempty"`
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.
 	Deleting bool `json:"deleting,omitempty"`

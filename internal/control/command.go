@@ -19,6 +19,7 @@ var commandTypes = map[string]reflect.Type{
 	"create_bucket":     reflect.TypeFor[createBucket](),
 	"set_bucket_grants": reflect.TypeFor[setBucketGrants](),
 	"set_bucket_cors":   reflect.TypeFor[setBucketCORS](),
+	"set_versioning":    reflect.TypeFor[setBucketVersioning](),
 	"mark_bucket":       reflect.TypeFor[markBucket](),
 	"unmark_bucket":     reflect.TypeFor[UnmarkBucket](),
 	"recover_buckets":   reflect.TypeFor[recoverBuckets](),

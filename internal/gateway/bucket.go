@@ -83,10 +83,10 @@ func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configu
 }
 
 // revalidateBucket checks that bucket still exists with the grants that the
-// request was authorized by.
-func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket) error {
+// request was authorized by, and, if checksVersioning, with the same versioning state.
+func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket, checksVersioning bool) error {
 	current, err := g.refreshBucket(ctx, bucket.Name)
-	if err == nil && (current.ID != bucket.ID || !slices.Equal(current.Grants, bucket.Grants)) {
+	if err == nil && (current.ID != bucket.ID || checksVersioning && current.Versioning != bucket.Versioning || !slices.Equal(current.Grants, bucket.Grants)) {
 		return ErrBucketChanged
 	}
 	return err
@@ -98,7 +98,7 @@ func (g *Gateway) checkRevision(ctx context.Context, bucket Bucket, revision uin
 	if revision <= bucket.revision {
 		return nil
 	}
-	return g.revalidateBucket(ctx, bucket)
+	return g.revalidateBucket(ctx, bucket, true)
 }
 
 // DeleteBucket deletes an empty bucket. It marks the bucket, fences its writes
@@ -165,7 +165,7 @@ func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket
 
 func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {
 	bucket.Cluster = cluster
-	page, err := g.listEntries(ctx, bucket, ListQuery{Limit: 1}, false)
+	page, err := g.listEntries(ctx, bucket, ListQuery{Limit: 1}, false, shardrpc.AllVersions)
 	if err == nil && len(page.Entries) > 0 {
 		return ErrBucketNotEmpty
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -69,7 +70,7 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 	defer cancel()
 	target := &g.packTargets[id]
 	err = retryWhileOverloaded(retries, func() (err error) {
-		if body.packed == nil && g.shouldBypassLog(target) {
+		if body.packed == nil && bucket.Versioning != control.VersioningEnabled && g.shouldBypassLog(target) {
 			body.packed, _ = g.packInlineBody(retries, target, shard.MakeObjectBodyKey(write.Key), body.inline) // After a failure, the log remains.
 		}
 		if result, err = g.sendUntilFinal(ctx, bucket, id, write, body); errors.Is(err, shardrpc.ErrOverloaded) {
@@ -100,7 +101,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 			if attemptCount > 1 {
 				time.Sleep(commitRetryDelay)
 			}
-			err = g.revalidateBucket(ctx, bucket)
+			err = g.revalidateBucket(ctx, bucket, body == nil) // A request cannot read its body again.
 		}
 		if err != nil {
 			return WriteResult{}, err
@@ -133,12 +134,14 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		return WriteResult{}, err
 	}
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
+	setVersioning(write, current.Versioning)
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {
 			return WriteResult{}, errStagedElsewhere
 		}
-		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site {
+		// A pack's manifest names the row of each body, and the row of a new version is unknown until it commits.
+		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site && write.Versioning != shard.VersioningEnabled {
 			inline, write.Packed = nil, body.packed
 		}
 	}
@@ -172,7 +175,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		}
 		return WriteResult{}, ErrNotPrimary
 	}
-	result := WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag, ModifiedAt: write.Time + reply.DateOffset}
+	result := WriteResult{Lease: lease, Version: reply.Version, ETag: reply.ETag, Target: reply.Target, ModifiedAt: write.Time + reply.DateOffset}
 	if reply.Versions != nil {
 		result.Versions = *reply.Versions
 	}

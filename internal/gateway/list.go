@@ -9,13 +9,28 @@ import (
 
 // ListObjects returns one page of visible objects in key order.
 func (g *Gateway) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (ObjectPage, error) {
-	listed, err := g.listEntries(ctx, bucket, query, false)
+	if bucket.IsVersioned() {
+		return g.listObjects(ctx, bucket, query, shardrpc.CurrentVersions)
+	}
+	return g.listObjects(ctx, bucket, query, shardrpc.NullVersions)
+}
+
+// ListVersions returns one page of versions and delete markers, ordered by key and then newest first.
+func (g *Gateway) ListVersions(ctx context.Context, bucket Bucket, query ListQuery) (ObjectPage, error) {
+	return g.listObjects(ctx, bucket, query, shardrpc.AllVersions)
+}
+
+func (g *Gateway) listObjects(ctx context.Context, bucket Bucket, query ListQuery, scope shardrpc.VersionScope) (ObjectPage, error) {
+	listed, err := g.listEntries(ctx, bucket, query, false, scope)
 	page := ObjectPage{IsTruncated: listed.IsTruncated, Objects: make([]ListedObject, 0, len(listed.Entries))}
 	for _, entry := range listed.Entries {
-		if page.LastName = entry.Position.Name; entry.IsPrefix {
+		if page.LastName, page.LastVersion = entry.Position.Name, entry.Position.Version; entry.IsPrefix {
 			page.CommonPrefixes = append(page.CommonPrefixes, page.LastName)
 		} else {
-			page.Objects = append(page.Objects, ListedObject{Name: page.LastName, Size: entry.Size, ETag: entry.ETag, ModifiedAt: entry.Time, Owner: entry.Owner})
+			page.Objects = append(page.Objects, ListedObject{
+				Name: page.LastName, Size: entry.Size, ETag: entry.ETag, ModifiedAt: entry.Time, Owner: entry.Owner,
+				Version: page.LastVersion, IsLatest: entry.IsLatest,
+			})
 		}
 	}
 	return page, err
@@ -23,7 +38,7 @@ func (g *Gateway) ListObjects(ctx context.Context, bucket Bucket, query ListQuer
 
 // ListUploads returns one page of uploads, ordered by key and then by start time.
 func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuery) (UploadPage, error) {
-	listed, err := g.listEntries(ctx, bucket, query, true)
+	listed, err := g.listEntries(ctx, bucket, query, true, shardrpc.NullVersions)
 	page := UploadPage{IsTruncated: listed.IsTruncated}
 	for _, entry := range listed.Entries {
 		if page.LastName, page.LastUpload = entry.Position.Name, entry.Position.Upload; entry.IsPrefix {
@@ -35,7 +50,7 @@ func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuer
 	return page, err
 }
 
-func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuery, isUploads bool) (page shardrpc.Page, err error) {
+func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuery, isUploads bool, scope shardrpc.VersionScope) (page shardrpc.Page, err error) {
 	if query.Limit <= 0 { // S3 never calls an empty page truncated.
 		return page, g.ConfirmBucket(ctx, bucket)
 	}
@@ -43,9 +58,10 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 		page, err = g.router.List(ctx, cluster, shardrpc.ListQuery{
 			Bucket:    bucket.ID,
 			IsUploads: isUploads,
+			Versions:  scope,
 			Prefix:    query.Prefix,
 			Delimiter: query.Delimiter,
-			After:     shardrpc.ListPosition{Name: query.StartAfter, Upload: query.StartAfterUpload},
+			After:     shardrpc.ListPosition{Name: query.StartAfter, Upload: query.StartAfterUpload, Version: query.StartAfterVersion},
 			Limit:     query.Limit,
 		})
 		return page.Revision, err

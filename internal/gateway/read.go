@@ -70,7 +70,12 @@ func (r *inlineReader) Close() error {
 
 // HeadObject returns the record of a visible object, or ErrNoSuchKey.
 func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (object.Record, error) {
-	found, err := g.readObject(ctx, bucket, name, 0)
+	return g.HeadVersion(ctx, bucket, name, object.CurrentVersionID)
+}
+
+// HeadVersion is HeadObject for one version.
+func (g *Gateway) HeadVersion(ctx context.Context, bucket Bucket, name string, id object.VersionID) (object.Record, error) {
+	found, err := g.readObject(ctx, bucket, name, id, 0)
 	return found.Record, err
 }
 
@@ -79,6 +84,11 @@ func (g *Gateway) HeadObject(ctx context.Context, bucket Bucket, name string) (o
 // fetchBudget. If that has no room, a second read fetches it. A node that stores
 // the shard asks the leader only for the record of a large body.
 func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*Object, error) {
+	return g.GetVersion(ctx, bucket, name, object.CurrentVersionID)
+}
+
+// GetVersion is GetObject for one version.
+func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id object.VersionID) (*Object, error) {
 	fetches, reservedSize := g.admission.inlineFetches, int64(0)
 	key := bucket.makeKey(name)
 	hasLocalReplica := g.server.HasLocalReplica(topology.FindShard(key, g.shardCount))
@@ -86,7 +96,7 @@ func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*O
 		reservedSize = object.ChunkSize
 	}
 	for isRepeated := false; ; isRepeated = true {
-		found, err := g.readObject(ctx, bucket, name, max(reservedSize, maxSmallBody))
+		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, maxSmallBody))
 		if reservedSize > 0 {
 			fetches.Release(reservedSize)
 		}
@@ -103,7 +113,7 @@ func (g *Gateway) GetObject(ctx context.Context, bucket Bucket, name string) (*O
 		if err := g.admission.reserveMemory(ctx, fetches, reservedSize, fetchTimeout); err != nil {
 			return nil, err
 		}
-		if hasLocalReplica && found.readLocalBody(key) {
+		if hasLocalReplica && found.readLocalBody(key.MakeVersionKey(found.Record.GetVersionID())) {
 			fetches.Release(reservedSize)
 			return &found, nil
 		}
@@ -124,15 +134,16 @@ func (o *Object) readLocalBody(key object.Key) (found bool) {
 
 // readObject returns the record, with its inline body if that has at most maxBodySize bytes. Unless
 // maxBodySize is zero, it reads a packed body of any size, straight from the nodes of its fragments.
-func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (found Object, err error) {
+func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64) (found Object, err error) {
 	var packed *pack.Address
 	for {
 		failed, readError := packed, err
-		if found, packed, err = g.locateObject(ctx, bucket, name, maxBodySize); packed == nil {
+		if found, packed, err = g.locateObject(ctx, bucket, name, id, maxBodySize); packed == nil {
 			return found, err
 		}
 		if packed.IsSameAs(failed) {
-			body := shard.BodyReference{RowKey: shard.MakeObjectBodyKey(bucket.makeKey(name)), Version: found.Record.Content.Version}
+			key := bucket.makeVersionKey(name, found.Record.GetVersionID())
+			body := shard.BodyReference{RowKey: shard.MakeObjectBodyKey(key), Version: found.Record.Content.Version}
 			found.inline, err = g.readPeerCopy(ctx, found.address, body, packed, readError)
 			return found, err
 		}
@@ -158,11 +169,11 @@ func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err 
 }
 
 // locateObject is readObject that returns the address of a packed body in place of its bytes.
-func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, maxBodySize int64) (Object, *pack.Address, error) {
+func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, id object.VersionID, maxBodySize int64) (Object, *pack.Address, error) {
 	var address shardrpc.Address
 	var reply shardrpc.ObjectReply
 	err := g.runRead(ctx, bucket, func(cluster topology.Site) (revision uint64, err error) {
-		key := bucket.makeKey(name)
+		key := bucket.makeVersionKey(name, id)
 		address = g.findAddress(cluster, key)
 		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
 		bucket.recordPull(reply.Pull)
@@ -171,10 +182,13 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 	if err != nil {
 		return Object{}, nil, err
 	}
-	if reply.Record == nil || !reply.Record.IsVisible() {
-		return Object{}, nil, ErrNoSuchKey
+	if reply.Record == nil {
+		return Object{}, nil, bucket.newMissingError(name, id, object.VersionInfo{}, 0)
 	}
 	content := &reply.Record.Content
+	if !reply.Record.HasContent() {
+		return Object{}, nil, bucket.newMissingError(name, id, content.GetVersionInfo(), reply.Record.GetLastModified())
+	}
 	if reply.Packed == nil && content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
 		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
 	}

@@ -66,7 +66,8 @@ type Edit struct {
 	Grants    []object.Grant
 	// IsBound makes the edit apply only to the content that the object has when it
 	// commits, and not to newer content that drains in.
-	IsBound bool
+	IsBound   bool
+	VersionID object.VersionID
 }
 
 // Lease describes the lease under which a write was decided.
@@ -81,15 +82,18 @@ type WriteResult struct {
 	// ErrNoSuchKey or ErrPreconditionFailed.
 	Lease      Lease
 	Version    object.Version
-	ETag       string          // Without quotation marks; set if the write replaced the headers.
-	Checksum   object.Checksum // Set by PutObject and CompleteUpload.
-	ModifiedAt int64           // Unix milliseconds; set if the write replaced the headers.
-	Versions   object.Versions // Of the record after an edit.
+	ETag       string              // Without quotation marks; set if the write replaced the headers.
+	Checksum   object.Checksum     // Set by PutObject and CompleteUpload.
+	ModifiedAt int64               // Unix milliseconds; set if the write replaced the headers.
+	Versions   object.Versions     // Of the record after an edit.
+	Target     *object.VersionInfo // The version that a put, delete or edit affected; nil in an unversioned bucket.
 }
 
 // Deletion names one object of DeleteObjects.
 type Deletion struct {
 	Name      string
+	VersionID object.VersionID
+	Owner     object.UserID // Of the delete marker, if it adds one.
 	Condition Condition
 }
 
@@ -148,6 +152,8 @@ type ListQuery struct {
 	StartAfter string
 	// StartAfterUpload makes ListUploads resume within the key StartAfter.
 	StartAfterUpload *object.UploadID
+	// StartAfterVersion does the same for ListVersions.
+	StartAfterVersion *object.VersionInfo
 	// Limit bounds entries and common prefixes together; at most 1000.
 	Limit int
 }
@@ -159,14 +165,18 @@ type ListedObject struct {
 	ETag       string // Without quotation marks.
 	ModifiedAt int64  // Unix milliseconds.
 	Owner      object.UserID
+	// Only ListVersions sets these.
+	Version  *object.VersionInfo
+	IsLatest bool
 }
 
-// ObjectPage is the result of ListObjects.
+// ObjectPage is the result of ListObjects and ListVersions.
 type ObjectPage struct {
 	Objects        []ListedObject
 	CommonPrefixes []string
 	IsTruncated    bool
-	LastName       string // The StartAfter of the next page.
+	LastName       string              // The StartAfter of the next page.
+	LastVersion    *object.VersionInfo // The StartAfterVersion of the next page.
 }
 
 // ListedUpload is one entry of an UploadPage.

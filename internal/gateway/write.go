@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -52,7 +53,7 @@ func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, ed
 	if edit.IsBound {
 		write.EditFlags |= shard.EditBound
 	}
-	return g.commit(ctx, bucket, write, nil)
+	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
 }
 
 // setAbsentKeyRule decides whether write may edit an absent key, under the lease with which it is sent.
@@ -64,9 +65,18 @@ func setAbsentKeyRule(write *shard.Write, lease Lease) {
 	}
 }
 
-// DeleteObject writes a tombstone, whether or not the object exists.
+// DeleteObject writes a tombstone or a delete marker, whether or not the object exists.
 func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) (WriteResult, error) {
-	return g.commit(ctx, bucket, g.newWrite(shard.OperationDelete, bucket, name, condition), nil)
+	return g.DeleteVersion(ctx, bucket, Deletion{Name: name, Condition: condition})
+}
+
+// DeleteVersion is DeleteObject for object.CurrentVersionID. It removes any other version for good, even one that has yet to drain.
+func (g *Gateway) DeleteVersion(ctx context.Context, bucket Bucket, deletion Deletion) (WriteResult, error) {
+	write := g.newWrite(shard.OperationDelete, bucket, deletion.Name, deletion.Condition)
+	if bucket.IsVersioned() && deletion.VersionID == object.CurrentVersionID {
+		write.Record = new(Metadata{Owner: cmp.Or(deletion.Owner, bucket.Owner)}.makeRecord())
+	}
+	return g.commitToVersion(ctx, bucket, write, deletion.VersionID)
 }
 
 // DeleteObjects runs the deletions concurrently and returns one result for each.
@@ -78,7 +88,7 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 		writes.Go(func() error {
 			g.admission.exemptCount.Add(1)
 			defer g.admission.exemptCount.Add(-1)
-			results[index].WriteResult, results[index].Err = g.DeleteObject(ctx, bucket, deletion.Name, deletion.Condition)
+			results[index].WriteResult, results[index].Err = g.DeleteVersion(ctx, bucket, deletion)
 			return nil
 		})
 	}

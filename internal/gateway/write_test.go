@@ -62,7 +62,7 @@ func TestConditionIsEvaluatedAtCommit(t *testing.T) {
 		requireValue(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed}))
 		h.requireError(getError(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed})), ErrRecordChanged)
 
-		results := h.DeleteObjects(h.ctx, h.bucket, []Deletion{{"key", Condition{IfMatch: "other"}}, {"absent", Condition{}}})
+		results := h.DeleteObjects(h.ctx, h.bucket, []Deletion{{Name: "key", Condition: Condition{IfMatch: "other"}}, {Name: "absent", Condition: Condition{}}})
 		h.requireError(results[0].Err, ErrPreconditionFailed)
 		h.requireError(results[1].Err, nil)
 		requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{IfMatch: first.ETag}))

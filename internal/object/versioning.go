@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 )
 
 //msgp:ignore VersionID
@@ -33,6 +34,12 @@ func (c *Content) GetVersionInfo() VersionInfo {
 	return VersionInfo{Version: c.Version, Flags: c.Flags}
 }
 
+// HasContent reports whether the record is visible and not a delete marker.
+func (r *Record) HasContent() bool { return r.IsVisible() && !r.Content.Flags.IsDeleteMarker() }
+
+// GetVersionID returns the ID of a visible record.
+func (r *Record) GetVersionID() VersionID { return r.Content.GetVersionInfo().GetID() }
+
 // IsDeleteMarker reports whether ContentIsDeleteMarker is set.
 func (f ContentFlags) IsDeleteMarker() bool { return f&ContentIsDeleteMarker != 0 }
 
@@ -43,6 +50,9 @@ func (i VersionInfo) GetID() VersionID {
 	}
 	return VersionID(i.Version)
 }
+
+// HighestVersion is above every write.
+var HighestVersion = Epoch(math.MaxUint32).GetEndVersion()
 
 // VersionID selects one version of an object.
 type VersionID Version

@@ -48,8 +48,8 @@ func (w *worker) serveFilter(ctx context.Context, _ *header, payload []byte) (re
 	addEntry := func(entry *shard.DirtyEntry) {
 		switch {
 		case entry.GetEpoch() == 0: // It stands for no change.
-		case entry.Key.IsObject():
-			hash := hashKey(entry.Key)
+		case entry.Key.IsObjectOrVersion():
+			hash := hashKey(getFilterKey(entry.Key))
 			filter.Add(hash[:])
 		case entry.Key.GetNamespace() == object.NamespacePrefixes:
 			prefixes = append(prefixes, entry.Key)
@@ -92,7 +92,8 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 		return nil, err
 	}
 	needsBody := func(record *object.Record) bool {
-		return record.Content.Size > 0 && record.Content.Version.After(query.ContentVersion)
+		version := record.Content.Version
+		return record.Content.Size > 0 && (version.After(query.ContentVersion) || query.Key.IsCurrentVersion() && version != query.ContentVersion)
 	}
 	var merge shard.Merge
 	record, body, err := w.Shard.ReadObject(ctx, query.Key, needsBody)
@@ -103,6 +104,9 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 		body = nil
 	}
 	if record != nil {
+		if query.Key.IsCurrentVersion() {
+			query.Key = query.Key.GetObjectKey().MakeVersionKey(record.GetVersionID())
+		}
 		merge.Offers = []shard.Offer{{Key: query.Key, Record: *record, HasBody: body != nil}}
 		if body == nil && needsBody(record) {
 			w.requestPromotion(query.Key)

@@ -105,7 +105,7 @@ func (p *puller) callPeer(ctx context.Context, method transport.Method, query *p
 }
 
 // MayBeStale implements shardrpc.Puller.
-func (p *puller) MayBeStale(key object.Key) bool { return p.keys.contains(hashKey(key)) }
+func (p *puller) MayBeStale(key object.Key) bool { return p.keys.contains(key) }
 
 // StartPull implements shardrpc.Puller.
 func (p *puller) StartPull(key object.Key, local *object.Record) (wait func() shardrpc.PullResult) {
@@ -114,7 +114,9 @@ func (p *puller) StartPull(key object.Key, local *object.Record) (wait func() sh
 		query.ContentVersion = local.Content.Version
 	}
 	if query.ContentVersion.Epoch >= p.epoch { // No register is older than the content.
-		p.keys.settleKey(hashKey(key))
+		if !key.IsCurrentVersion() { // A delete can make an older version current again.
+			p.keys.settleKey(hashKey(key))
+		}
 		return nil
 	}
 	repliedAt, roundTrip := p.worker.progress.getPeerContact()
@@ -152,7 +154,10 @@ func (p *puller) waitForPull(awaited *pull) shardrpc.PullResult {
 // runPull settles the key unless the pull fails. If the body is too large, the peer ships it next.
 func (p *puller) runPull(started *pull, query *pullRequest) {
 	p.worker.counters.pulls.Add(1)
-	isMerged, err := p.mergePeerRecord(query)
+	offered, isMerged, err := p.mergePeerRecord(query)
+	if isMerged && query.Key.IsCurrentVersion() {
+		isMerged, err = p.confirmCurrentVersion(query.Key, offered)
+	}
 	if err == nil {
 		p.keys.settleKey(hashKey(query.Key))
 	} else if p.context.Err() == nil {
@@ -167,15 +172,20 @@ func (p *puller) runPull(started *pull, query *pullRequest) {
 	close(started.done)
 }
 
-func (p *puller) mergePeerRecord(query *pullRequest) (isMerged bool, err error) {
+// mergePeerRecord also returns the key of the peer's record, or zero if it has none.
+func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerged bool, err error) {
 	ctx, cancel := context.WithTimeout(p.context, pullTimeout)
 	defer cancel()
 	reply, err := p.callPeer(ctx, methodPull, query)
 	if err != nil {
-		return false, err
+		return offered, false, err
+	}
+	command, _, _ := shard.DecodeCommand(reply) // receiveOffers reports a malformed reply.
+	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 {
+		offered = merge.Offers[0].Key
 	}
 	outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)
-	return err == nil && (len(outcomes) == 0 || shard.Outcome(outcomes[0]) != shard.OutcomeNeedContent), err
+	return offered, err == nil && (len(outcomes) == 0 || shard.Outcome(outcomes[0]) != shard.OutcomeNeedContent), err
 }
 
 // trackOffers returns a function that takes the outcomes of offers, and keeps their settled keys from being pulled.

@@ -45,15 +45,22 @@ type staleKeySet struct {
 	settledBeforeFilter map[keyHash]struct{}
 }
 
-func (s *staleKeySet) contains(hash keyHash) bool {
+func (s *staleKeySet) contains(key object.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.filter == nil || !s.filter.Test(hash[:]) {
+	if s.filter == nil || !s.matchesFilter(key) {
 		return false
 	}
+	hash := hashKey(key)
 	_, isSettled := s.settled[hash]
 	_, wasSettled := s.settledBeforeFilter[hash]
 	return !isSettled && !wasSettled
+}
+
+// matchesFilter counts a change to the null version as one to the current version.
+func (s *staleKeySet) matchesFilter(key object.Key) bool {
+	hash := hashKey(getFilterKey(key))
+	return s.filter.Test(hash[:]) || key.IsCurrentVersion() && s.matchesFilter(key.GetObjectKey())
 }
 
 func (s *staleKeySet) settleKey(hash keyHash) {

@@ -18,10 +18,10 @@ func TestFilterHasEveryKeyAndFewOthers(t *testing.T) {
 	keys.settleKey(hashIndex(1))
 	falsePositiveCount := 0
 	for index := range keyCount {
-		if isStale := keys.contains(hashIndex(index)); isStale != (index > 1) {
+		if isStale := keys.contains(makeKey(strconv.Itoa(index))); isStale != (index > 1) {
 			t.Fatalf("contains(key %d) = %t", index, isStale)
 		}
-		if keys.contains(hashIndex(keyCount + index)) {
+		if keys.contains(makeKey(strconv.Itoa(keyCount + index))) {
 			falsePositiveCount++
 		}
 	}

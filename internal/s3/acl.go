@@ -46,7 +46,7 @@ func getObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.addVersionsHeader(record.GetVersions())
+	r.addRecordVersionHeaders(record)
 	return r.sendACL(record.Content.Owner, record.ACL.Grants)
 }
 

@@ -30,8 +30,8 @@ func getObjectAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.addLastModifiedHeader(record)
-	r.addVersionsHeader(record.GetVersions())
+	r.addLastModifiedHeader(record.GetLastModified())
+	r.addRecordVersionHeaders(record)
 	if !isModified {
 		r.http.SetStatusCode(fasthttp.StatusNotModified)
 		return nil

@@ -50,6 +50,9 @@ func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket)
 
 func (r *request) isBucketOwner() bool { return r.identity.User == r.bucket.Owner }
 
+// mayRemoveVersions reports whether the user may delete for good. As in Amazon S3, WRITE on a versioned bucket does not allow that.
+func (r *request) mayRemoveVersions() bool { return !r.bucket.IsVersioned() || r.isBucketOwner() }
+
 func (r *request) hasBucketPermission(bucket gateway.Bucket, permission object.Permission) bool {
 	return auth.IsAllowed(r.identity.User, bucket.Owner, bucket.Grants, permission)
 }
@@ -69,7 +72,7 @@ func (r *request) hideMissingKey(bucket gateway.Bucket, err error) error {
 
 // readRecord returns the record of the request's object if the user holds permission on it.
 func (r *request) readRecord(permission object.Permission) (*object.Record, error) {
-	record, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
+	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, r.key, r.versionID)
 	if err != nil {
 		return nil, r.hideMissingKey(r.bucket, err)
 	}
@@ -80,8 +83,8 @@ func (r *request) readRecord(permission object.Permission) (*object.Record, erro
 }
 
 // readObject returns an object with its body if the user may read it.
-func (r *request) readObject(bucket gateway.Bucket, key string) (*gateway.Object, error) {
-	stored, err := r.server.gateway.GetObject(r.server.ctx, bucket, key)
+func (r *request) readObject(bucket gateway.Bucket, key string, id object.VersionID) (*gateway.Object, error) {
+	stored, err := r.server.gateway.GetVersion(r.server.ctx, bucket, key, id)
 	if err != nil {
 		return nil, r.hideMissingKey(bucket, err)
 	}

@@ -97,12 +97,6 @@ func getBucketLocation(r *request) error {
 	return r.sendXML()
 }
 
-// getBucketVersioning gives the answer of a bucket that has never been versioned.
-func getBucketVersioning(r *request) error {
-	r.startXML("VersioningConfiguration")
-	return r.sendXML()
-}
-
 func getBucketPolicy(*request) error {
 	return s3error.New(s3error.NoSuchBucketPolicy, "The bucket has no policy. Access is governed by ACLs.")
 }

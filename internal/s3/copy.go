@@ -14,10 +14,13 @@ import (
 
 var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")
 
+var errSelfCopyChangesNothing = s3error.New(s3error.InvalidRequest, "A copy of an object onto itself needs x-amz-metadata-directive REPLACE.")
+
 // copySource is the object that a copy reads, and the conditions on it.
 type copySource struct {
 	bucketName, key string
 	conditions      readConditions
+	versionID       string
 	hasVersionID    bool
 }
 
@@ -40,10 +43,13 @@ func copyObject(r *request) error {
 		return err
 	}
 	var result gateway.WriteResult
-	if source.bucketName == r.bucketName && source.key == r.key {
-		result, err = r.copyOntoItself(&source, &options)
-	} else {
+	switch {
+	case source.bucketName != r.bucketName || source.key != r.key:
 		result, err = r.copyToOtherKey(&source, &options)
+	case r.bucket.IsVersioned() || source.hasVersionID && source.versionID != nullVersionID:
+		result, err = r.copyVersionOntoItself(&source, &options)
+	default:
+		result, err = r.copyOntoItself(&source, &options)
 	}
 	if err != nil {
 		return err
@@ -60,7 +66,7 @@ func copyObject(r *request) error {
 // that has yet to drain.
 func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
 	if !options.replacesHeaders {
-		return gateway.WriteResult{}, s3error.New(s3error.InvalidRequest, "A copy of an object onto itself needs x-amz-metadata-directive REPLACE.")
+		return gateway.WriteResult{}, errSelfCopyChangesNothing
 	}
 	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", r.bucket); err != nil {
 		return gateway.WriteResult{}, err
@@ -189,8 +195,15 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 		return nil, false, err
 	}
 	bucket.Pulls = &r.pulls
-	if stored, err = r.readObject(bucket, source.key); err != nil {
+	id, err := parseVersionID(bucket, source.key, source.versionID, source.hasVersionID)
+	if err != nil {
 		return nil, false, err
+	}
+	if stored, err = r.readObject(bucket, source.key, id); err != nil {
+		return nil, false, err
+	}
+	if bucket.IsVersioned() {
+		r.http.Response.Header.Set("x-amz-copy-source-version-id", bucket.FormatVersionID(source.key, stored.Record.GetVersionID()))
 	}
 	return stored, r.hasObjectPermission(bucket, &stored.Record, tagPermission), source.conditions.checkRecord(&stored.Record)
 }
@@ -198,16 +211,13 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 func parseCopySource(headers auth.Fields) (copySource, error) {
 	header := headers.Get(copySourceHeader)
 	rawPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
-	if !hasVersionID {
-		versionID = nullVersionID
-	}
 	path, err := url.PathUnescape(rawPath)
-	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-"), hasVersionID: hasVersionID}
+	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-"), versionID: versionID, hasVersionID: hasVersionID}
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)
 	}
-	return source, cmp.Or(ValidateKey(source.key), validateVersionID(versionID), verifyEmptyBody(selectContentMD5(headers)))
+	return source, cmp.Or(ValidateKey(source.key), verifyEmptyBody(selectContentMD5(headers)))
 }
 
 func (r *request) parseCopyOptions() (options copyOptions, err error) {

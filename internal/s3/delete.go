@@ -2,9 +2,11 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -21,7 +23,11 @@ func deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return newNotImplementedError("DELETE with If-None-Match")
 	}
-	if _, err := r.reportWrite(r.server.gateway.DeleteObject(r.server.ctx, r.bucket, r.key, condition)); err != nil {
+	if r.versionID != object.CurrentVersionID && !r.mayRemoveVersions() {
+		return errAccessDenied
+	}
+	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition}
+	if _, err := r.reportWrite(r.server.gateway.DeleteVersion(r.server.ctx, r.bucket, deletion)); err != nil {
 		return err
 	}
 	return r.sendNoContent()
@@ -34,7 +40,8 @@ func deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	deletions, err := parseDeletions(document)
+	elements := slices.DeleteFunc(slices.Clone(document.Children), func(element s3xml.Element) bool { return element.Name != "Object" })
+	deletions, err := r.parseDeletions(elements)
 	if err != nil {
 		return err
 	}
@@ -55,12 +62,18 @@ func deleteObjects(r *request) error {
 			protocolError := r.convertError(result.Err)
 			xml.OpenElement("Error")
 			xml.AddString("Key", deletions[index].Name)
+			xml.AddOptional("VersionId", elements[index].GetText("VersionId"))
 			xml.AddString("Code", string(protocolError.Code))
 			xml.AddString("Message", protocolError.Message)
 			xml.CloseElement()
 		} else if !isQuiet {
 			xml.OpenElement("Deleted")
 			xml.AddString("Key", deletions[index].Name)
+			xml.AddOptional("VersionId", elements[index].GetText("VersionId"))
+			if target := result.Target; target != nil && target.Flags.IsDeleteMarker() {
+				xml.AddBoolean("DeleteMarker", true)
+				xml.AddString("DeleteMarkerVersionId", r.bucket.FormatVersionID(deletions[index].Name, target.GetID()))
+			}
 			xml.AddString("EpochstoreVersion", result.Version.String())
 			xml.CloseElement()
 		}
@@ -78,13 +91,10 @@ func (r *request) findCommonRefusal(results []gateway.DeletionResult) error {
 	return results[0].Err
 }
 
-func parseDeletions(document *s3xml.Element) ([]gateway.Deletion, error) {
+func (r *request) parseDeletions(elements []s3xml.Element) ([]gateway.Deletion, error) {
 	var deletions []gateway.Deletion
-	for _, element := range document.Children {
-		if element.Name != "Object" {
-			continue
-		}
-		deletion, err := parseDeletion(&element)
+	for _, element := range elements {
+		deletion, err := r.parseDeletion(&element)
 		if err != nil {
 			return nil, err
 		}
@@ -97,8 +107,9 @@ func parseDeletions(document *s3xml.Element) ([]gateway.Deletion, error) {
 }
 
 // parseDeletion refuses an empty or repeated condition, which would otherwise be lost.
-func parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
+func (r *request) parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
 	deletion := gateway.Deletion{Name: element.GetText("Key"), Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}}
+	deletion.Owner = r.identity.User
 	for index := range element.Children {
 		switch child := &element.Children[index]; {
 		case child != element.FindChild(child.Name):
@@ -106,8 +117,12 @@ func parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
 		case child.Name == "ETag" && deletion.Condition.IfMatch == "":
 			return deletion, s3error.New(s3error.InvalidArgument, "The ETag of key %q is empty.", deletion.Name)
 		case child.Name == "VersionId":
-			if err := validateVersionID(child.Text); err != nil {
+			var err error
+			if deletion.VersionID, err = parseVersionID(r.bucket, deletion.Name, child.Text, true); err != nil {
 				return deletion, err
+			}
+			if !r.mayRemoveVersions() {
+				return deletion, errAccessDenied
 			}
 		}
 	}

@@ -40,7 +40,8 @@ func (r *request) readForEdit(permission object.Permission) (*object.Record, err
 // the content binds the edit to the content that satisfied it.
 func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
 	conditions := parseReadConditions(r.Headers, "if-")
-	edit.IsBound = edit.IsBound || conditions.namesContent() || r.Query.Has("versionId")
+	edit.IsBound = edit.IsBound || conditions.namesContent() || r.versionID == object.NullVersionID // No other version changes its content.
+	edit.VersionID = r.versionID
 	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
 	if err == nil {
 		r.addVersionsHeader(result.Versions)

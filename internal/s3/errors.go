@@ -22,6 +22,7 @@ var errorCodes = []struct {
 	{gateway.ErrOutcomeUnknown, s3error.InternalError},
 	{control.ErrOutcomeUnknown, s3error.InternalError},
 
+	{gateway.ErrNoSuchVersion, s3error.NoSuchVersion},
 	{gateway.ErrNoSuchKey, s3error.NoSuchKey},
 	{gateway.ErrNoSuchBucket, s3error.NoSuchBucket},
 	{gateway.ErrKeyRevoked, s3error.InvalidAccessKeyID},
@@ -85,7 +86,7 @@ func (r *request) describeError(err error) string {
 }
 
 func (r *request) sendError(err error) {
-	protocolError := r.convertError(err)
+	protocolError := r.convertError(r.describeDeleteMarker(err))
 	r.errorCode = protocolError.Code
 	status := protocolError.Code.GetStatus()
 	r.http.SetStatusCode(status)

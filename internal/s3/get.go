@@ -24,7 +24,7 @@ type selection struct {
 
 func getObject(r *request) error {
 	configuration := r.server.control.GetConfiguration()
-	stored, err := r.readObject(r.bucket, r.key)
+	stored, err := r.readObject(r.bucket, r.key, r.versionID)
 	if err != nil {
 		return err
 	}
@@ -137,8 +137,8 @@ func (r *request) validateOverrides() error {
 
 func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 	r.addETagHeader(selected.etag)
-	r.addLastModifiedHeader(record)
-	r.addVersionsHeader(record.GetVersions())
+	r.addLastModifiedHeader(record.GetLastModified())
+	r.addRecordVersionHeaders(record)
 	r.addStoredHeaders(record.Headers.Values)
 	if !selected.isModified {
 		r.http.SetStatusCode(fasthttp.StatusNotModified)
@@ -167,8 +167,8 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 	}
 }
 
-func (r *request) addLastModifiedHeader(record *object.Record) {
-	r.addHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.UnixMilli(record.GetLastModified())))
+func (r *request) addLastModifiedHeader(modifiedAt int64) {
+	r.addHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.UnixMilli(modifiedAt)))
 }
 
 func (r *request) addStoredHeaders(stored []object.Pair) {

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"encoding/base64"
 	"strings"
 	"unicode/utf8"
@@ -21,7 +20,7 @@ type listing struct {
 }
 
 func listObjectsV1(r *request) error {
-	list, page, err := r.startObjectListing("ListBucketResult", r.Query.Get("marker"))
+	list, page, err := r.startObjectListing(r.Query.Get("marker"))
 	if err != nil {
 		return err
 	}
@@ -29,7 +28,7 @@ func listObjectsV1(r *request) error {
 	if page.IsTruncated {
 		list.addName("NextMarker", page.LastName)
 	}
-	list.addObjects(&page, "Contents", true)
+	list.addObjects(&page, true)
 	return r.sendXML()
 }
 
@@ -46,7 +45,7 @@ func listObjectsV2(r *request) error {
 		}
 		position = string(decoded)
 	}
-	list, page, err := r.startObjectListing("ListBucketResult", position)
+	list, page, err := r.startObjectListing(position)
 	if err != nil {
 		return err
 	}
@@ -58,39 +57,19 @@ func listObjectsV2(r *request) error {
 	if page.IsTruncated {
 		r.xml.AddString("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.LastName)))
 	}
-	list.addObjects(&page, "Contents", strings.EqualFold(r.Query.Get("fetch-owner"), "true"))
-	return r.sendXML()
-}
-
-// listObjectVersions lists each object as the null version of its key.
-func listObjectVersions(r *request) error {
-	versionMarker := r.Query.Get("version-id-marker")
-	if err := validateVersionID(cmp.Or(versionMarker, nullVersionID)); err != nil {
-		return err
-	}
-	list, page, err := r.startObjectListing("ListVersionsResult", r.Query.Get("key-marker"))
-	if err != nil {
-		return err
-	}
-	list.addName("KeyMarker", list.StartAfter)
-	r.xml.AddString("VersionIdMarker", versionMarker)
-	if page.IsTruncated {
-		list.addName("NextKeyMarker", page.LastName)
-		r.xml.AddString("NextVersionIdMarker", nullVersionID)
-	}
-	list.addObjects(&page, "Version", true)
+	list.addObjects(&page, strings.EqualFold(r.Query.Get("fetch-owner"), "true"))
 	return r.sendXML()
 }
 
 // startObjectListing reads one page and begins the response.
-func (r *request) startObjectListing(root, startAfter string) (list listing, page gateway.ObjectPage, err error) {
+func (r *request) startObjectListing(startAfter string) (list listing, page gateway.ObjectPage, err error) {
 	if list, err = r.parseListing("max-keys", startAfter); err != nil {
 		return list, page, err
 	}
 	if page, err = r.server.gateway.ListObjects(r.server.ctx, r.bucket, list.ListQuery); err != nil {
 		return list, page, err
 	}
-	r.startXML(root).AddString("Name", r.bucketName)
+	r.startXML("ListBucketResult").AddString("Name", r.bucketName)
 	list.addParameters("MaxKeys", page.IsTruncated)
 	return list, page, nil
 }
@@ -137,15 +116,11 @@ func (l *listing) addParameters(limitElement string, isTruncated bool) {
 	xml.AddBoolean("IsTruncated", isTruncated)
 }
 
-func (l *listing) addObjects(page *gateway.ObjectPage, element string, includesOwner bool) {
+func (l *listing) addObjects(page *gateway.ObjectPage, includesOwner bool) {
 	xml := &l.request.xml
 	for _, entry := range page.Objects {
-		xml.OpenElement(element)
+		xml.OpenElement("Contents")
 		l.addName("Key", entry.Name)
-		if element == "Version" {
-			xml.AddString("VersionId", nullVersionID)
-			xml.AddBoolean("IsLatest", true)
-		}
 		xml.AddTime("LastModified", entry.ModifiedAt)
 		xml.AddString("ETag", quoteETag(entry.ETag))
 		xml.AddInteger("Size", entry.Size)

@@ -95,6 +95,7 @@ var operations = []operation{
 	{"ListObjects", "GET", onBucket, "", needsBucketRead, listObjectsV1, listParameters("max-keys", "marker")},
 	{"HeadBucket", "HEAD", onBucket, "", needsBucketRead, addBucketCheck(headBucket), nil},
 	{"PutBucketAcl", "PUT", onBucket, "acl", needsBucketWriteACL, putBucketACL, nil},
+	{"PutBucketVersioning", "PUT", onBucket, "versioning", needsBucketOwner, putBucketVersioning, nil},
 	{"PutBucketCors", "PUT", onBucket, "cors", needsBucketOwner, putBucketCORS, nil},
 	{"CreateBucket", "PUT", onBucket, "", needsUser, createBucket, nil},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", needsBucketOwner, deleteBucketCORS, nil},

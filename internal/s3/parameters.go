@@ -34,8 +34,5 @@ func (r *request) checkParameters(operation *operation) error {
 			return newNotImplementedError("%s with the query parameter %q", r.Method, name)
 		}
 	}
-	if id, found := r.Query.Lookup("versionId"); found {
-		return validateVersionID(id)
-	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -37,6 +38,7 @@ type request struct {
 
 	bucketName string
 	key        string
+	versionID  object.VersionID
 	bucket     gateway.Bucket     // Set once resolved.
 	role       control.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
 	errorCode  s3error.Code       // Set by sendError.
@@ -162,14 +164,6 @@ func ValidateKey(key string) error {
 		return s3error.New(s3error.KeyTooLong, "The key has %d bytes; the limit is %d.", len(key), MaxKeyLength)
 	case !utf8.ValidString(key):
 		return s3error.New(s3error.InvalidURI, "The key is not valid UTF-8.")
-	}
-	return nil
-}
-
-// validateVersionID accepts the only version ID of an unversioned bucket.
-func validateVersionID(id string) error {
-	if id != nullVersionID {
-		return s3error.New(s3error.InvalidArgument, "Version ID %q is invalid: buckets are unversioned.", id)
 	}
 	return nil
 }

@@ -40,6 +40,7 @@ func (r *request) reportWrite(result gateway.WriteResult, err error) (gateway.Wr
 	r.reportLease(result.Lease)
 	if err == nil {
 		r.addHeaderBytes("x-epochstore-version", result.Version.Append(r.scratch[:0]))
+		r.addTargetHeaders(result)
 	}
 	return result, err
 }

@@ -28,7 +28,7 @@ func getObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
-	r.addVersionsHeader(record.GetVersions())
+	r.addRecordVersionHeaders(record)
 	xml := r.startXML("Tagging")
 	xml.OpenElement("TagSet")
 	for _, tag := range auth.Fields(record.Tags.Values).Sorted() {

@@ -15,8 +15,8 @@ const maxCountLength = 512
 // objectRowsEnd is the lowest row key above the records of object.NamespaceObjects.
 var objectRowsEnd = []byte{prefixRecord, byte(object.NamespaceObjects + 1)}
 
-// BucketUsage counts the visible objects of a bucket. Objects under a prefix
-// tombstone count until they are swept.
+// BucketUsage counts the visible objects of a bucket, noncurrent versions included.
+// Objects under a prefix tombstone count until they are swept.
 type BucketUsage struct {
 	Objects int64 `json:"objects"`
 	Bytes   int64 `json:"bytes"`
@@ -28,7 +28,7 @@ func (u BucketUsage) Add(other BucketUsage) BucketUsage {
 }
 
 func measureRecord(record *object.Record) BucketUsage {
-	if !record.IsVisible() {
+	if !record.HasContent() {
 		return BucketUsage{}
 	}
 	return BucketUsage{Objects: 1, Bytes: record.Content.Size}
@@ -61,7 +61,9 @@ func (tx *transaction) setUsage(row *recordRow, usage BucketUsage) {
 	change := BucketUsage{Objects: usage.Objects - row.storedUsage.Objects, Bytes: usage.Bytes - row.storedUsage.Bytes}
 	row.storedUsage = usage
 	switch changes := &tx.buffers.usage; {
-	case change == BucketUsage{} || !row.key.IsObject():
+	case change == BucketUsage{} || !row.key.IsObjectOrVersion():
+	case row.key.IsVersion(): // The first storage format has none.
+		changes.addChange(makeRecordKey(row.key.GetObjectKey()), change)
 	case tx.state.isCounted(row.rowKey):
 		changes.addChange(row.rowKey, change)
 	default:

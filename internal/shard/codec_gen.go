@@ -1161,8 +1161,8 @@ func (z *CommitPack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.IfAbsent)
 	o = msgp.AppendBool(o, z.IfPresent)
 	o = msgp.AppendString(o, z.IfETag)
@@ -1180,6 +1180,8 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IfNoncurrent)
+	o = msgp.AppendBool(o, z.IfOnlyVersion)
 	return
 }
 
@@ -1243,6 +1245,22 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IfNoncurrent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfNoncurrent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IfOnlyVersion, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfOnlyVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1263,6 +1281,7 @@ func (z *Condition) Msgsize() (s int) {
 	} else {
 		s += z.IfVersions.Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -5088,10 +5107,38 @@ func (z *UploadedPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Versioning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Versioning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Versioning(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Versioning) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -5154,6 +5201,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Versioning))
 	return
 }
 
@@ -5349,6 +5397,18 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
+			z.Versioning = Versioning(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5391,14 +5451,15 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Packed.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -5413,6 +5474,15 @@ func (z *WriteResult) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Versions.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Versions")
+			return
+		}
+	}
+	if z.Target == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
 			return
 		}
 	}
@@ -5483,6 +5553,25 @@ func (z *WriteResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Target = nil
+		} else {
+			if z.Target == nil {
+				z.Target = new(object.VersionInfo)
+			}
+			bts, err = z.Target.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5502,6 +5591,11 @@ func (z *WriteResult) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Versions.Msgsize()
+	}
+	if z.Target == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Target.Msgsize()
 	}
 	return
 }
@@ -6641,8 +6735,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6696,6 +6790,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.ExpiredThrough))
 	o = msgp.AppendUint32(o, z.ReconciledIncarnation)
 	o = msgp.AppendBytes(o, z.UsageCountedBelow)
+	o, err = z.LatestKeyEdit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LatestKeyEdit")
+		return
+	}
 	return
 }
 
@@ -6952,6 +7051,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LatestKeyEdit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LatestKeyEdit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6974,7 +7081,7 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow)
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize()
 	return
 }
 

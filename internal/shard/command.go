@@ -172,20 +172,21 @@ const (
 
 // Write is a user's change. Its result is a WriteResult.
 type Write struct {
-	Request   RequestID
-	Epoch     object.Epoch // The epoch of the gateway's lease.
-	Revision  uint64       // The gateway's catalog revision.
-	Time      int64        // The gateway's wall clock in Unix milliseconds. It orders nothing.
-	Operation Operation
-	Key       object.Key
-	Condition *Condition     // For OperationPut, OperationDelete and OperationEdit.
-	Record    *object.Record // Its versions are ignored.
-	Registers object.Registers
-	UploadID  *object.UploadID
-	Part      *UploadedPart
-	EditFlags EditFlags
-	IsLegacy  bool        // See commandDecoder.getTarget.
-	Packed    *PackedBody // Replaces the inline body that would follow the command.
+	Request    RequestID
+	Epoch      object.Epoch // The epoch of the gateway's lease.
+	Revision   uint64       // The gateway's catalog revision.
+	Time       int64        // The gateway's wall clock in Unix milliseconds. It orders nothing.
+	Operation  Operation
+	Key        object.Key
+	Condition  *Condition     // For OperationPut, OperationDelete and OperationEdit.
+	Record     *object.Record // Its versions are ignored.
+	Registers  object.Registers
+	UploadID   *object.UploadID
+	Part       *UploadedPart
+	EditFlags  EditFlags
+	IsLegacy   bool        // See commandDecoder.getTarget.
+	Packed     *PackedBody // Replaces the inline body that would follow the command.
+	Versioning Versioning
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns
@@ -210,6 +211,9 @@ type Condition struct {
 	// IfVersions, unless nil, must equal Record.GetVersions. It ties a write to the
 	// record that the gateway read to authorize it.
 	IfVersions *object.Versions
+	// With VersioningExact, IfNoncurrent requires a higher version of the object, and
+	// IfOnlyVersion that it has no other. They fail with StatusRecordChanged.
+	IfNoncurrent, IfOnlyVersion bool
 }
 
 // WriteStatus says whether a Write took effect, and if not, why.
@@ -237,6 +241,9 @@ type WriteResult struct {
 	// DateOffset is Last-Modified minus Write.Time, if the write replaced the headers.
 	DateOffset int64
 	Versions   *object.Versions // Of the record after an edit.
+	// Target is the version that the write added, removed or edited, or else the one that it
+	// found. It is nil under VersioningOff.
+	Target *object.VersionInfo
 }
 
 // StageChunk stores the bytes that follow the command as one chunk of a blob.

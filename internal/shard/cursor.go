@@ -2,12 +2,13 @@ package shard
 
 import (
 	"errors"
+	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore recordIterator Cursor
+//msgp:ignore recordIterator Cursor cursorSource
 
 const (
 	// MaxSkippedRecords is the number of deleted records that one Cursor reads, in a few milliseconds.
@@ -22,11 +23,11 @@ type recordIterator struct {
 	prefixes prefixCursor
 }
 
-func (s *Shard) openRecordIterator(lower, upper []byte) (iterator recordIterator, err error) {
-	if iterator.prefixes, err = s.openPrefixCursor(); err != nil {
+func (v view) openRecordIterator(lower, upper []byte) (iterator recordIterator, err error) {
+	if iterator.prefixes, err = v.openPrefixCursor(); err != nil {
 		return iterator, err
 	}
-	if iterator.rows, err = s.table.Load().NewIterator(lower, upper); err != nil {
+	if iterator.rows, err = v.rows.NewIterator(lower, upper); err != nil {
 		return iterator, errors.Join(err, iterator.prefixes.close())
 	}
 	return iterator, nil
@@ -48,7 +49,7 @@ func (i *recordIterator) close() error { return errors.Join(i.rows.Close(), i.pr
 // ScanRecords visits every record from from on, tombstones included, in the order of
 // object.Key.Compare, until visit returns false. The other namespaces follow the objects.
 func (s *Shard) ScanRecords(from object.Key, visit func(object.Key, *object.Record) bool) error {
-	iterator, err := s.openRecordIterator(makeRecordKey(from), []byte{prefixRecord + 1})
+	iterator, err := s.getView().openRecordIterator(makeRecordKey(from), []byte{prefixRecord + 1})
 	if err != nil {
 		return err
 	}
@@ -69,29 +70,53 @@ type Cursor struct {
 	Key    object.Key
 	Record *object.Record
 
-	shard         *Shard
-	iterator      recordIterator
-	end           object.Key // Above every key under the prefix.
-	creationCount uint64     // The iterator reflects at least this many creations.
-	skippedCount  int
-	stored        storedRecord
-	err           error
+	shard        *Shard
+	iterator     recordIterator
+	end          object.Key // Above every key under the prefix.
+	source       cursorSource
+	skippedCount int
+	stored       storedRecord
+	err          error
+}
+
+// cursorSource is the rows that a Cursor reads, and how they relate to emptyRanges.
+type cursorSource struct {
+	view
+	creationCount uint64 // The rows reflect at least this many creations.
+	additionCount uint64 // Ranges that were added later are ignored.
+	isUncommitted bool   // The rows include an open batch.
+}
+
+func (s *Shard) makeCursorSource(rows view) cursorSource {
+	return cursorSource{view: rows, creationCount: s.emptyRanges.getCommittedCount(), additionCount: math.MaxUint64}
+}
+
+// makePrefixEnd returns a key above every key under prefix.
+func makePrefixEnd(prefix object.Key) object.Key {
+	return object.Key{Bucket: prefix.Bucket, Name: prefix.Name + "\xff"} // UTF-8 never uses that byte.
+}
+
+// makeFollowingKey returns the lowest key above key.
+func makeFollowingKey(key object.Key) object.Key {
+	return object.Key{Bucket: key.Bucket, Name: key.Name + "\x00"}
 }
 
 // NewCursor returns an unpositioned cursor over the keys of prefix.Bucket whose names start with prefix.Name.
 func (s *Shard) NewCursor(prefix object.Key) (*Cursor, error) {
-	end := object.Key{Bucket: prefix.Bucket, Name: prefix.Name + "\xff"} // UTF-8 never uses that byte.
-	creationCount, lower := s.emptyRanges.getCommittedCount(), makeRecordKey(prefix)
-	iterator, err := s.openRecordIterator(lower, makeRecordKey(end))
+	return s.openCursor(s.makeCursorSource(s.getView()), prefix, makePrefixEnd(prefix))
+}
+
+func (s *Shard) openCursor(source cursorSource, start, end object.Key) (*Cursor, error) {
+	iterator, err := source.openRecordIterator(makeRecordKey(start), makeRecordKey(end))
 	if err != nil {
 		return nil, err
 	}
-	return &Cursor{shard: s, iterator: iterator, end: end, creationCount: creationCount}, nil
+	return &Cursor{shard: s, iterator: iterator, end: end, source: source}, nil
 }
 
 // Seek moves to the first record whose key is at or above key.
 func (c *Cursor) Seek(key object.Key) bool {
-	if end, found := c.shard.emptyRanges.findEnd(key); found {
+	if end, found := c.shard.emptyRanges.findEnd(key, c.source.additionCount); found {
 		key = end
 	}
 	return c.skipDeleted(c.iterator.rows.SeekGE(makeRecordKey(key)))
@@ -124,7 +149,11 @@ func (c *Cursor) skipDeleted(isValid bool) bool {
 		}
 		run.end = c.end
 	}
-	c.shard.emptyRanges.addRange(run, c.creationCount)
+	if c.source.isUncommitted {
+		c.shard.emptyRanges.addRangeOnCommit(run, c.source.creationCount)
+	} else {
+		c.shard.emptyRanges.addRange(run, c.source.creationCount)
+	}
 	return isValid
 }
 
@@ -141,7 +170,7 @@ func (c *Cursor) loadCurrent() (isListed bool) {
 
 func (c *Cursor) skipCurrent(usesEmptyRanges bool) bool {
 	if usesEmptyRanges {
-		if end, found := c.shard.emptyRanges.findEnd(c.Key); found {
+		if end, found := c.shard.emptyRanges.findEnd(c.Key, c.source.additionCount); found {
 			return c.iterator.rows.SeekGE(makeRecordKey(end))
 		}
 	}

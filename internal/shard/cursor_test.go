@@ -61,7 +61,7 @@ func TestEmptyRangesNeverContainListedKey(t *testing.T) {
 			"delete":      func(*rapid.T) { delete(listed, drawKey()) },
 			"open cursor": func(*rapid.T) { snapshot, snapshotCount = maps.Clone(listed), cache.getCommittedCount() },
 			"add range": func(*rapid.T) {
-				added := emptyRange{drawKey(), drawKey(), minEmptyRangeLength}
+				added := emptyRange{drawKey(), drawKey(), minEmptyRangeLength, 0}
 				for key := range snapshot {
 					if key.Compare(added.start) >= 0 && key.Compare(added.end) < 0 {
 						added.end = key
@@ -73,7 +73,7 @@ func TestEmptyRangesNeverContainListedKey(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for key := range listed {
-					if _, found := cache.findEnd(key); found {
+					if _, found := cache.findEnd(key, cache.getAdditionCount()); found {
 						t.Fatalf("ranges %v contain the listed key %v", cache.ranges, key)
 					}
 				}

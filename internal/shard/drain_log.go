@@ -117,7 +117,7 @@ type KeyFilter struct {
 // matchesKey accepts objects under the prefix, and prefix tombstones that cover any such object.
 func (f KeyFilter) matchesKey(key object.Key) bool {
 	isPrefix, target := key.GetNamespace() == object.NamespacePrefixes, key.GetObjectKey()
-	return (key.IsObject() || isPrefix) && (f.Bucket == 0 || f.Bucket == target.Bucket) &&
+	return (key.IsObjectOrVersion() || isPrefix) && (f.Bucket == 0 || f.Bucket == target.Bucket) &&
 		(strings.HasPrefix(target.Name, f.Prefix) || isPrefix && strings.HasPrefix(f.Prefix, target.Name))
 }
 

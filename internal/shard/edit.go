@@ -34,14 +34,20 @@ func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult)
 	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
 		return status, nil
 	}
-	registers := w.Registers &^ object.ContentRegister
-	if w.EditFlags&EditKeepsRestatedGrants != 0 && restatesGrants(&row.Record, w.Record.ACL.Grants) {
-		registers &^= object.ACLRegister
-	}
+	registers := w.selectRegisters(&row.Record)
 	if registers.Has(object.HeadersRegister) {
 		result.ETag = row.Record.Content.GetETag()
 	}
-	return StatusApplied, w.writeRegisters(tx, row, w.Record, registers, rowstore.Body{}, result)
+	return StatusApplied, w.writeRegisters(tx, row, &row.Record, w.Record, registers, rowstore.Body{}, result)
+}
+
+// selectRegisters returns the registers of record that the edit writes.
+func (w *Write) selectRegisters(record *object.Record) object.Registers {
+	registers := w.Registers &^ object.ContentRegister
+	if w.EditFlags&EditKeepsRestatedGrants != 0 && restatesGrants(record, w.Record.ACL.Grants) {
+		registers &^= object.ACLRegister
+	}
+	return registers
 }
 
 // restatesGrants reports whether grants give anyone but the owner a permission, and equal the ACL of record.

@@ -29,12 +29,16 @@ type emptyRanges struct {
 	recentCreations [recentCreationCount]object.Key // A ring buffer.
 	creationCount   uint64
 	committedCount  uint64 // The creations that a new iterator is certain to see.
+
+	additionCount uint64
+	uncommitted   []func() // The additions that await markCommitted. Only the applier uses it.
 }
 
 // emptyRange is the keys from start up to, but excluding, end.
 type emptyRange struct {
 	start, end object.Key
-	rowCount   int // An estimate; the range with the lowest is evicted first.
+	rowCount   int    // An estimate; the range with the lowest is evicted first.
+	addition   uint64 // The additionCount after the range was added.
 }
 
 // findIndex returns the index of the first range that ends above key, and whether it contains key.
@@ -43,11 +47,11 @@ func (e *emptyRanges) findIndex(key object.Key) (int, bool) {
 	return index, index < len(e.ranges) && e.ranges[index].start.Compare(key) <= 0
 }
 
-// findEnd returns the end of the range that contains key.
-func (e *emptyRanges) findEnd(key object.Key) (object.Key, bool) {
+// findEnd returns the end of the range that contains key, if that is among the first additionCount.
+func (e *emptyRanges) findEnd(key object.Key, additionCount uint64) (object.Key, bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if index, found := e.findIndex(key); found {
+	if index, found := e.findIndex(key); found && e.ranges[index].addition <= additionCount {
 		return e.ranges[index].end, true
 	}
 	return object.Key{}, false
@@ -71,10 +75,25 @@ func (e *emptyRanges) addRange(added emptyRange, creationCount uint64) {
 		added.end = slices.MaxFunc([]object.Key{added.end, touching.end}, object.Key.Compare)
 		added.rowCount += touching.rowCount
 	}
+	e.additionCount++
+	added.addition = e.additionCount
 	e.replaceRanges(first, last, added)
 	for ; creationCount < e.creationCount; creationCount++ {
 		e.excludeKey(e.recentCreations[creationCount%recentCreationCount])
 	}
+}
+
+// addRangeOnCommit is addRange for a range that is empty only once the open batch is committed.
+func (e *emptyRanges) addRangeOnCommit(added emptyRange, creationCount uint64) {
+	if added.rowCount >= minEmptyRangeLength {
+		e.uncommitted = append(e.uncommitted, func() { e.addRange(added, creationCount) })
+	}
+}
+
+func (e *emptyRanges) getAdditionCount() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.additionCount
 }
 
 // recordCreation must be called before the creation of key is committed.
@@ -89,8 +108,8 @@ func (e *emptyRanges) recordCreation(key object.Key) {
 // excludeKey splits the range that contains key.
 func (e *emptyRanges) excludeKey(key object.Key) {
 	if index, found := e.findIndex(key); found {
-		whole, following := e.ranges[index], object.Key{Bucket: key.Bucket, Name: key.Name + "\x00"}
-		halves := []emptyRange{{whole.start, key, whole.rowCount / 2}, {following, whole.end, whole.rowCount / 2}}
+		whole, following := e.ranges[index], makeFollowingKey(key)
+		halves := []emptyRange{{whole.start, key, whole.rowCount / 2, whole.addition}, {following, whole.end, whole.rowCount / 2, whole.addition}}
 		e.replaceRanges(index, index+1, slices.DeleteFunc(halves, func(half emptyRange) bool { return half.start == half.end })...)
 	}
 }
@@ -110,6 +129,10 @@ func (e *emptyRanges) replaceRanges(from, to int, replacements ...emptyRange) {
 
 // markCommitted records that every creation so far is in the table.
 func (e *emptyRanges) markCommitted() {
+	for _, addRange := range e.uncommitted {
+		addRange()
+	}
+	e.uncommitted = nil
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.committedCount = e.creationCount

@@ -62,11 +62,14 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 	}
 	local := &row.Record
 	merged = object.Merge(*local, offer.Record)
+	if err := source.applyKeyEdits(offer.Key, &merged); err != nil {
+		return effect, merged, err
+	}
 	effect = OfferEffect{Outcome: Outcome(findSuperseded(&offer.Record, &merged)), Changed: merged.FindDifferentRegisters(local)}
 	if merged.Unbound != nil {
 		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
 	}
-	if !m.IsLegacy && offer.Key.IsObject() {
+	if !m.IsLegacy && offer.Key.IsObjectOrVersion() {
 		// Even superseded content can raise the date, but only if the clocks are further apart than the writes.
 		effect.mustShipDate = merged.MergeLastModified(local, &offer.Record, source.state.Version.Epoch)
 		if row.exists && merged.GetLastModified() > local.GetLastModified() {

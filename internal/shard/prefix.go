@@ -136,9 +136,9 @@ type coveringPrefix struct {
 	highest      object.Version // Of this prefix and the shorter ones.
 }
 
-func (s *Shard) openPrefixCursor() (cursor prefixCursor, err error) {
-	if s.published.Load().prefixes.UnsweptCount > 0 {
-		cursor.iterator, err = s.table.Load().NewIterator([]byte{prefixSweep}, []byte{prefixSweep + 1})
+func (v view) openPrefixCursor() (cursor prefixCursor, err error) {
+	if v.state.prefixes.UnsweptCount > 0 {
+		cursor.iterator, err = v.rows.NewIterator([]byte{prefixSweep}, []byte{prefixSweep + 1})
 	}
 	return cursor, err
 }

@@ -11,6 +11,7 @@ import (
 
 // GetRecord returns the record of key, which may be a tombstone, or nil if
 // there is none. A key under a prefix tombstone always has one.
+// The key of object.CurrentVersionID selects the current version or delete marker.
 func (s *Shard) GetRecord(key object.Key) (*object.Record, error) {
 	record, _, _, err := s.LocateObject(key, nil, func(*object.Record, bool) bool { return false })
 	return record, err
@@ -32,7 +33,7 @@ func (s *Shard) ReadObject(ctx context.Context, key object.Key, needsBody func(*
 func (s *Shard) LocateObject(key object.Key, buffer []byte, needsBody func(record *object.Record, isPacked bool) bool) (*object.Record, []byte, *pack.Address, error) {
 	row := new(recordRow)
 	for {
-		if err := row.load(s.getView(), key); err != nil || row.Record.GetLatestVersion() == (object.Version{}) {
+		if err := s.loadForRead(row, key); err != nil || row.Record.GetLatestVersion() == (object.Version{}) {
 			return nil, nil, nil, err
 		}
 		if row.body == (rowstore.Body{}) || row.Record.Content.Deleted || !needsBody(&row.Record, row.body.IsPacked()) {

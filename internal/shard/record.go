@@ -99,6 +99,11 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
+	if row.key.GetNamespace() == object.NamespaceKeyEdits && row.key != makeKeyEditSentinel(row.key.GetObjectKey()) {
+		if err := tx.activateKeyEdit(row.key, record); err != nil {
+			return err
+		}
+	}
 	switch {
 	case row.key.GetNamespace() == object.NamespacePrefixes:
 		return tx.restartSweep(row, record.Content.Version)

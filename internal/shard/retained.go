@@ -39,7 +39,7 @@ type retainedRow struct {
 const retainedKeySuffixSize = 1 + 4 + 8
 
 func makeRetainedKey(key object.Key, content object.Version) []byte {
-	rowKey := append(appendObjectKey(nil, prefixRetained, key), 0)
+	rowKey := append(appendObjectKey(nil, prefixRetained, key.GetObjectKey()), 0)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(rowKey, uint32(content.Epoch)), content.Sequence)
 }
 
@@ -74,7 +74,7 @@ func (tx *transaction) loadRetained(rowKey []byte) (*retainedRow, error) {
 // retainOverwritten retains the record in row if merged, which is about to replace it,
 // overwrites an unshipped change of this cluster or cancels one of its bound edits.
 func (tx *transaction) retainOverwritten(row *recordRow, merged *object.Record) error {
-	if row.DirtyPosition == 0 || !row.Record.IsVisible() || !row.key.IsObject() {
+	if row.DirtyPosition == 0 || !row.Record.HasContent() || !row.key.IsObjectOrVersion() {
 		return nil
 	}
 	var superseded object.Registers
@@ -125,11 +125,11 @@ func (tx *transaction) mayBeUnshipped(row *recordRow, version object.Version) (b
 // retainSuperseded retains the record of entry, whose given registers the peer reported as
 // superseded. If a merge has overwritten them here already, it has retained them.
 func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Registers) error {
-	if superseded == 0 || entry.GetEpoch() == 0 || !entry.Key.IsObject() {
+	if superseded == 0 || entry.GetEpoch() == 0 || !entry.Key.IsObjectOrVersion() {
 		return nil
 	}
 	row, err := tx.loadRecord(entry.Key)
-	if err != nil || !row.Record.IsVisible() {
+	if err != nil || !row.Record.HasContent() {
 		return err
 	}
 	wasRetained := row.IsRetained

@@ -55,37 +55,37 @@ func (s *Shard) ListRetained(epoch object.Epoch, filter KeyFilter, from []byte) 
 		key, retained := decodeRetainedKey(rowKey), row.findCopy(epoch)
 		isPurged, err := row.isPurged(source, key)
 		if !isPurged {
-			page.Keys = append(page.Keys, RetainedKey{Key: key, Superseded: retained.Superseded, Versions: retained.Record.GetVersions()})
+			page.Keys = append(page.Keys, RetainedKey{Key: key.MakeVersionKey(retained.Record.GetVersionID()), Superseded: retained.Superseded, Versions: retained.Record.GetVersions()})
 		}
 		return err
 	})
 	return page, err
 }
 
-// findRetainedKey returns the key of the row with the newest copy of key from epoch, or nil.
-func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []byte, err error) {
+// findRetainedKey returns the key of the row with the newest copy of key from epoch, or nil, and the key of its version.
+func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []byte, versionKey object.Key, err error) {
 	for page := (RetainedPage{}); ; {
 		page, err = s.ListRetained(epoch, KeyFilter{Bucket: key.Bucket, Prefix: key.Name + "\x00"}, page.Next)
 		for _, retained := range page.Keys {
-			if retained.Key == key {
-				rowKey = makeRetainedKey(key, retained.Versions[0])
+			if retained.Key.GetObjectKey() == key {
+				rowKey, versionKey = makeRetainedKey(key, retained.Versions[0]), retained.Key
 			}
 		}
 		if err != nil || page.Next == nil {
-			return rowKey, err
+			return rowKey, versionKey, err
 		}
 	}
 }
 
 // LocateRetained is LocateObject for the newest retained copy of key with a superseded change of epoch.
 func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte) (*object.Record, []byte, *pack.Address, error) {
-	rowKey, err := s.findRetainedKey(key, epoch)
+	rowKey, versionKey, err := s.findRetainedKey(key, epoch)
 	if err != nil || rowKey == nil {
 		return nil, nil, nil, err
 	}
 	for table, live := s.table.Load(), new(recordRow); ; {
 		// The body moves from the object's row to the retained one, so they are read in that order.
-		if err := live.loadStored(table, key); err != nil {
+		if err := live.loadStored(table, versionKey); err != nil {
 			return nil, nil, nil, err
 		}
 		var content retainedContent

@@ -35,6 +35,8 @@ type state struct {
 
 	UsageCountedBelow []byte // Each BucketUsage covers the records below this row key. It is replaced, never modified.
 
+	LatestKeyEdit object.Version // No key edit applies to content above it.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -123,7 +123,7 @@ func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
 
 // listCoveredRows returns the keys of up to limit rows under prefix, starting at row key from.
 func listCoveredRows(table *rowstore.Table, prefix object.Key, from []byte, limit int) (rowKeys [][]byte, err error) {
-	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), appendObjectKey(nil, prefixRetained, prefix)} { // In ascending order.
+	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), makeRecordKey(prefix.MakeVersionPrefix()), appendObjectKey(nil, prefixRetained, prefix)} { // In ascending order.
 		iterator, err := table.NewIterator(lower, makeUpperBound(lower))
 		if err != nil {
 			return nil, err

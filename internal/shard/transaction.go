@@ -33,9 +33,10 @@ type buffers struct {
 	dirtyPage, tombstonePage queuePage
 }
 
-// rowReader is a table, or a batch that also sees its own writes.
+// rowReader is a table, a snapshot, or a batch that also sees its own writes.
 type rowReader interface {
 	Get(key []byte) (rowstore.Row, bool, error)
+	NewIterator(lower, upper []byte) (rowstore.Iterator, error)
 }
 
 // view is a shard's rows, with a state that is not newer than they are.
@@ -97,7 +98,7 @@ func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
 func scanValues[T any, P interface {
 	*T
 	msgp.Unmarshaler
-}](table *rowstore.Table, lower, upper []byte, visit func(rowKey []byte, value *T) bool) (err error) {
+}](table rowReader, lower, upper []byte, visit func(rowKey []byte, value *T) bool) (err error) {
 	iterator, err := table.NewIterator(lower, upper)
 	if err != nil {
 		return err

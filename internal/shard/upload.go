@@ -51,7 +51,7 @@ func (v view) isListed(key object.Key, record *object.Record) (bool, error) {
 		return record.IsVisible(), nil
 	}
 	var completed recordRow
-	err := completed.load(v, key.GetObjectKey())
+	err := completed.load(v, key.GetObjectKey().MakeVersionKey(record.GetVersionID()))
 	return record.Content.Version.After(object.MaxVersion(completed.Record.Content.Version, v.state.Stable)), err
 }
 
@@ -63,7 +63,7 @@ func isCompletion(record *object.Record) bool {
 // makeCompletion returns the tombstone of the upload in row that produced content.
 func makeCompletion(row *recordRow, content *object.Content) *object.Record {
 	completion := row.Record
-	completion.Content.Deleted, completion.Content.Upload = true, content.Upload
+	completion.Content.Deleted, completion.Content.Upload, completion.Content.Flags = true, content.Upload, content.Flags
 	completion.SetVersions(object.AllRegisters, content.Version)
 	return &completion
 }
@@ -150,10 +150,10 @@ func (tx *transaction) attachUploadedParts(key object.Key, content *object.Conte
 // endCompletedUpload ends the upload, if any, that produced the content of object key.
 // isIssuedHere is false for content that is merged. It reuses the row of loadRecord.
 func (tx *transaction) endCompletedUpload(key object.Key, content *object.Content, isIssuedHere bool, time int64) error {
-	if content.Upload == nil || !key.IsObject() {
+	if content.Upload == nil || !key.IsObjectOrVersion() {
 		return nil
 	}
-	row, err := tx.loadRecord(key.MakeUploadKey(*content.Upload))
+	row, err := tx.loadRecord(key.GetObjectKey().MakeUploadKey(*content.Upload))
 	if err != nil || !row.Record.IsVisible() {
 		return err
 	}

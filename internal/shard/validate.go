@@ -50,7 +50,9 @@ func (w *Write) validate(bodySize int64) error {
 		return fmt.Errorf("operation %d is unknown", w.Operation)
 	}
 	switch {
-	case !w.Key.IsObject():
+	case w.Versioning > VersioningExact, w.Versioning == VersioningExact && w.Operation != OperationDelete && w.Operation != OperationEdit:
+		return fmt.Errorf("operation %d cannot have versioning %d", w.Operation, w.Versioning)
+	case !w.Key.IsObject() && (w.Versioning != VersioningExact || !w.Key.IsVersion() || w.Key.IsCurrentVersion()):
 		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
 	case !isComplete:
 		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -22,7 +23,7 @@ func (w *Write) apply(tx *transaction) (any, error) {
 }
 
 // execute runs a request for the first time. It sets the other fields of result
-// only if the status is StatusApplied.
+// only if the status is StatusApplied, except for Target.
 func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	if w.Epoch < tx.state.Version.Epoch {
 		return StatusEpochSealed, nil
@@ -56,6 +57,9 @@ func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, erro
 
 // changeRecord runs a put, delete or edit.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
+	if w.Versioning != VersioningOff {
+		return w.changeVersion(tx, result)
+	}
 	row, err := tx.loadRecord(w.Key)
 	if err != nil {
 		return 0, err
@@ -67,23 +71,33 @@ func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus,
 		return status, nil
 	}
 
+	return w.replaceContent(tx, row, &row.Record, 0, result)
+}
+
+// replaceContent stores a put or a delete in row. previous is the record that reads of the key have returned so far.
+func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object.Record, flags object.ContentFlags, result *WriteResult) (WriteStatus, error) {
 	change := object.NewTombstone(object.Version{})
+	if flags.IsDeleteMarker() {
+		change = *cmp.Or(w.Record, new(object.Record))
+	}
 	var body rowstore.Body
 	if w.Operation == OperationPut {
 		change = *w.Record
 		var status WriteStatus
+		var err error
 		if body, status, err = tx.attachContent(w.Key, &change.Content, w.Packed); err != nil || status != StatusApplied {
 			return status, err
 		}
 	}
-	if err := w.writeRegisters(tx, row, &change, object.AllRegisters, body, result); err != nil {
+	change.Content.Flags = flags
+	if err := w.writeRegisters(tx, row, previous, &change, object.AllRegisters, body, result); err != nil {
 		return 0, err
 	}
 	return StatusApplied, tx.endCompletedUpload(w.Key, &change.Content, true, w.Time)
 }
 
 // writeRegisters issues the next version to the given registers of change, and merges them into row.
-func (w *Write) writeRegisters(tx *transaction, row *recordRow, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
+func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
 	tx.state.Version.Sequence++
 	result.Version = tx.state.Version
 	change.SetVersions(object.AllRegisters, object.Version{})
@@ -103,7 +117,7 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, change *object.R
 	}
 	if !w.IsLegacy && registers.Has(object.HeadersRegister) {
 		record.Headers.ModifiedAt = w.Time
-		record.AdvanceLastModified(&row.Record)
+		record.AdvanceLastModified(previous)
 		result.DateOffset = record.GetLastModified() - w.Time
 	}
 	if !w.IsLegacy && w.Operation == OperationEdit {
@@ -134,9 +148,9 @@ func (tx *transaction) attachContent(key object.Key, content *object.Content, pa
 func (c *Condition) evaluate(record *object.Record) WriteStatus {
 	switch {
 	case c == nil:
-	case (c.IfPresent || c.IfETag != "") && !record.IsVisible():
+	case (c.IfPresent || c.IfETag != "") && !record.HasContent():
 		return StatusNoSuchKey
-	case c.IfAbsent && record.IsVisible(), c.IfETag != "" && c.IfETag != record.Content.GetETag():
+	case c.IfAbsent && record.HasContent(), c.IfETag != "" && c.IfETag != record.Content.GetETag():
 		return StatusPreconditionFailed
 	case c.IfLatestVersion != object.Version{} && c.IfLatestVersion != record.GetLatestVersion(),
 		c.IfVersions != nil && *c.IfVersions != record.GetVersions():

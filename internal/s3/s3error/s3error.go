@@ -53,6 +53,7 @@ const (
 	NoSuchCORSConfiguration           Code = "NoSuchCORSConfiguration"
 	NoSuchKey                         Code = "NoSuchKey"
 	NoSuchUpload                      Code = "NoSuchUpload"
+	NoSuchVersion                     Code = "NoSuchVersion"
 	NotImplemented                    Code = "NotImplemented"
 	ObjectLockConfigurationNotFound   Code = "ObjectLockConfigurationNotFoundError"
 	OperationAborted                  Code = "OperationAborted"
@@ -71,7 +72,7 @@ func (c Code) GetStatus() int {
 	switch c {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
-	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, ObjectLockConfigurationNotFound:
+	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed

@@ -102,21 +102,15 @@ func (z *ChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Position.Name)
-	if z.Position.Upload == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Position.Upload.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Upload")
-			return
-		}
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
 	}
 	o = msgp.AppendBool(o, z.IsPrefix)
+	o = msgp.AppendBool(o, z.IsLatest)
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendString(o, z.ETag)
 	o = msgp.AppendInt64(o, z.Time)
@@ -134,47 +128,10 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Position.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Position")
 			return
-		}
-		for zb0002 > 0 {
-			z.Position.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position", "Name")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Position.Upload = nil
-			} else {
-				if z.Position.Upload == nil {
-					z.Position.Upload = new(object.UploadID)
-				}
-				bts, err = z.Position.Upload.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Position", "Upload")
-					return
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -182,6 +139,14 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.IsPrefix, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "IsPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLatest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLatest")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -212,13 +177,13 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0003 string
-			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Owner")
 				return
 			}
-			z.Owner = object.UserID(zb0003)
+			z.Owner = object.UserID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -245,21 +210,15 @@ func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListEntry) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Position.Name)
-	if z.Position.Upload == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Position.Upload.Msgsize()
-	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize
+	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ListPosition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Name)
 	if z.Upload == nil {
 		o = msgp.AppendNil(o)
@@ -267,6 +226,15 @@ func (z *ListPosition) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Upload.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Upload")
+			return
+		}
+	}
+	if z.Version == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
 			return
 		}
 	}
@@ -309,6 +277,25 @@ func (z *ListPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Version = nil
+		} else {
+			if z.Version == nil {
+				z.Version = new(object.VersionInfo)
+			}
+			bts, err = z.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -329,29 +316,28 @@ func (z *ListPosition) Msgsize() (s int) {
 	} else {
 		s += z.Upload.Msgsize()
 	}
+	if z.Version == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Version.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ListQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Bucket))
 	o = msgp.AppendBool(o, z.IsUploads)
+	o = msgp.AppendUint8(o, uint8(z.Versions))
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.Delimiter)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.After.Name)
-	if z.After.Upload == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.After.Upload.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "After", "Upload")
-			return
-		}
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
 	}
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendString(o, z.From)
@@ -387,6 +373,18 @@ func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
+				return
+			}
+			z.Versions = VersionScope(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Prefix")
@@ -403,47 +401,10 @@ func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.After.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "After")
 			return
-		}
-		for zb0003 > 0 {
-			z.After.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "After", "Name")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.After.Upload = nil
-			} else {
-				if z.After.Upload == nil {
-					z.After.Upload = new(object.UploadID)
-				}
-				bts, err = z.After.Upload.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "After", "Upload")
-					return
-				}
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -478,13 +439,7 @@ func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListQuery) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + 1 + msgp.StringPrefixSize + len(z.After.Name)
-	if z.After.Upload == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.After.Upload.Msgsize()
-	}
-	s += msgp.IntSize + msgp.StringPrefixSize + len(z.From)
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + z.After.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 

@@ -31,6 +31,18 @@ type observation struct {
 	nextDeferred [shard.PriorityCount]uint64
 }
 
+// observeRead returns the observation of a read of readKey. A current version also reveals the deletes of higher ones.
+func observeRead(replica *shard.Shard, readKey object.Key, record *object.Record) ([]observation, error) {
+	if !readKey.IsCurrentVersion() {
+		return []observation{{shard: replica, version: record.GetLatestVersion(), includesKey: func(key object.Key) bool { return key == readKey }}}, nil
+	}
+	version, err := replica.ReadVersion()
+	includesKey := func(key object.Key) bool {
+		return key.IsObjectOrVersion() && key.GetObjectKey() == readKey.GetObjectKey()
+	}
+	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
+}
+
 // isShipped reports whether the peer has merged the observed changes. A large body
 // holds back the whole shard's shipped version, so the entries of other keys are skipped.
 func (o *observation) isShipped() (bool, error) {

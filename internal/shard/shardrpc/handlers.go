@@ -59,12 +59,14 @@ func (s *Server) handleReadObject(request Request) error {
 		return err
 	}
 	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
-	if record == nil || !s.isForwarded(request.From) {
+	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}
 	body = bytes.Clone(body) // The reply may outlive buffer.
-	readKey := input.Key
-	observed := []observation{{shard: request.Shard, version: record.GetLatestVersion(), includesKey: func(key object.Key) bool { return key == readKey }}}
+	observed, err := observeRead(request.Shard, input.Key, record)
+	if err != nil {
+		return err
+	}
 	return s.replyOnceShipped(request, observed, func() error { return request.replyWithBody(header, body) })
 }
 

@@ -79,6 +79,10 @@ func seekPastPrefix(source cursor, prefix string) *ListEntry {
 
 func openCursor(replica *shard.Shard, query *ListQuery) (cursor, error) {
 	prefix := object.Key{Bucket: query.Bucket, Name: query.Prefix}
+	if query.Versions != NullVersions {
+		versions, err := replica.NewVersionCursor(prefix)
+		return &versionCursor{versions: versions, query: query}, err
+	}
 	if !query.IsUploads {
 		records, err := replica.NewCursor(prefix)
 		return recordCursor{records, query}, err
@@ -123,9 +127,13 @@ func (c recordCursor) makeEntry(isValid bool) *ListEntry {
 		entry.Position.Upload = new(key.GetUploadID())
 	}
 	if record != nil {
-		entry.Size, entry.ETag, entry.Time, entry.Owner = record.Content.Size, record.Content.GetETag(), record.GetLastModified(), record.Content.Owner
+		entry.describeRecord(record)
 	}
 	return entry
+}
+
+func (e *ListEntry) describeRecord(record *object.Record) {
+	e.Size, e.ETag, e.Time, e.Owner = record.Content.Size, record.Content.GetETag(), record.GetLastModified(), record.Content.Owner
 }
 
 // uploadCursor merges a shard's local uploads into its upload records. It only moves forward.

@@ -21,6 +21,7 @@ import (
 //msgp:replace object.UserID with:string
 //msgp:replace transport.Method with:uint16
 //msgp:replace PullResult with:uint8
+//msgp:replace VersionScope with:uint8
 //msgp:vartuple writeDependency objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
 //msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply nodePage redirect
 
@@ -97,6 +98,7 @@ type UploadReply struct {
 type ListQuery struct {
 	Bucket    object.BucketID
 	IsUploads bool
+	Versions  VersionScope
 	Prefix    string
 	Delimiter string
 	// After excludes every entry up to it, and the common prefix that contains it.
@@ -114,23 +116,26 @@ func (q *ListQuery) matchesPrefix(key object.Key) bool {
 
 // ListPosition orders the entries of a listing.
 type ListPosition struct {
-	Name   string
-	Upload *object.UploadID // Nil sorts after every upload of Name.
+	Name    string
+	Upload  *object.UploadID    // Nil sorts after every upload of Name.
+	Version *object.VersionInfo // Nil sorts after every version of Name.
 }
 
-// Compare orders positions by name, then by upload ID.
+// Compare orders positions by name, then by upload ID or from the highest version down.
 func (p ListPosition) Compare(other ListPosition) int {
 	switch {
 	case p.Name != other.Name:
 		return strings.Compare(p.Name, other.Name)
 	case p.Upload != nil && other.Upload != nil:
 		return bytes.Compare(p.Upload[:], other.Upload[:])
+	case p.Version != nil && other.Version != nil:
+		return other.Version.Version.Compare(p.Version.Version)
 	}
-	return cmp.Compare(other.countUploads(), p.countUploads())
+	return cmp.Compare(other.countIDs(), p.countIDs())
 }
 
-func (p ListPosition) countUploads() int {
-	if p.Upload == nil {
+func (p ListPosition) countIDs() int {
+	if p.Upload == nil && p.Version == nil {
 		return 0
 	}
 	return 1
@@ -140,6 +145,7 @@ func (p ListPosition) countUploads() int {
 type ListEntry struct {
 	Position ListPosition
 	IsPrefix bool
+	IsLatest bool // Set only for AllVersions.
 	Size     int64
 	ETag     string
 	Time     int64 // Last-Modified of an object or the start of an upload, in Unix milliseconds.

@@ -75,7 +75,11 @@ func findDependency(write *shard.Write, method transport.Method) *writeDependenc
 	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); !isConditional && !isSelfCopy {
 		return nil
 	}
-	return &writeDependency{Key: write.Key, Method: method, IsOnExistence: !isConditional}
+	key := write.Key
+	if write.Versioning == shard.VersioningEnabled || write.Versioning == shard.VersioningSuspended {
+		key = key.MakeVersionKey(object.CurrentVersionID)
+	}
+	return &writeDependency{Key: key, Method: method, IsOnExistence: !isConditional}
 }
 
 // handleDependentWrite passes a write to the handler of its method, after a pull if its object needs one.

@@ -48,6 +48,12 @@ func (b *Batch) Get(key []byte) (row Row, found bool, err error) {
 	return row, found, err
 }
 
+// NewIterator is like Table.NewIterator, but also sees the batch's writes so far.
+func (b *Batch) NewIterator(lower, upper []byte) (Iterator, error) {
+	iterator, err := b.rows.NewIterator(lower, excludeBodyLists(upper))
+	return Iterator{iterator}, err
+}
+
 // Set writes a row. It copies key and value. A key must not start with three 0xff bytes.
 func (b *Batch) Set(key, value []byte, body Body) {
 	var header [1 + packedReferenceSize]byte

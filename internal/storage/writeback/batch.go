@@ -32,6 +32,19 @@ func (b *Batch) Get(key []byte, buffer *[]byte) (value []byte, found bool, err e
 	return b.tree.getInView(b.view, b.last, key, buffer)
 }
 
+// NewIterator is like Tree.NewIterator, but also sees the batch's writes so far.
+func (b *Batch) NewIterator(lower, upper []byte) (*Iterator, error) {
+	if b.err != nil {
+		return nil, b.err
+	}
+	base, err := b.tree.generation.newRowIterator(b.tree.store.database, lower, upper)
+	if err != nil {
+		return nil, err
+	}
+	b.view.referenceCount.Add(1)
+	return newIterator(readPoint{tree: b.tree, view: b.view, limit: b.last}, base, lower, upper), nil
+}
+
 // Set copies key and the concatenation of valueParts. Commit reports an error.
 func (b *Batch) Set(key []byte, valueParts ...[]byte) { b.addEntry(key, false, valueParts) }
 

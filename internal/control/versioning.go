@@ -1,0 +1,35 @@
+package control
+
+import (
+	"context"
+	"time"
+)
+
+// VersioningStatus is S3's name for the versioning state of a bucket. It is empty until versioning is first set.
+type VersioningStatus string
+
+// The states that can be set.
+const (
+	VersioningEnabled   VersioningStatus = "Enabled"
+	VersioningSuspended VersioningStatus = "Suspended"
+)
+
+// IsVersioned reports whether the bucket may hold other versions than null versions.
+func (b *Bucket) IsVersioned() bool { return b.Versioning != "" }
+
+// SetBucketVersioning sets the versioning state of bucket, and returns a configuration that has it.
+func (c *Client) SetBucketVersioning(ctx context.Context, bucket *Bucket, status VersioningStatus) (*Configuration, error) {
+	return c.submitAsPrimary(ctx, setBucketVersioning{Bucket: bucket.GetReference(), Status: status})
+}
+
+type setBucketVersioning struct {
+	Bucket BucketReference
+	Status VersioningStatus
+}
+
+func (s setBucketVersioning) apply(c *Configuration, _ time.Time) error {
+	if s.Status != VersioningEnabled && s.Status != VersioningSuspended {
+		return newInvalidError("versioning status %q is neither %s nor %s", s.Status, VersioningEnabled, VersioningSuspended)
+	}
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Versioning = s.Status })
+}

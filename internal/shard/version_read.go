@@ -1,0 +1,197 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:ignore VersionCursor versionSource
+
+// openSnapshot returns the shard as of one moment. The current version of a key depends on
+// several rows, and reading them at different moments could show one that was never current.
+func (s *Shard) openSnapshot() (source cursorSource, release func(), err error) {
+	source = cursorSource{creationCount: s.emptyRanges.getCommittedCount(), additionCount: s.emptyRanges.getAdditionCount()}
+	snapshot, err := s.table.Load().NewSnapshot()
+	if err != nil {
+		return source, nil, err
+	}
+	source.view = view{rows: snapshot, state: new(*s.published.Load())}
+	source.state.prefixes = prefixSummary{}
+	if _, err := getValue(snapshot, prefixSummaryKey, &source.state.prefixes); err != nil {
+		snapshot.Close()
+		return source, nil, err
+	}
+	return source, snapshot.Close, nil
+}
+
+// loadForRead is recordRow.load that also resolves the key of a current version.
+func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
+	if !key.IsCurrentVersion() {
+		return row.load(s.getView(), key)
+	}
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return err
+	}
+	defer release()
+	return s.loadCurrentVersion(source, row, key.GetObjectKey())
+}
+
+// loadCurrentVersion loads the current version of an object, which may be a delete marker.
+// If there is none, it loads the row of the null version.
+func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key object.Key) error {
+	var newest object.Version
+	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
+		newest = record.Content.Version
+		return false
+	})
+	if err == nil {
+		err = row.load(source.view, key)
+	}
+	if err != nil || newest == (object.Version{}) || row.Record.IsVisible() && row.Record.Content.Version.After(newest) {
+		return err
+	}
+	return row.load(source.view, key.MakeVersionKey(object.VersionID(newest)))
+}
+
+// scanNamedVersions visits the versions of an object except the null version, newest first, until visit returns false.
+func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit func(*object.Record) bool) error {
+	first := key.MakeVersionKey(object.VersionID(object.HighestVersion))
+	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
+	if err != nil {
+		return err
+	}
+	for isValid := cursor.Seek(first); isValid && (cursor.Record == nil || visit(cursor.Record)); {
+		cursor.skippedCount = 0
+		isValid = cursor.Next()
+	}
+	return cursor.Close()
+}
+
+// VersionCursor iterates over the versions and delete markers under a prefix as of one moment, by
+// name and then newest first. After a move has returned false, only Close may be called.
+type VersionCursor struct {
+	// These are valid until the next move. Record is nil if the cursor stopped before the
+	// versions of Key, because it has read MaxSkippedRecords deleted records.
+	Key      object.Key // Of the object.
+	Record   *object.Record
+	IsLatest bool
+
+	null, named versionSource
+	startName   string // Of the last Seek. The cursor never stops there, so a resumed listing advances.
+	release     func()
+}
+
+// versionSource is a Cursor over the null versions or over the others.
+type versionSource struct {
+	*Cursor
+	isPositioned, hasEnded bool
+	name                   string // Of the current record's object.
+}
+
+func (s *versionSource) recordMove(isValid bool) {
+	s.isPositioned, s.hasEnded, s.name = true, !isValid, s.Key.GetObjectKey().Name
+}
+
+// advanceTo moves to the first record at or above key, unless the cursor is there already.
+func (s *versionSource) advanceTo(key object.Key) {
+	if !s.isPositioned || !s.hasEnded && s.Key.Compare(key) < 0 {
+		s.recordMove(s.Seek(key))
+	}
+}
+
+// precedes orders sources by name, then a deleted record first, then the higher version first.
+func (s *versionSource) precedes(other *versionSource) bool {
+	switch {
+	case s.hasEnded || other.hasEnded:
+		return other.hasEnded
+	case s.name != other.name:
+		return s.name < other.name
+	case s.Record == nil || other.Record == nil:
+		return s.Record == nil
+	}
+	return s.Record.Content.Version.After(other.Record.Content.Version)
+}
+
+// NewVersionCursor returns an unpositioned cursor over the objects of prefix.Bucket whose names start with prefix.Name.
+func (s *Shard) NewVersionCursor(prefix object.Key) (*VersionCursor, error) {
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	c, versionPrefix := &VersionCursor{release: release}, prefix.MakeVersionPrefix()
+	if c.null.Cursor, err = s.openCursor(source, prefix, makePrefixEnd(prefix)); err == nil {
+		c.named.Cursor, err = s.openCursor(source, versionPrefix, makePrefixEnd(versionPrefix))
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Seek moves forward to the current version of the first object at or above key.
+func (c *VersionCursor) Seek(key object.Key) bool {
+	c.startName = key.Name
+	return c.advanceTo(key)
+}
+
+func (c *VersionCursor) advanceTo(key object.Key) bool {
+	c.null.advanceTo(key)
+	c.named.advanceTo(key.MakeVersionPrefix())
+	return c.selectRecord()
+}
+
+// Next moves to the following version.
+func (c *VersionCursor) Next() bool {
+	source := c.getFirstSource()
+	if source.Record == nil {
+		source.skippedCount = 0
+	}
+	source.recordMove(source.Next())
+	return c.selectRecord()
+}
+
+// NextKey moves past every version of Key.
+func (c *VersionCursor) NextKey() bool { return c.advanceTo(makeFollowingKey(c.Key)) }
+
+// SkipThrough moves past the versions of Key that are at or above version, which Record must be among.
+func (c *VersionCursor) SkipThrough(version object.Version) bool {
+	if null := &c.null; !null.hasEnded && null.Key == c.Key && !version.After(null.Record.Content.Version) {
+		null.recordMove(null.Next())
+	}
+	c.named.advanceTo(makeFollowingKey(c.Key.MakeVersionKey(object.VersionID(version))))
+	return c.selectRecord()
+}
+
+func (c *VersionCursor) getFirstSource() *versionSource {
+	if c.null.precedes(&c.named) {
+		return &c.null
+	}
+	return &c.named
+}
+
+// selectRecord sets the exported fields from the first source. It stops at a deleted record only between objects.
+func (c *VersionCursor) selectRecord() bool {
+	for source := c.getFirstSource(); !source.hasEnded && c.null.err == nil && c.named.err == nil; source = c.getFirstSource() {
+		isWithinKey := c.Record != nil && source.name == c.Key.Name
+		if source.Record != nil || !isWithinKey && source.name != c.startName {
+			c.Key, c.Record, c.IsLatest = source.Key.GetObjectKey(), source.Record, !isWithinKey
+			return true
+		}
+		source.skippedCount = 0
+		source.recordMove(source.Next())
+	}
+	return false
+}
+
+// Close releases the cursor, and returns the error that ended the iteration, if any.
+func (c *VersionCursor) Close() (err error) {
+	defer c.release()
+	for _, cursor := range []*Cursor{c.null.Cursor, c.named.Cursor} {
+		if cursor != nil {
+			err = errors.Join(err, cursor.Close())
+		}
+	}
+	return err
+}

@@ -46,5 +46,10 @@ func formatDrainedKey(key admin.DrainedKey) string {
 	if key.IsRetained {
 		retained = "retained"
 	}
-	return string(key.Result) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + quoteIfNeeded(key.Bucket+"/"+key.Key) + "\n"
+	return string(key.Result) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + formatObject(key.Bucket, key.Key, key.VersionID) + "\n"
+}
+
+// formatObject returns a column for the object, and another for versionID unless that is empty.
+func formatObject(bucket, key, versionID string) string {
+	return strings.TrimSuffix(quoteIfNeeded(bucket+"/"+key)+"\t"+versionID, "\t")
 }

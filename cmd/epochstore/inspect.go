@@ -20,8 +20,9 @@ func newInspectCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")
+	versionID := command.Flags().String("version-id", "", "show this version instead of the current one")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
-		inspection, err := client.Inspect(command.Context(), arguments[0], arguments[1])
+		inspection, err := client.InspectVersion(command.Context(), arguments[0], arguments[1], *versionID)
 		if err != nil {
 			return err
 		}
@@ -38,6 +39,9 @@ func formatInspection(inspection *admin.Inspection) string {
 		fmt.Fprintf(&text, "\nCluster %s: %s\n", cluster, record.State)
 		if record.Error != "" {
 			fmt.Fprintf(&text, "  %s\n", record.Error)
+		}
+		if record.VersionID != "" {
+			fmt.Fprintf(&text, "  version ID %s\n", record.VersionID)
 		}
 		if record.Versions == nil {
 			continue

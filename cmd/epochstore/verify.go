@@ -75,7 +75,7 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 				kind = "repaired"
 			}
 			fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\n", kind, difference.Versions[topology.ClusterA], difference.Versions[topology.ClusterB],
-				strings.Join(difference.Registers, ","), quoteIfNeeded(difference.Bucket+"/"+difference.Key))
+				strings.Join(difference.Registers, ","), formatObject(difference.Bucket, difference.Key, difference.VersionID))
 		}
 		if unlisted := result.DifferenceCount - int64(len(result.Differences)); unlisted > 0 {
 			fmt.Fprintf(&text, "and %s more\n", humanize.Comma(unlisted))

@@ -65,14 +65,14 @@ func isKeyBefore(x, y object.Key) bool {
 	return x.Bucket < y.Bucket || x.Bucket == y.Bucket && x.Name < y.Name
 }
 
-// scanRange visits the records of the objects in keys until visit returns false.
+// scanRange visits the records of the objects and versions in keys until visit returns false.
 func scanRange(ctx context.Context, source recordScanner, keys keyRange, visit func(object.Key, *object.Record) bool) error {
 	recordCount := 0
 	err := source.ScanRecords(keys.From, func(key object.Key, record *object.Record) bool {
 		if recordCount++; recordCount%yieldInterval == 0 {
 			runtime.Gosched()
 		}
-		return key.IsObject() && (keys.To == nil || isKeyBefore(key, *keys.To)) && ctx.Err() == nil && visit(key, record)
+		return (keys.To == nil || isKeyBefore(key, *keys.To)) && ctx.Err() == nil && (!key.IsObjectOrVersion() || visit(key, record))
 	})
 	if err != nil {
 		return err

@@ -32,8 +32,9 @@ type DrainedKey struct {
 	Result     DrainResult `json:"result"`
 	Bucket     string      `json:"bucket"`
 	Key        string      `json:"key"`
-	IsPrefix   bool        `json:"is_prefix,omitempty"` // The change is a prefix delete.
-	Applied    []string    `json:"applied,omitempty"`   // Register names.
+	VersionID  string      `json:"version_id,omitempty"` // Empty for a null version.
+	IsPrefix   bool        `json:"is_prefix,omitempty"`  // The change is a prefix delete.
+	Applied    []string    `json:"applied,omitempty"`    // Register names.
 	Superseded []string    `json:"superseded,omitempty"`
 	IsRetained bool        `json:"is_retained"` // RestoreObject can restore it.
 }
@@ -50,7 +51,7 @@ type DrainQuery struct {
 // admitsKey reports whether key, which has q.Prefix, belongs in the results of one shard.
 func (q DrainQuery) admitsKey(key object.Key, results map[object.Key]keyResult) bool {
 	if q.IsExactKey {
-		return key.IsObject() && key.Name == q.Prefix
+		return key.IsObjectOrVersion() && key.GetObjectKey().Name == q.Prefix
 	}
 	_, found := results[key]
 	return found || q.MaxKeysPerShard == 0 || len(results) < q.MaxKeysPerShard
@@ -130,7 +131,8 @@ type keyResult struct {
 
 func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 	described := DrainedKey{
-		Result: DrainApplied, Bucket: bucket, Key: key.Name, IsPrefix: !key.IsObject(), IsRetained: r.isRetained,
+		Result: DrainApplied, Bucket: bucket, Key: key.GetObjectKey().Name, VersionID: key.DescribeVersionID(),
+		IsPrefix: !key.IsObjectOrVersion(), IsRetained: r.isRetained,
 		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded),
 	}
 	if r.Superseded != 0 {

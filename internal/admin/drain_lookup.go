@@ -26,7 +26,9 @@ func (c *Client) LookUpDrainedObject(ctx context.Context, epoch object.Epoch, bu
 	}
 	result := &DrainedObject{Inspection: inspection}
 	summary, err := c.ListDrainedKeys(ctx, DrainQuery{Epoch: epoch, Bucket: bucket, Prefix: key, IsExactKey: true}, func(drained DrainedKey) error {
-		result.Drain = &drained
+		if result.Drain == nil || result.Drain.VersionID == "" { // Versions follow the null version, newest first.
+			result.Drain = &drained
+		}
 		return nil
 	})
 	result.BacklogObjects, result.HasExpired = summary.BacklogObjects, summary.HasExpired

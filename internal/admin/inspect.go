@@ -21,16 +21,18 @@ type RecordState string
 
 // The states of a record.
 const (
-	RecordPresent RecordState = "present"
-	RecordDeleted RecordState = "deleted" // A tombstone.
-	RecordAbsent  RecordState = "absent"  // Never written, or its tombstone was collected.
-	RecordUnknown RecordState = "unknown" // The shard is unreachable.
+	RecordPresent      RecordState = "present"
+	RecordDeleted      RecordState = "deleted" // A tombstone.
+	RecordDeleteMarker RecordState = "delete marker"
+	RecordAbsent       RecordState = "absent"  // Never written, or its tombstone was collected.
+	RecordUnknown      RecordState = "unknown" // The shard is unreachable.
 )
 
 // InspectedRecord is one cluster's record of an object.
 type InspectedRecord struct {
-	State RecordState `json:"state"`
-	Error string      `json:"error,omitempty"`
+	State     RecordState `json:"state"`
+	Error     string      `json:"error,omitempty"`
+	VersionID string      `json:"version_id,omitempty"` // Empty for a null version.
 	// Versions maps each of object.RegisterNames to "epoch.sequence".
 	Versions map[string]string `json:"versions,omitempty"`
 	// Bound names the registers whose edit applies only to this content.
@@ -44,8 +46,13 @@ type InspectedRecord struct {
 	Grants       []string          `json:"grants,omitempty"` // "grantee=PERMISSION"
 }
 
-// Inspect reads the record of an object from the leader of its shard in each cluster.
+// Inspect reads the current version of an object from the leader of its shard in each cluster.
 func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection, error) {
+	return c.InspectVersion(ctx, bucket, name, "")
+}
+
+// InspectVersion is Inspect for the version with the given S3 version ID, unless that is empty.
+func (c *Client) InspectVersion(ctx context.Context, bucket, name, versionID string) (*Inspection, error) {
 	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
 		return nil, err
@@ -59,6 +66,12 @@ func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection,
 		return nil, err
 	}
 	key := object.Key{Bucket: bucketID, Name: name}
+	id := object.CurrentVersionID
+	if versionID != "" {
+		if id, err = key.ParseVersionID(versionID); err != nil {
+			return nil, err
+		}
+	}
 	inspection := &Inspection{
 		Bucket:   bucket,
 		Key:      name,
@@ -68,10 +81,10 @@ func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection,
 	for _, cluster := range topology.Clusters {
 		inspected := &InspectedRecord{State: RecordUnknown, Error: "the shard has no reachable leader"}
 		if _, hasLeader := taken.shards[cluster][inspection.Shard]; hasLeader {
-			if record, err := callShard[*object.Record](ctx, c, shardAddress{cluster, inspection.Shard}, methodGetRecord, key); err != nil {
+			if record, err := callShard[*object.Record](ctx, c, shardAddress{cluster, inspection.Shard}, methodGetRecord, key.MakeVersionKey(id)); err != nil {
 				inspected.Error = err.Error()
 			} else {
-				inspected = describeRecord(record)
+				inspected = describeRecord(key, record)
 			}
 		}
 		inspection.Clusters[cluster] = inspected
@@ -79,7 +92,7 @@ func (c *Client) Inspect(ctx context.Context, bucket, name string) (*Inspection,
 	return inspection, nil
 }
 
-func describeRecord(record *object.Record) *InspectedRecord {
+func describeRecord(key object.Key, record *object.Record) *InspectedRecord {
 	if record == nil {
 		return &InspectedRecord{State: RecordAbsent}
 	}
@@ -104,6 +117,10 @@ func describeRecord(record *object.Record) *InspectedRecord {
 		content := &record.Content
 		described.State, described.Size, described.ETag, described.Owner = RecordPresent, content.Size, content.GetETag(), content.Owner
 		described.LastModified = time.UnixMilli(record.GetLastModified()).UTC()
+		described.VersionID = key.MakeVersionKey(record.GetVersionID()).DescribeVersionID()
+	}
+	if record.Content.Flags.IsDeleteMarker() {
+		described.State, described.ETag = RecordDeleteMarker, ""
 	}
 	return described
 }

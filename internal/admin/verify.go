@@ -71,6 +71,7 @@ type VerifyResult struct {
 type Difference struct {
 	Bucket     string                   `json:"bucket"`
 	Key        string                   `json:"key"`
+	VersionID  string                   `json:"version_id,omitempty"`
 	Kind       DifferenceKind           `json:"kind"`
 	Registers  []string                 `json:"registers"`
 	Versions   map[topology.Site]string `json:"versions"`
@@ -323,8 +324,9 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 	if len(s.result.Differences) < MaxListedDifferences {
 		classified := pair.classifyDifference(s.bounds)
 		s.result.Differences = append(s.result.Differences, Difference{
-			Bucket:     s.buckets.getName(key.Bucket),
-			Key:        key.Name,
+			Bucket:     s.buckets.getName(key.GetObjectKey().Bucket),
+			Key:        key.GetObjectKey().Name,
+			VersionID:  key.DescribeVersionID(),
 			Kind:       classified.kind,
 			Registers:  listRegisterNames(classified.registers),
 			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].describe(), topology.ClusterB: pair[1].describe()},

@@ -298,3 +298,11 @@ groups:
         annotations:
           summary: 'Certificates at site {{ $labels.affected_site }} expire within 21 days'
           action: 'Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.'
+
+      - alert: EpochstoreErasureOverdue
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ErasureOverdue"})
+        for: 7200s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Nodes at site {{ $labels.affected_site }} may hold deleted data past the erasure deadline'
+          action: 'Run "epochstore compact", which erases it or names the obstacle.'

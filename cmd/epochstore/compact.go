@@ -17,10 +17,10 @@ func newCompactCommand() *cobra.Command {
 		Use:   "compact",
 		Short: "Pack, reclaim and erase now, on both clusters",
 		Long: `Move every body from the logs into packs, rewrite the packs that are more than 5%
-dead, and remove deleted objects' bodies and keys from each node's log and index.
+dead, and erase what is left of deleted objects without waiting for the deadline.
 
 It is safe under load and returns when it is done. It exits with status 0 only if
-every shard and node of both clusters took part. An interrupted run loses nothing.`,
+every shard and every node took part. An interrupted run loses nothing.`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := command.Flags().Bool("json", false, "print JSON")

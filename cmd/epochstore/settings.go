@@ -22,6 +22,7 @@ func newSettingsCommand() *cobra.Command {
 	minDrainRate := command.Flags().Int("min-drain-rate", 0, "small objects per second and node that a drain may always take, even if users slow down")
 	maxFailoverLag := command.Flags().Duration("max-failover-lag", 0, "age of the oldest unshipped change above which only an operator promotes the standby")
 	retention := command.Flags().Duration("retention", 0, "how long superseded changes and the list of drained keys are kept")
+	erasureDeadline := command.Flags().Duration("erasure-deadline", 0, "time after which no disk holds anything of a deleted or overwritten object")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, _ []string) error {
 		var change control.ChangeSettings
 		if command.Flags().Changed("automatic-failover") {
@@ -39,6 +40,9 @@ func newSettingsCommand() *cobra.Command {
 		if command.Flags().Changed("retention") {
 			change.Retention = retention
 		}
+		if command.Flags().Changed("erasure-deadline") {
+			change.ErasureDeadline = erasureDeadline
+		}
 		if change != (control.ChangeSettings{}) {
 			if _, err := client.Submit(command.Context(), change); err != nil {
 				return err
@@ -49,8 +53,8 @@ func newSettingsCommand() *cobra.Command {
 			return err
 		}
 		return printReport(command.OutOrStdout(), configuration.Settings, false, func(s control.Settings) string {
-			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\nmax-failover-lag\t%v\nretention\t%v\n",
-				s.AutomaticFailover, s.RepairDelay, s.MinDrainRate, s.GetMaxFailoverLag(), s.GetRetention())
+			return fmt.Sprintf("automatic-failover\t%t\nrepair-delay\t%v\nmin-drain-rate\t%d\nmax-failover-lag\t%v\nretention\t%v\nerasure-deadline\t%v\n",
+				s.AutomaticFailover, s.RepairDelay, s.MinDrainRate, s.GetMaxFailoverLag(), s.GetRetention(), s.GetErasureDeadline())
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,6 +28,9 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return formatIf(node.IsDiskFull, "Refusing %s", node.RefusedWrites)
 	})
 	d.addNodeProblem(problem.CertificateExpiring, site, d.describeExpiringCertificates)
+	d.addNodeProblem(problem.ErasureOverdue, site, func(node *NodeStatus) string {
+		return formatIf(node.Erasure.IsOverdue, "Overdue (%s)", cmp.Or(node.Erasure.Error, "the node or one of its shards has not finished"))
+	})
 	d.addNodeProblem(problem.Evacuating, site, func(node *NodeStatus) string {
 		if node.IsLeaving {
 			return "Leaving"

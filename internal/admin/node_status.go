@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -46,6 +47,8 @@ type NodeUsage struct {
 	LostBodies        int    `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
 	RetryingObjects   int    `json:"retrying_objects"`
 
+	Erasure erasure.Status `json:"erasure"`
+
 	CPUSeconds          float64              `json:"cpu_seconds"`
 	PeakMemoryBytes     uint64               `json:"peak_memory_bytes"`
 	CertificateExpiries map[string]time.Time `json:"certificate_expiries,omitempty"`
@@ -64,6 +67,7 @@ func (s *Server) GetUsage() NodeUsage {
 		LogWrittenBytes:     s.options.Log.GetStatistics().WrittenBytes,
 		CorruptBodies:       store.CorruptBodyCount,
 		LostBodies:          store.LostBodyCount,
+		Erasure:             s.options.GetErasureStatus(),
 		CertificateExpiries: s.options.GetCertificateExpiries(),
 	}
 	if age, isKnown := s.options.Control.GetConfigurationAge(); isKnown {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -49,6 +50,7 @@ type ServerOptions struct {
 	Now       func() time.Time
 
 	GetCertificateExpiries func() map[string]time.Time
+	GetErasureStatus       func() erasure.Status
 
 	// The remaining fields are nil on a witness.
 	GetS3Statistics func() s3.Statistics

@@ -122,6 +122,19 @@ type Settings struct {
 	MaxFailoverLag time.Duration `json:"max_failover_lag,omitempty"`
 	// Retention is zero until an operator sets it. Read it with GetRetention.
 	Retention time.Duration `json:"retention,omitempty"`
+	// ErasureDeadline is zero until an operator sets it. Read it with GetErasureDeadline.
+	ErasureDeadline time.Duration `json:"erasure_deadline,omitempty"`
+}
+
+// The default and the lowest value of Settings.GetErasureDeadline.
+const (
+	DefaultErasureDeadline = 24 * time.Hour
+	MinErasureDeadline     = 10 * time.Minute
+)
+
+// GetErasureDeadline returns the time after which no disk holds anything of a deleted object.
+func (s Settings) GetErasureDeadline() time.Duration {
+	return cmp.Or(s.ErasureDeadline, DefaultErasureDeadline)
 }
 
 // DefaultRetention is the default of Settings.GetRetention.

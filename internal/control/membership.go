@@ -203,6 +203,7 @@ type ChangeSettings struct {
 	MinDrainRate      *int
 	Retention         *time.Duration
 	MaxFailoverLag    *time.Duration
+	ErasureDeadline   *time.Duration
 }
 
 func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
@@ -226,6 +227,12 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 			return newInvalidError("retention %v is below %v", *s.Retention, time.Second)
 		}
 		c.Settings.Retention = *s.Retention
+	}
+	if s.ErasureDeadline != nil {
+		if *s.ErasureDeadline < MinErasureDeadline {
+			return newInvalidError("erasure deadline %v is below %v", *s.ErasureDeadline, MinErasureDeadline)
+		}
+		c.Settings.ErasureDeadline = *s.ErasureDeadline
 	}
 	if s.MaxFailoverLag != nil {
 		if *s.MaxFailoverLag < minFailoverLagLimit {

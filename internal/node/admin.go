@@ -12,7 +12,7 @@ import (
 func (n *Node) serveAdmin() error {
 	options := admin.ServerOptions{
 		Transport: n.transport, Host: n.host, Control: n.control, Log: n.log, Store: n.store, Disks: n.disks, Fragments: n.fragments,
-		GetCertificateExpiries: n.getCertificateExpiries, Now: n.options.Now,
+		GetCertificateExpiries: n.getCertificateExpiries, GetErasureStatus: n.erasure.GetStatus, Now: n.options.Now,
 	}
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -16,51 +18,91 @@ import (
 
 const (
 	compactionPollInterval = 100 * time.Millisecond
-	// shippingTimeout bounds the wait for earlier deletes to reach the other cluster.
-	shippingTimeout = 5 * time.Second
+	// shippingTimeout bounds the wait for earlier deletes to reach the other cluster, and for their tombstones' collection.
+	shippingTimeout = 20 * time.Second
+	// catchUpTimeout bounds the wait for a node's replicas to apply the compaction of their shards.
+	catchUpTimeout = time.Minute
 )
 
-func (n *Node) serveCompaction() {
-	transport.HandleJSON(n.transport, operator.MethodCompactShard, transport.AccessOperator, n.handleCompactShard)
+func (n *Node) startErasure() error {
+	n.erasure = erasure.Start(erasure.Options{
+		Host:            n.host,
+		Log:             n.log,
+		Store:           n.store,
+		GetDeadline:     func() time.Duration { return n.control.GetConfiguration().Settings.GetErasureDeadline() },
+		CheckQuarantine: n.checkQuarantineIsEmpty,
+		Now:             n.options.Now,
+		Logger:          n.options.Logger,
+	})
+	n.stopLater(n.erasure.Close)
 	transport.HandleJSON(n.transport, operator.MethodCompactNode, transport.AccessOperator, n.handleCompactNode)
+	return nil
 }
 
 func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id topology.ShardID) (*operator.ShardCompaction, error) {
 	ctx, group := scheduler.WithClass(ctx, scheduler.ClassMaintenance), n.host.GetGroup(multiraft.GroupID(id))
+	if group == nil || !group.GetStatus().IsLeader {
+		return nil, nil
+	}
+	replica, isShipped := group.GetStateMachine().(*shard.Shard), false
 	err := n.maintenance.Load().CollectNow(ctx, id)
 	if err == nil {
+		isShipped = waitUntilShipped(ctx, replica)
 		err = n.packing.CompactShard(ctx, id)
 	}
-	if group == nil || errors.Is(err, multiraft.ErrNotLeader) || errors.Is(err, multiraft.ErrOutcomeUnknown) {
+	if errors.Is(err, multiraft.ErrNotLeader) || errors.Is(err, multiraft.ErrOutcomeUnknown) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	replica := group.GetStateMachine().(*shard.Shard)
 	totals, err := replica.GetPackTotals()
-	return &operator.ShardCompaction{PackCount: totals.PackCount, BodyBytes: totals.BodyBytes, LiveBytes: totals.LiveBytes, IsShipped: waitUntilOffered(ctx, replica)}, err
+	return &operator.ShardCompaction{
+		PackCount: totals.PackCount, BodyBytes: totals.BodyBytes, LiveBytes: totals.LiveBytes,
+		IsShipped: isShipped, ErasureNumber: replica.GetErasure().Number,
+	}, err
 }
 
-// waitUntilOffered reports whether every present change of replica is offered to the other cluster within shippingTimeout.
-func waitUntilOffered(ctx context.Context, replica *shard.Shard) bool {
-	ctx, cancel := context.WithTimeout(ctx, shippingTimeout)
-	defer cancel()
-	head, _, tail := replica.GetDirtyRange()
-	for head < tail && wait.Sleep(ctx, compactionPollInterval) == nil {
-		head, _, _ = replica.GetDirtyRange()
-	}
-	return head >= tail
-}
-
-// handleCompactNode removes what the node's files still hold of dead bodies and their keys.
-func (n *Node) handleCompactNode(ctx context.Context, _ topology.NodeID, _ struct{}) (none struct{}, err error) {
-	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
-	for segment := n.log.Rotate(); n.store.GetRetentionFloor() < segment; {
-		n.host.RequestCheckpoint()
-		if err := wait.Sleep(ctx, compactionPollInterval); err != nil {
-			return none, err
+// waitUntilShipped waits until every present change of replica is offered to the other cluster and every present
+// tombstone is collected. It reports false after shippingTimeout in which no such tombstone was collected.
+func waitUntilShipped(ctx context.Context, replica *shard.Shard) bool {
+	_, _, dirtyTail := replica.GetDirtyRange()
+	collectedBelow, tombstoneTail := replica.GetTombstoneRange()
+	for progressAt := time.Now(); ; {
+		if head, _ := replica.GetTombstoneRange(); collectedBelow < min(head, tombstoneTail) {
+			collectedBelow, progressAt = head, time.Now()
+		}
+		if head, _, _ := replica.GetDirtyRange(); head >= dirtyTail && collectedBelow >= tombstoneTail {
+			return true
+		}
+		if time.Since(progressAt) > shippingTimeout || wait.Sleep(ctx, compactionPollInterval) != nil {
+			return false
 		}
 	}
-	return none, errors.Join(n.fragments.CollectNow(ctx), n.store.CompactLog(ctx), n.store.CompactIndex(ctx))
+}
+
+func (n *Node) handleCompactNode(ctx context.Context, _ topology.NodeID, erasureNumbers map[topology.ShardID]uint64) (none struct{}, err error) {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	err = errors.Join(n.waitUntilErasuresApplied(ctx, erasureNumbers), n.erasure.EraseNow(ctx))
+	if n.fragments != nil {
+		err = errors.Join(err, n.fragments.CollectNow(ctx))
+	}
+	return none, err
+}
+
+func (n *Node) waitUntilErasuresApplied(ctx context.Context, erasureNumbers map[topology.ShardID]uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for id, number := range erasureNumbers {
+		isBehind := func() bool {
+			group := n.host.GetGroup(multiraft.GroupID(id))
+			return group != nil && group.GetStateMachine().(*shard.Shard).GetErasure().Number < number
+		}
+		for isBehind() {
+			if err := wait.Sleep(ctx, compactionPollInterval); err != nil {
+				return fmt.Errorf("the replica of shard %d has not caught up: %w", id, err)
+			}
+		}
+	}
+	return nil
 }

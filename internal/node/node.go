@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -46,6 +47,7 @@ type Node struct {
 	transport  *transport.Transport
 	control    *control.Client
 	host       *multiraft.Host
+	erasure    *erasure.Service
 
 	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
 	replication atomic.Pointer[replication.Service]
@@ -86,9 +88,9 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.joinPeers, n.serveS3, n.serveAdmin}
+	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.startErasure, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.joinPeers, n.serveAdmin}
+		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startErasure, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/maintenance/packing"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
@@ -16,11 +18,12 @@ func (n *Node) startPacking() error {
 		Packs:            n.packs,
 		Scheduler:        n.scheduler,
 		GetConfiguration: n.control.GetConfiguration,
+		Now:              n.options.Now,
 		PackAge:          time.Duration(n.options.Config.PackAgeSeconds) * time.Second,
 		Logger:           n.options.Logger,
 	})
 	n.stopLater(n.packing.Close)
-	n.serveCompaction()
+	transport.HandleJSON(n.transport, operator.MethodCompactShard, transport.AccessOperator, n.handleCompactShard)
 	return nil
 }
 

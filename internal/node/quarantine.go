@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -87,10 +88,23 @@ func moveToQuarantine(fileSystem vfs.FS, directory, name string) error {
 	return atomicfile.SyncDirectory(fileSystem, directory)
 }
 
+func (n *Node) listQuarantines() ([]string, error) {
+	names, err := n.options.FS.List(n.directory)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) }), err
+}
+
+// checkQuarantineIsEmpty first deletes what it may. The other files can be the last copies of live objects.
+func (n *Node) checkQuarantineIsEmpty() error {
+	names, err := n.listQuarantines()
+	if names = slices.DeleteFunc(names, n.removeQuarantineIfDue); len(names) > 0 {
+		return fmt.Errorf("the directories %v in %s are kept until every replica has recovered", names, n.directory)
+	}
+	return err
+}
+
 // startQuarantineRemoval deletes the quarantined files once every replica has recovered, or once the disk is full.
 func (n *Node) startQuarantineRemoval() error {
-	names, err := n.options.FS.List(n.directory)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) })
+	names, err := n.listQuarantines()
 	if err != nil || len(names) == 0 {
 		return err
 	}

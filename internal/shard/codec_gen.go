@@ -1100,8 +1100,8 @@ func (z *CollectedQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CommitPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Layout.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Layout")
@@ -1112,6 +1112,7 @@ func (z *CommitPack) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Manifest")
 		return
 	}
+	o = msgp.AppendInt64(o, z.BodyCount)
 	return
 }
 
@@ -1140,6 +1141,14 @@ func (z *CommitPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BodyCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1154,7 +1163,7 @@ func (z *CommitPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CommitPack) Msgsize() (s int) {
-	s = 1 + z.Layout.Msgsize() + z.Manifest.Msgsize()
+	s = 1 + z.Layout.Msgsize() + z.Manifest.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -2232,6 +2241,59 @@ func (z *EpochCounters) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Erasure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendInt64(o, z.StartedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Erasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Erasure) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ExpireRetention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2464,6 +2526,50 @@ func (z FenceBucket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FinishErasure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.StartedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FinishErasure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FinishErasure) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z FinishRestore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2590,6 +2696,81 @@ func (z *ForgetPacks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForgetPacks) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Numbers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ManifestUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Pack)
+	o = msgp.AppendInt64(o, z.ListedCount)
+	o, err = z.Trimmed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Trimmed")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsLost)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ManifestUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Pack, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pack")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Trimmed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trimmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ManifestUpdate) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.Trimmed.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -3187,8 +3368,8 @@ func (z *PackTotals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PackUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Number)
 	o, err = z.Manifest.MarshalMsg(o)
 	if err != nil {
@@ -3198,6 +3379,7 @@ func (z *PackUsage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ReferenceCount)
 	o = msgp.AppendInt64(o, z.LiveBytes)
 	o = msgp.AppendBool(o, z.IsOpen)
+	o = msgp.AppendInt64(o, z.ListedCount)
 	return
 }
 
@@ -3250,6 +3432,14 @@ func (z *PackUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3264,7 +3454,7 @@ func (z *PackUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackUsage) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Manifest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Manifest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -3273,8 +3463,8 @@ func (z *PackedBody) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Pack.Layout.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pack", "Layout")
@@ -3285,6 +3475,7 @@ func (z *PackedBody) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Pack", "Manifest")
 		return
 	}
+	o = msgp.AppendInt64(o, z.Pack.BodyCount)
 	o, err = z.Extent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Extent")
@@ -3325,6 +3516,14 @@ func (z *PackedBody) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Pack.BodyCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pack", "BodyCount")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -3358,7 +3557,7 @@ func (z *PackedBody) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackedBody) Msgsize() (s int) {
-	s = 1 + 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + z.Extent.Msgsize()
+	s = 1 + 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + msgp.Int64Size + z.Extent.Msgsize()
 	return
 }
 
@@ -4341,8 +4540,8 @@ func (z *StagePackedChunks) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Pack == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Pack.Layout.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Pack", "Layout")
@@ -4353,6 +4552,7 @@ func (z *StagePackedChunks) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Pack", "Manifest")
 			return
 		}
+		o = msgp.AppendInt64(o, z.Pack.BodyCount)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
 	for za0001 := range z.Chunks {
@@ -4402,6 +4602,14 @@ func (z *StagePackedChunks) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				bts, err = z.Pack.Manifest.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Pack", "Manifest")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Pack.BodyCount, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pack", "BodyCount")
 					return
 				}
 				if zb0002--; zb0002 == 0 {
@@ -4462,7 +4670,7 @@ func (z *StagePackedChunks) Msgsize() (s int) {
 	if z.Pack == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize()
+		s += 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + msgp.Int64Size
 	}
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Chunks {
@@ -4945,6 +5153,77 @@ func (z *SweepStep) Msgsize() (s int) {
 		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UpdateManifests) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0001 := range z.Updates {
+		o, err = z.Updates[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UpdateManifests) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Updates) >= int(zb0002) {
+			z.Updates = (z.Updates)[:zb0002]
+		} else {
+			z.Updates = make([]ManifestUpdate, zb0002)
+		}
+		for za0001 := range z.Updates {
+			bts, err = z.Updates[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UpdateManifests) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Updates {
+		s += z.Updates[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6735,8 +7014,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6795,6 +7074,10 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LatestKeyEdit")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Erasure.Number)
+	o = msgp.AppendInt64(o, z.Erasure.StartedAt)
 	return
 }
 
@@ -7059,6 +7342,40 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasure")
+			return
+		}
+		for zb0009 > 0 {
+			z.Erasure.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Erasure", "Number")
+				return
+			}
+			if zb0009--; zb0009 == 0 {
+				break
+			}
+			z.Erasure.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Erasure", "StartedAt")
+				return
+			}
+			if zb0009--; zb0009 == 0 {
+				break
+			}
+			for ; zb0009 > 0; zb0009-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7073,7 +7390,7 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Counters {
 		s += z.Counters[za0001].Msgsize()
 	}
@@ -7081,7 +7398,7 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize()
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

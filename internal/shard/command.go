@@ -60,6 +60,8 @@ const (
 	kindRelocateBodies
 	kindMarkDamaged
 	kindCountUsage
+	kindUpdateManifests
+	kindFinishErasure
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -89,6 +91,8 @@ func (*ForgetPacks) getKind() commandKind           { return kindForgetPacks }
 func (*StagePackedChunks) getKind() commandKind     { return kindStagePackedChunks }
 func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies }
 func (*CountUsage) getKind() commandKind            { return kindCountUsage }
+func (*UpdateManifests) getKind() commandKind       { return kindUpdateManifests }
+func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -118,6 +122,8 @@ var commandConstructors = [...]func() Command{
 	kindStagePackedChunks:     func() Command { return new(StagePackedChunks) },
 	kindRelocateBodies:        func() Command { return new(RelocateBodies) },
 	kindCountUsage:            func() Command { return new(CountUsage) },
+	kindUpdateManifests:       func() Command { return new(UpdateManifests) },
+	kindFinishErasure:         func() Command { return new(FinishErasure) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

@@ -74,14 +74,16 @@ func (tx *transaction) logSettled(update *CounterUpdate, keys []DrainedKey) {
 	}
 }
 
+// isInDrainLog reports whether a drain log refers to a dirty entry in [from, to).
+func (s *state) isInDrainLog(from, to uint64) bool {
+	return slices.ContainsFunc(s.Retention, func(r epochRetention) bool { return max(from, r.Entries.Head) < min(to, r.Entries.Tail) })
+}
+
 // deleteDirtyPages deletes the pages from that of position from on that end at or
 // before position to, except those that a drain log needs.
 func (tx *transaction) deleteDirtyPages(from, to uint64) {
 	for start := getPageStart(from); start+queuePageLength <= to; start += queuePageLength {
-		isLogged := slices.ContainsFunc(tx.state.Retention, func(r epochRetention) bool {
-			return max(start, r.Entries.Head) < min(start+queuePageLength, r.Entries.Tail)
-		})
-		if !isLogged {
+		if !tx.state.isInDrainLog(start, start+queuePageLength) {
 			tx.batch.Delete(tx.makePositionKey(prefixDirty, start))
 		}
 	}

@@ -39,6 +39,20 @@ func (tx *transaction) deleteLegacyKeys(counters *EpochCounters) {
 	}
 }
 
+// scheduleLegacyKeyExpiry gives each epoch that has such rows a retention period.
+func (tx *transaction) scheduleLegacyKeyExpiry() error {
+	for _, counters := range tx.state.Counters {
+		_, found, err := tx.batch.Get(makeLegacySupersededKey(counters.Epoch, 0))
+		if err != nil {
+			return err
+		}
+		if found && tx.state.findRetention(counters.Epoch) == nil {
+			tx.extendRetention(counters.Epoch)
+		}
+	}
+	return nil
+}
+
 func (s *Shard) listLegacyKeys(epoch object.Epoch) (keys []DrainedKey, err error) {
 	err = scanValues(s.table.Load(), makeLegacySupersededKey(epoch, 0), makeLegacySupersededKey(epoch, maxLegacyKeys), func(_ []byte, key *legacySupersededKey) bool {
 		keys = append(keys, DrainedKey{Key: key.Key, Result: EntryResult{Superseded: key.Registers}})

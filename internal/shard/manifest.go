@@ -28,10 +28,13 @@ func MakeChunkBodyKey(blob object.BlobID, index uint32) BodyKey { return makeChu
 // Its encoding is a version byte and the keys as MessagePack binary values.
 type Manifest []byte
 
+// NewManifest returns a manifest without keys.
+func NewManifest() Manifest { return Manifest{manifestFormatVersion} }
+
 // Add appends key.
 func (m *Manifest) Add(key BodyKey) {
 	if len(*m) == 0 {
-		*m = append(*m, manifestFormatVersion)
+		*m = NewManifest()
 	}
 	*m = msgp.AppendBytes(*m, key)
 }
@@ -51,17 +54,33 @@ func (m Manifest) listKeys() (keys []BodyKey, err error) {
 	return keys, nil
 }
 
-// ReadManifest returns the keys in the manifest of a pack, or none if the pack has been dropped.
+// ReadManifest returns the keys in the current manifest of a pack, or none if the pack has been dropped.
 func (s *Shard) ReadManifest(ctx context.Context, usage *PackUsage) ([]BodyKey, error) {
 	data, err := pack.FetchBody(ctx, s.packReader, nil, func() ([]byte, *pack.Address, error) {
-		layout, err := s.GetPackLayout(usage.Number)
-		if layout == nil {
-			return nil, nil, err
-		}
-		return nil, &pack.Address{Layout: *layout, Extent: usage.Manifest, Length: usage.Manifest.Length}, nil
+		address, err := s.locateManifest(usage)
+		return nil, address, err
 	})
 	if data == nil {
 		return nil, err
 	}
 	return Manifest(data).listKeys()
+}
+
+func (s *Shard) locateManifest(usage *PackUsage) (*pack.Address, error) {
+	trimmed, isTrimmed, err := s.table.Load().Get(MakeManifestBodyKey(usage.Number))
+	if err != nil {
+		return nil, err
+	}
+	number, extent := usage.Number, usage.Manifest
+	if isTrimmed {
+		number, extent = trimmed.Body.Packed.Pack, trimmed.Body.Packed
+	}
+	layout, err := s.GetPackLayout(number)
+	if layout == nil {
+		return nil, err
+	}
+	if extent.Key == (pack.Key{}) {
+		return nil, fmt.Errorf("pack %d: %w", usage.Number, ErrManifestLost)
+	}
+	return &pack.Address{Layout: *layout, Extent: extent, Length: extent.Length}, nil
 }

@@ -12,6 +12,7 @@ const (
 	prefixDiskPack    = 'D' // disk, pack number -> nothing
 	prefixPackHold    = 'H' // pack number -> nothing; the pack is reserved or open
 	prefixPackLayout  = 'L' // pack number -> pack.Layout
+	prefixManifest    = 'M' // pack number -> the pack's trimmed Manifest as the body
 	prefixPackUsage   = 'N' // pack number -> PackUsage
 	prefixDroppedPack = 'X' // pack number -> pack.Layout
 )

@@ -63,8 +63,9 @@ func (tx *transaction) isReserved(number uint64) (bool, error) {
 // CommitPack opens a reserved pack whose fragments are durable. It is idempotent while the
 // pack exists. Its result is a PackResult, which is a refusal if the reservation was aborted.
 type CommitPack struct {
-	Layout   pack.Layout
-	Manifest pack.Extent // Of the pack's Manifest, which follows the bodies.
+	Layout    pack.Layout
+	Manifest  pack.Extent // Of the pack's Manifest, which follows the bodies.
+	BodyCount int64
 }
 
 func (c *CommitPack) apply(tx *transaction) (any, error) {
@@ -76,7 +77,7 @@ func (c *CommitPack) apply(tx *transaction) (any, error) {
 		return PackResult{IsRefused: true}, err
 	}
 	tx.addLayout(&c.Layout)
-	return PackResult{}, tx.addPackUsage(&PackUsage{Number: number, Manifest: c.Manifest, IsOpen: true})
+	return PackResult{}, tx.addPackUsage(&PackUsage{Number: number, Manifest: c.Manifest, IsOpen: true, ListedCount: c.BodyCount})
 }
 
 // usePack runs attach while the pack of commit is open, and closes it. A writer whose pack
@@ -173,7 +174,10 @@ func (tx *transaction) dropPackIfUnused(usage *PackUsage) error {
 	}
 	tx.removeLayout(layout)
 	tx.setValue(makePackKey(prefixDroppedPack, usage.Number), layout)
-	return tx.removePackUsage(usage)
+	if err := tx.removePackUsage(usage); err != nil {
+		return err
+	}
+	return tx.deleteRow(MakeManifestBodyKey(usage.Number))
 }
 
 // ForgetPacks removes dropped packs from the table. It has no result.

@@ -12,6 +12,8 @@ type PackUsage struct {
 	ReferenceCount int64
 	LiveBytes      int64
 	IsOpen         bool
+	// ListedCount is the number of bodies for which the manifest was written or last checked.
+	ListedCount int64
 }
 
 // GetBodyBytes returns the size of all bodies in the pack, live or dead.

@@ -93,6 +93,9 @@ func (c *ExpireRetention) apply(tx *transaction) (any, error) {
 	}
 	err := tx.deleteOldestLogRow(retention)
 	if retention.CopyCount == 0 && retention.Log.isEmpty() {
+		if index, found := searchCounters(tx.state.Counters, c.Epoch); found {
+			tx.deleteLegacyKeys(&tx.state.Counters[index])
+		}
 		tx.state.Retention = slices.DeleteFunc(tx.state.Retention, func(r epochRetention) bool { return r.Epoch == c.Epoch })
 	}
 	return nil, err

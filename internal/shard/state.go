@@ -37,6 +37,8 @@ type state struct {
 
 	LatestKeyEdit object.Version // No key edit applies to content above it.
 
+	Erasure Erasure
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -85,6 +85,12 @@ func (s *Shard) GetTombstoneCount() uint64 {
 	return tombstones.Tail - tombstones.Head
 }
 
+// GetTombstoneRange returns the positions that bound the queue of tombstones that await collection.
+func (s *Shard) GetTombstoneRange() (head, tail uint64) {
+	tombstones := s.published.Load().Tombstones
+	return tombstones.Head, tombstones.Tail
+}
+
 // HasCollectableTombstones reports whether command would make progress.
 func (s *Shard) HasCollectableTombstones(command *CollectTombstones) (bool, error) {
 	state := s.published.Load()

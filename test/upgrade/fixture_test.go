@@ -52,7 +52,11 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 		expected[path] = objectState{body: makeBody(path, partSize) + "new part", caption: "upload"}
 	}
 
-	waitUntilSecretsAreEncrypted(t, cluster, directory, a.key, m.Keys["ann"], m.Keys["bob"])
+	keys := []accessKey{a.key, m.Keys["ann"], m.Keys["bob"]}
+	if len(findStoredSecrets(t, cluster.GetConfig().GetDataDirectory(topology.NewNodeID(topology.Witness, 0)), keys...)) == 0 {
+		t.Error("the search finds no secret key in the witness's released files")
+	}
+	waitUntilSecretsAreEncrypted(t, cluster, directory, keys...)
 	checkDeployment()
 	if status := cluster.GetStatus(); status.Epoch != 2 || status.Primary != clusterB {
 		t.Errorf("cluster %s is the primary of epoch %d, expected b and 2", status.Primary, status.Epoch)
@@ -84,6 +88,9 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	// This packs the released bodies and removes every released segment.
 	cluster.RunCommand("compact")
 	checkDeployment()
+	if paths := findStoredSecrets(t, filepath.Join(directory, "data"), keys...); len(paths) > 0 {
+		t.Errorf("after compact, secret keys are in %v, expected in no file", paths)
+	}
 }
 
 // extractFixture returns the directory of the released cluster, with new certificates.

@@ -11,9 +11,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/disksearch"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -40,7 +43,7 @@ func findFilesWithText(t *testing.T, pattern, text string) (paths []string) {
 	return paths
 }
 
-// waitUntilSecretsAreEncrypted checks each node's catalog. Its log keeps old entries until their segment is reclaimed.
+// waitUntilSecretsAreEncrypted checks each node's catalog. Its log keeps old entries until the next erasure.
 func waitUntilSecretsAreEncrypted(t *testing.T, cluster *testcluster.Cluster, directory string, keys ...accessKey) {
 	catalogs, nodeCount := filepath.Join(directory, "data", "*", "*.json*"), len(cluster.GetConfig().Nodes)
 	for _, key := range keys {
@@ -81,4 +84,14 @@ func TestNoDataDirectoryHoldsASecretKey(t *testing.T) {
 	requireNoError(t, other.CreateSecretsKey())
 	expectRefusal(config.FileName, "but secrets_key_id is "+file.SecretsKeyID)
 	expectRefusal("other.toml", "but the deployment uses")
+}
+
+// findStoredSecrets returns the files at or below root that hold the secret of one of keys, even in a deleted row.
+func findStoredSecrets(t *testing.T, root string, keys ...accessKey) (paths []string) {
+	files, err := disksearch.ReadFiles(vfs.Default, root)
+	requireNoError(t, err)
+	for _, key := range keys {
+		paths = append(paths, files.FindPaths([]byte(key.Secret))...)
+	}
+	return paths
 }

@@ -34,6 +34,7 @@ const (
 	PackDiskFull           Kind = "PackDiskFull"
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
 	CertificateExpiring    Kind = "CertificateExpiring"
+	ErasureOverdue         Kind = "ErasureOverdue"
 	DamageFound            Kind = "DamageFound"
 	PackDiskSlow           Kind = "PackDiskSlow"
 	Evacuating             Kind = "Evacuating"
@@ -102,6 +103,8 @@ var definitions = []definition{
 		"Enlarge their disks or add nodes."},
 	{CertificateExpiring, Warning, 0, "Certificates at site {site} expire within 21 days",
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
+	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",
+		`Run "epochstore compact", which erases it or names the obstacle.`},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
 	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",

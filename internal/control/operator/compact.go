@@ -17,7 +17,8 @@ import (
 const (
 	// MethodCompactShard packs and reclaims a shard. It returns a *ShardCompaction, which is nil unless the node leads the shard.
 	MethodCompactShard transport.Method = 700 + iota
-	// MethodCompactNode compacts the log and the index of a node, and deletes its orphaned fragments.
+	// MethodCompactNode erases a node's files and deletes its orphaned fragments. It takes, by shard,
+	// the ShardCompaction.ErasureNumber that the node's replicas must first apply.
 	MethodCompactNode
 )
 
@@ -29,7 +30,8 @@ const (
 // ShardCompaction describes the packs of a shard after its compaction.
 type ShardCompaction struct {
 	PackCount, BodyBytes, LiveBytes int64
-	IsShipped                       bool // The other cluster has its earlier deletes.
+	IsShipped                       bool // Both clusters have its earlier changes, and their tombstones are collected.
+	ErasureNumber                   uint64
 }
 
 // ClusterCompaction describes the packs of a cluster after its compaction. Sizes exclude parity.
@@ -49,35 +51,36 @@ func (o *Operator) Compact(ctx context.Context) (results []ClusterCompaction, er
 	}
 	// The standby comes second, when it has the primary's deletes.
 	for _, cluster := range []topology.Site{configuration.GetPrimary(), configuration.GetPrimary().GetPeer()} {
-		result, shardError := o.compactShards(ctx, configuration, cluster)
-		clusterError := errors.Join(shardError, o.compactNodes(ctx, configuration.ListNodes(cluster)))
+		result, erasureNumbers, shardError := o.compactShards(ctx, configuration, cluster)
+		clusterError := errors.Join(shardError, o.compactNodes(ctx, configuration.ListNodes(cluster), erasureNumbers))
 		if err = errors.Join(err, clusterError); clusterError == nil {
 			results = append(results, result)
 		}
 	}
-	return results, err
+	return results, errors.Join(err, o.compactNodes(ctx, configuration.ListNodes(topology.Witness), nil))
 }
 
-func (o *Operator) compactShards(ctx context.Context, configuration *control.Configuration, cluster topology.Site) (ClusterCompaction, error) {
+func (o *Operator) compactShards(ctx context.Context, configuration *control.Configuration, cluster topology.Site) (total ClusterCompaction, erasureNumbers map[topology.ShardID]uint64, err error) {
 	var mutex sync.Mutex
-	total := ClusterCompaction{Cluster: cluster}
-	err := runAll(configuration.ShardCount, func(index int) error {
+	total.Cluster, erasureNumbers = cluster, map[topology.ShardID]uint64{}
+	err = runAll(configuration.ShardCount, func(index int) error {
 		id := topology.ShardID(index)
 		result, err := o.compactShard(ctx, id, configuration.GetReplicas(cluster, id))
 		if err == nil && !result.IsShipped {
-			err = errors.New("it has unshipped changes, so the other cluster may keep deleted objects")
+			err = errors.New("a cluster has unshipped changes, so deleted objects or their names may remain")
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d of cluster %s: %w", id, cluster, err)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		erasureNumbers[id] = result.ErasureNumber
 		total.PackCount += result.PackCount
 		total.BodyBytes += result.BodyBytes
 		total.LiveBytes += result.LiveBytes
 		return nil
 	})
-	return total, err
+	return total, erasureNumbers, err
 }
 
 // compactShard asks each replica in turn until one has led the shard through a whole compaction.
@@ -96,9 +99,9 @@ func (o *Operator) compactShard(ctx context.Context, id topology.ShardID, replic
 	return nil, errors.New("it has no reachable leader")
 }
 
-func (o *Operator) compactNodes(ctx context.Context, nodes []topology.Node) error {
+func (o *Operator) compactNodes(ctx context.Context, nodes []topology.Node, erasureNumbers map[topology.ShardID]uint64) error {
 	return runAll(len(nodes), func(index int) error {
-		if _, err := transport.CallJSON[struct{}](ctx, o.transport, nodes[index].ID, transport.LaneRequest, MethodCompactNode, struct{}{}); err != nil {
+		if _, err := transport.CallJSON[struct{}](ctx, o.transport, nodes[index].ID, transport.LaneRequest, MethodCompactNode, erasureNumbers); err != nil {
 			return fmt.Errorf("node %s: %w", nodes[index].ID, err)
 		}
 		return nil

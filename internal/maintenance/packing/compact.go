@@ -7,7 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// CompactShard reclaims the dead bytes of a shard's packs and packs every body in its log, whatever its age.
+// CompactShard reclaims the dead bytes of a shard's packs, packs every body in its log, whatever
+// its age, and erases the names of deleted objects.
 func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	w := s.runner.GetWorker(id)
 	if w == nil {
@@ -17,6 +18,8 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	if _, err := w.reclaimer.runRound(ctx, thoroughPolicy); err != nil {
 		return err
 	}
-	_, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0)
-	return err
+	if _, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0); err != nil {
+		return err
+	}
+	return w.eraser.eraseNames(ctx)
 }

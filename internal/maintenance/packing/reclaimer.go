@@ -3,6 +3,7 @@ package packing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	scanStepLength, lookupStepLength = 1024, 128
 )
 
-// reclaimer rewrites packs. It reads their counters and manifests, and never scans the records.
+// reclaimer rewrites packs. It reads their counters and manifests, and scans the records only if a manifest is lost.
 type reclaimer struct {
 	*worker
 	writer *packwriter.Writer
@@ -84,26 +85,38 @@ func (r *reclaimer) runRound(ctx context.Context, policy reclaimPolicy) (isSettl
 
 func (r *reclaimer) selectVictims(ctx context.Context, policy reclaimPolicy) (victims []*shard.PackUsage, hasOpenPack bool, err error) {
 	selector := victimSelector{policy: policy, packSize: r.getPackSize()}
+	err = r.scanUsages(ctx, func(usage *shard.PackUsage) {
+		selector.considerPack(usage)
+		hasOpenPack = hasOpenPack || usage.IsOpen
+	})
+	totals, totalsError := r.Shard.GetPackTotals()
+	return selector.listVictims(totals), hasOpenPack, cmp.Or(err, totalsError)
+}
+
+func (r *reclaimer) scanUsages(ctx context.Context, visit func(*shard.PackUsage)) (err error) {
 	for from, count := uint64(0), scanStepLength; count == scanStepLength && err == nil; {
 		count = 0
 		err = r.options.Scheduler.RunSlice(ctx, func() error {
 			return r.Shard.ScanPackUsages(from, func(usage *shard.PackUsage) bool {
-				selector.considerPack(usage)
-				from, count, hasOpenPack = usage.Number+1, count+1, hasOpenPack || usage.IsOpen
+				visit(usage)
+				from, count = usage.Number+1, count+1
 				return count < scanStepLength
 			})
 		})
 	}
-	totals, totalsError := r.Shard.GetPackTotals()
-	return selector.listVictims(totals), hasOpenPack, cmp.Or(err, totalsError)
+	return err
 }
 
 // rewritePacks moves every body out of victims. The shard drops each with its last body.
 func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage) error {
 	target := &relocator{worker: r.worker, slots: r.rewrites, writer: r.writer, movedBytes: &r.rewrittenBytes}
 	unlisted := map[uint64]bool{} // The victims with more references than their manifest leads to.
+	listOtherBodies := r.Shard.ListMovedBodies
 	for _, usage := range victims {
-		bodies, err := r.listLiveBodies(ctx, usage)
+		_, bodies, err := r.listLiveBodies(ctx, usage)
+		if errors.Is(err, shard.ErrManifestLost) {
+			listOtherBodies, err = r.Shard.ListPackedBodies, nil
+		}
 		if target.readError = cmp.Or(target.readError, err); int64(len(bodies)) < usage.ReferenceCount {
 			unlisted[usage.Number] = true
 		}
@@ -113,7 +126,7 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 			}
 		}
 	}
-	if err := r.addMovedBodies(ctx, target, unlisted); err != nil {
+	if err := r.addUnlistedBodies(ctx, target, unlisted, listOtherBodies); err != nil {
 		return err
 	}
 	if err := target.flush(ctx); err != nil {
@@ -122,11 +135,10 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 	return target.readError
 }
 
-// listLiveBodies returns, in the order of the pack, the bodies whose rows its manifest names.
-func (r *reclaimer) listLiveBodies(ctx context.Context, usage *shard.PackUsage) (bodies []shard.StoredBody, err error) {
-	keys, err := r.Shard.ReadManifest(ctx, usage)
-	if err != nil {
-		return nil, err
+// listLiveBodies returns the keys in a pack's manifest, and the bodies that their rows have in the pack, in its order.
+func (r *reclaimer) listLiveBodies(ctx context.Context, usage *shard.PackUsage) (keys []shard.BodyKey, bodies []shard.StoredBody, err error) {
+	if keys, err = r.Shard.ReadManifest(ctx, usage); err != nil {
+		return nil, nil, err
 	}
 	for step := range slices.Chunk(keys, lookupStepLength) {
 		err := r.options.Scheduler.RunSlice(ctx, func() error {
@@ -135,20 +147,22 @@ func (r *reclaimer) listLiveBodies(ctx context.Context, usage *shard.PackUsage) 
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	slices.SortFunc(bodies, func(a, b shard.StoredBody) int { return cmp.Compare(a.Body.Packed.Offset, b.Body.Packed.Offset) })
 	// A manifest names a key once for each of its versions in the pack.
-	return slices.CompactFunc(bodies, func(a, b shard.StoredBody) bool { return a.Body == b.Body }), nil
+	return keys, slices.CompactFunc(bodies, func(a, b shard.StoredBody) bool { return a.Body == b.Body }), nil
 }
 
-// addMovedBodies adds the bodies in the given packs that have moved to another row.
-func (r *reclaimer) addMovedBodies(ctx context.Context, target *relocator, packs map[uint64]bool) error {
+// addUnlistedBodies adds the bodies that listBodies finds in the given packs.
+func (r *reclaimer) addUnlistedBodies(ctx context.Context, target *relocator, packs map[uint64]bool,
+	listBodies func(from shard.BodyKey, rowLimit int) ([]shard.StoredBody, shard.BodyKey, error),
+) error {
 	for next := (shard.BodyKey{}); next != nil && len(packs) > 0; {
 		var bodies []shard.StoredBody
 		err := r.options.Scheduler.RunSlice(ctx, func() (err error) {
-			bodies, next, err = r.Shard.ListMovedBodies(next, scanStepLength)
+			bodies, next, err = listBodies(next, scanStepLength)
 			return err
 		})
 		for index := 0; index < len(bodies) && err == nil; index++ {

@@ -39,7 +39,8 @@ type Options struct {
 	Packs            *packstore.Store
 	Scheduler        *scheduler.Scheduler
 	GetConfiguration func() *control.Configuration
-	// PackAge replaces DefaultPackAge. Every interval of the package is derived from it.
+	Now              func() time.Time // The wall clock.
+	// PackAge replaces DefaultPackAge. The intervals of packing and reclaiming are derived from it.
 	PackAge time.Duration
 	Logger  *slog.Logger
 }
@@ -89,6 +90,7 @@ type worker struct {
 	*maintenance.Leader
 	packer    logPacker
 	reclaimer reclaimer
+	eraser    eraser
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
@@ -96,6 +98,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	w := &worker{Service: s, Leader: leader}
 	w.packer = logPacker{worker: w, writer: leader.NewPackWriter(s.options.Packs, incarnation), lock: semaphore.NewWeighted(1)}
 	w.reclaimer = reclaimer{worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1)}
+	w.eraser = eraser{reclaimer: &w.reclaimer, termStart: time.Now()}
 	return w
 }
 
@@ -105,6 +108,7 @@ func (w *worker) Run(ctx context.Context) {
 	for _, task := range []maintenance.Task{
 		{Description: "pack aged bodies", Interval: w.options.PackAge / roundsPerPackAge, Run: w.packer.packAgedBodies},
 		{Description: "rewrite packs", Interval: w.options.PackAge / reclaimChecksPerPackAge, Run: w.reclaimer.reclaimIfDue},
+		{Description: "erase the names of deleted objects", Interval: erasureCheckInterval, Run: w.eraser.eraseIfDue},
 		{Description: "release idle packs", Interval: holdInterval, Run: (&holdCollector{worker: w}).releaseIdlePacks},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

@@ -47,8 +47,8 @@ func (c *Copier) FindLostBodies(from shard.BodyKey, isPackReadable func(number u
 
 // ReplaceBodies writes the peer's copies of lost to a new pack, and points their rows at it. It returns the keys of those without a copy.
 func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (missing []shard.BodyKey, err error) {
-	if len(lost) == 0 {
-		return missing, nil
+	if lost, err = c.dropManifests(ctx, lost); err != nil || len(lost) == 0 {
+		return nil, err
 	}
 	references := make([]shard.BodyReference, len(lost))
 	for index := range lost {
@@ -81,4 +81,20 @@ func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 	}
 	c.Logger.Warn("replacing unreadable packed bodies by the other cluster's copies", "count", len(relocations))
 	return missing, c.CommitRelocations(ctx, relocations)
+}
+
+// dropManifests releases the trimmed manifests among lost, of which the other cluster has no copy, and returns the other bodies.
+func (c *Copier) dropManifests(ctx context.Context, lost []shard.StoredBody) (others []shard.StoredBody, err error) {
+	var command shard.UpdateManifests
+	for _, body := range lost {
+		if number, isManifest := body.Key.GetManifestPack(); isManifest {
+			command.Updates = append(command.Updates, shard.ManifestUpdate{Pack: number, IsLost: true})
+		} else {
+			others = append(others, body)
+		}
+	}
+	if len(command.Updates) > 0 {
+		err = c.Commit(ctx, &command)
+	}
+	return others, err
 }

@@ -12,10 +12,11 @@ import (
 
 // Pack is a pack under construction. It is not safe for concurrent use.
 type Pack struct {
-	options  *Options
-	number   uint64
-	data     []byte
-	manifest shard.Manifest
+	options   *Options
+	number    uint64
+	data      []byte
+	manifest  shard.Manifest
+	bodyCount int64
 }
 
 // GetSize returns the bytes of the bodies that have been added.
@@ -25,6 +26,7 @@ func (p *Pack) GetSize() int { return len(p.data) }
 // It may already lie at its offset in the buffer of Writer.Open, and is then encrypted in place.
 func (p *Pack) Add(key shard.BodyKey, body []byte) pack.Extent {
 	p.manifest.Add(key)
+	p.bodyCount++
 	return p.appendExtent(body)
 }
 
@@ -42,7 +44,7 @@ func (p *Pack) Write(ctx context.Context, strength pack.Strength) (*shard.Commit
 	if p.data, p.manifest = nil, nil; err != nil {
 		return nil, fmt.Errorf("write pack %d of shard %d: %w", p.number, p.options.Shard, err)
 	}
-	return &shard.CommitPack{Layout: layout, Manifest: manifest}, nil
+	return &shard.CommitPack{Layout: layout, Manifest: manifest, BodyCount: p.bodyCount}, nil
 }
 
 // Commit writes the pack and opens it in the shard's table, so that rows can refer to its extents.

@@ -160,13 +160,14 @@ func (c *Compactor) removeEmptied() error {
 	return nil
 }
 
-// RemoveAll removes every segment below the retention floor, whatever its live share.
+// RemoveAll removes every segment below the retention floor, whatever its live share. One that cannot be emptied blocks no other.
 func (c *Compactor) RemoveAll(ctx context.Context) error {
 	if err := c.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.lock.Release(1)
 	c.limiter.SetLimit(rate.Inf) // Each cycle sets its own limit.
+	var kept []uint32
 	for floor := c.index.GetRetentionFloor(); ; {
 		if err := c.stepLocked(ctx); err != nil {
 			return err
@@ -178,13 +179,23 @@ func (c *Compactor) RemoveAll(ctx context.Context) error {
 			continue
 		}
 		segments := c.log.ListSegments()
-		if len(segments) == 1 || segments[0].ID >= floor {
-			return nil
+		index := slices.IndexFunc(segments[:len(segments)-1], func(segment segmentlog.Segment) bool {
+			return segment.ID < floor && !slices.Contains(kept, segment.ID)
+		})
+		if index < 0 {
+			break
 		}
-		if err := c.emptySegment(ctx, segments[0].ID); err != nil {
+		if err := c.emptySegment(ctx, segments[index].ID); err != nil {
 			return err
 		}
+		if len(c.emptied) == 0 {
+			kept = append(kept, segments[index].ID)
+		}
 	}
+	if len(kept) > 0 {
+		return fmt.Errorf("%d segments of the log, from segment %d on, have a body that is corrupt or does not fit on the disk", len(kept), kept[0])
+	}
+	return nil
 }
 
 func (c *Compactor) emptySegment(ctx context.Context, segment uint32) error {
@@ -197,5 +208,5 @@ func (c *Compactor) emptySegment(ctx context.Context, segment uint32) error {
 			return err
 		}
 	}
-	return fmt.Errorf("segment %d of the log has a body that is corrupt or does not fit on the disk", segment)
+	return nil
 }

@@ -2,7 +2,11 @@ package rowstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
 
 // GetRetentionFloor returns the last value of SetRetentionFloor.
@@ -13,13 +17,18 @@ func (s *Store) CompactLog(ctx context.Context) error {
 	if err := s.waitUntilBodiesListed(ctx); err != nil {
 		return err
 	}
-	return s.compactor.RemoveAll(ctx)
+	return errors.Join(s.compactor.RemoveAll(ctx), s.log.SyncRemovals())
 }
 
-// CompactIndex rewrites the index without its deleted and overwritten rows.
-func (s *Store) CompactIndex(ctx context.Context) error {
+// EraseIndex removes every row that has been deleted or overwritten from the files of the index.
+func (s *Store) EraseIndex(ctx context.Context) error {
+	for haveEnded := (segmentIndex{s}).WatchSnapshots(); !haveEnded(); {
+		if err := wait.Sleep(ctx, compaction.PollInterval); err != nil {
+			return err
+		}
+	}
 	if space := s.log.GetSpace(); space.AvailableBytes < space.IndexBytes {
 		return fmt.Errorf("rewriting the index needs %d free bytes, and the disk has %d", space.IndexBytes, space.AvailableBytes)
 	}
-	return s.trees.Compact(ctx)
+	return s.trees.Erase(ctx)
 }

@@ -193,6 +193,11 @@ func (s *segmentSet) remove(id uint32) error {
 	return nil
 }
 
+// SyncRemovals keeps the segments that have been removed from reappearing after a crash.
+func (l *Log) SyncRemovals() error {
+	return atomicfile.SyncDirectory(l.segments.fs, l.segments.directory)
+}
+
 func (s *segmentSet) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

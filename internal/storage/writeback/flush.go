@@ -76,7 +76,7 @@ func (s *Store) flushAbove(minBytes int64) error {
 	if err := s.options.BeforeFlush(); err != nil {
 		return err
 	}
-	if err := f.ingest(); err != nil {
+	if err := s.ingestSSTable(f.writeSSTable); err != nil {
 		s.fail(err)
 		return err
 	}
@@ -120,8 +120,8 @@ func (f *flush) releaseViews() {
 	}
 }
 
-func (f *flush) ingest() error {
-	s := f.store
+// ingestSSTable adds the sstable that write builds to Pebble. The caller holds flushLock.
+func (s *Store) ingestSSTable(write func(*sstable.Writer) error) error {
 	path := s.options.FS.PathJoin(s.options.Directory, flushFileName)
 	// Create replaces the name, so it leaves intact a file that Pebble linked before a crash.
 	file, err := s.getWaitingFS().Create(path, vfs.WriteCategoryUnspecified)
@@ -130,7 +130,7 @@ func (f *flush) ingest() error {
 	}
 	file = vfs.NewSyncingFile(newPausingFile(file, s.pauseFlush), vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.writerOptions)
-	if err := errors.Join(f.writeSSTable(writer), writer.Close()); err != nil {
+	if err := errors.Join(write(writer), writer.Close()); err != nil {
 		return err
 	}
 	return s.database.Ingest(context.Background(), []string{path})

@@ -39,6 +39,7 @@ func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 		L0StopWritesThreshold: maxSublevelCount,
 		LBaseMaxBytes:         256 << 20,
 		FlushSplitBytes:       64 << 20,
+		MaxManifestFileSize:   1, // Pebble then replaces its manifest once that has more edits than live sstables.
 		Logger:                pebbleLogger{s.options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: onError,

@@ -1,7 +1,6 @@
 package writeback
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -53,14 +52,4 @@ func (s *Store) handleBackgroundError(err error) {
 	} else if !s.hasCompactionFailed.Swap(true) {
 		s.options.Logger.Warn("a compaction of the index lacks space", "error", err)
 	}
-}
-
-// Compact rewrites the whole store without its deleted rows. It needs as much free space as the store occupies.
-func (s *Store) Compact(ctx context.Context) error {
-	if err := s.Flush(); err != nil {
-		return err
-	}
-	s.manualCompactionCount.Add(1)
-	defer s.manualCompactionCount.Add(-1)
-	return s.database.Compact(ctx, []byte{treeNamespace}, catalogKey, false)
 }

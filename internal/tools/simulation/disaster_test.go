@@ -217,7 +217,9 @@ func TestRestoreIncludesShardWhoseLeaderHasYetToStepDown(t *testing.T) {
 				m.disk = vfs.NewCrashableMem()
 			}
 			// The leader would step down at its first contact with an empty follower.
-			time.AfterFunc(3*time.Second, d.cutRoutes(func(r route) bool { return r.from.GetSite() == topology.ClusterB && r.to.GetSite() == topology.ClusterB }))
+			time.AfterFunc(3*time.Second, d.cutRoutes(func(r route) bool {
+				return r.from.GetSite() == topology.ClusterB && r.to.GetSite() == topology.ClusterB
+			}))
 			for _, m := range wiped {
 				m.start()
 			}

@@ -1,0 +1,65 @@
+package writeback
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/tools/disksearch"
+)
+
+func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {
+	for seed := range uint64(30) {
+		synctest.Test(t, func(t *testing.T) {
+			disk, random := vfs.NewMem(), rand.New(rand.NewPCG(seed, 0))
+			store := openStore(t, disk)
+			defer store.Close()
+			tree, rows, snapshots := store.OpenTree(1), map[string]string{}, []*Snapshot(nil)
+			var written []string
+			for step := range 40 {
+				key, value := fmt.Sprintf("key-%d.", random.IntN(6)), fmt.Sprintf("value-%d.", step)
+				switch random.IntN(8) {
+				case 0, 1:
+					batch := tree.NewBatch()
+					batch.Set([]byte(key), []byte(value))
+					requireNoError(t, batch.Commit())
+					rows[key], written = value, append(written, key, value)
+				case 2, 3:
+					batch := tree.NewBatch()
+					batch.Delete([]byte(key))
+					requireNoError(t, batch.Commit())
+					delete(rows, key)
+				case 4:
+					snapshot, err := tree.NewSnapshot()
+					requireNoError(t, err)
+					snapshots = append(snapshots, snapshot)
+				case 5:
+					requireNoError(t, store.compactInSteps(t.Context(), 1))
+				default:
+					requireNoError(t, store.Flush())
+				}
+			}
+			for _, snapshot := range snapshots {
+				snapshot.Close()
+			}
+			requireNoError(t, store.Erase(t.Context()))
+
+			if actual := readAll(t, tree); !maps.Equal(actual, rows) {
+				t.Fatalf("seed %d: the rows are %v, expected %v", seed, actual, rows)
+			}
+			files, err := disksearch.ReadFiles(disk, "/")
+			requireNoError(t, err)
+			for _, text := range written {
+				paths, isLive := files.FindPaths([]byte(text)), bytes.Contains(fmt.Append(nil, rows), []byte(text))
+				if (len(paths) > 0) != isLive {
+					t.Errorf("seed %d: %q is in %v, and the rows are %v", seed, text, paths, rows)
+				}
+			}
+		})
+	}
+}

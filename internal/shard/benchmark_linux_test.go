@@ -40,6 +40,7 @@ const (
 	testRoundLength                       = 1200
 	testOffersPerMerge                    = 100
 	testWritesPerAcknowledgement          = 400
+	testIdleTimeout                       = 5 * time.Second
 	testChangesPerCheckpoint              = 128 << 10
 )
 
@@ -75,12 +76,14 @@ func newTestNode(b *testing.B) *testNode {
 	n.openStore()
 	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
 
-	if stored, found := n.store.GetMetadata(testSequenceKey); found {
-		n.sequence = binary.BigEndian.Uint64(stored)
-		n.random = rand.New(rand.NewPCG(1, n.sequence))
-	} else {
+	if n.shards[0].GetEpoch() == 0 {
 		n.fillArchive()
 	}
+	n.sequence = countArchiveKeys()
+	if stored, found := n.store.GetMetadata(testSequenceKey); found {
+		n.sequence = binary.BigEndian.Uint64(stored)
+	}
+	n.random = rand.New(rand.NewPCG(1, n.sequence))
 	// Like the failback benchmark, this loads the hot keys last.
 	n.mergePackedRecords(testHotKeyCount/testShardsPerCluster, func(number uint64) object.Key { return makeTestKey(scatterNumber(number)) })
 	n.waitUntilIdle()
@@ -106,10 +109,11 @@ func (n *testNode) openStore() {
 	}
 }
 
-// waitUntilIdle flushes the store and lets its compactions end.
+// waitUntilIdle flushes the store and gives its compactions up to testIdleTimeout to end.
 func (n *testNode) waitUntilIdle() {
 	requireNoError(n.b, n.store.Flush())
-	for previous := time.Duration(0); n.getCPUTime()-previous > 20*time.Millisecond; time.Sleep(time.Second) {
+	deadline := time.Now().Add(testIdleTimeout)
+	for previous := time.Duration(0); n.getCPUTime()-previous > 20*time.Millisecond && time.Now().Before(deadline); time.Sleep(time.Second) {
 		previous = n.getCPUTime()
 	}
 }

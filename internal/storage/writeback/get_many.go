@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"runtime"
 )
@@ -46,14 +47,10 @@ func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error
 	}
 	for count, index := range sorted.mergeAll(compareKeys) {
 		buffer = t.generation.appendKey(buffer[:0], kindRow, keys[index])
-		if rows.SeekPrefixGE(buffer) {
-			value, err := rows.ValueAndErr()
-			if err != nil {
-				break
-			}
+		if value, found, err := seekValue(rows, buffer); err != nil {
+			return cmp.Or(rows.Close(), err)
+		} else if found {
 			visit(index, value)
-		} else if rows.Error() != nil {
-			break
 		}
 		if (count+1)%seekStepLength == 0 {
 			runtime.Gosched()

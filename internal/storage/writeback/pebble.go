@@ -51,7 +51,8 @@ func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 	}
 	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newPrefixCollector}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Levels[0].BlockSize = 16 << 10 // Pebble's writer hands every block to another goroutine.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Pebble would not read it.
+	options.Levels[0].BlockSize = 16 << 10                                     // Pebble's writer hands every block to another goroutine.
 	options.Levels[0].IndexBlockSize = 64 << 10
 	options.Experimental.ReadSamplingMultiplier = -1
 	compression := pebble.DBCompressionFastest
@@ -135,6 +136,15 @@ func getValue(reader pebble.Reader, key []byte, buffer *[]byte) (value []byte, f
 	}
 	*buffer = append((*buffer)[:0], value...)
 	return *buffer, true, closer.Close()
+}
+
+// seekValue returns the value at key, which is valid until rows moves.
+func seekValue(rows *pebble.Iterator, key []byte) (value []byte, found bool, err error) {
+	if !rows.SeekPrefixGE(key) {
+		return nil, false, rows.Error()
+	}
+	value, err = rows.ValueAndErr()
+	return value, err == nil, err
 }
 
 // scanRange calls visit for each key in [lower, upper) until it returns false.

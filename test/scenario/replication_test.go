@@ -49,7 +49,7 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	const intact, corrupt = "the intact marker", "a corrupt marker!"
 	f := startFixture(t)
 	f.CutLink()
-	damaged := objectState{body: intact + strings.Repeat("d", videoSize)}
+	damaged := objectState{body: intact + strings.Repeat("d", 30<<10)} // The content lane reads it from the log.
 	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
 	// The videos follow it in the backlog, and evict it from the nodes' caches.
 	expected := map[string]objectState{}

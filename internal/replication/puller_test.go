@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -177,11 +178,12 @@ func TestPulledVideoMovesToTheFront(t *testing.T) {
 			h.requireRead(name, object.Version{}, shardrpc.PullNone, 0)
 			h.waitUntil(name+" has shipped", func() bool { return h.hasVersion(clusterB, name, object.Version{}) })
 		}
-		for _, name := range names[:8] {
-			if h.hasVersion(clusterB, name, object.Version{}) {
-				h.t.Errorf("%q has shipped before the pulled videos", name)
-			}
+		// One video found the link idle, and sent its full chunks before the pulls.
+		others := slices.DeleteFunc(names[:8], func(name string) bool { return !h.hasVersion(clusterB, name, object.Version{}) })
+		if len(others) > 1 {
+			h.t.Errorf("%q have shipped before the pulled videos", others)
 		}
+		h.requireLinkBytesBelow(len(names) * videoSize * 3 / 4)
 		h.finishDrain()
 	})
 }

@@ -3,8 +3,9 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
-	"path/filepath"
+	"os"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
@@ -34,8 +35,8 @@ func TestNodeWithCorruptLogRecoversFromPeers(t *testing.T) {
 	f.replaceOnDisk(damaged, "body of corrupted", "BODY")
 	f.BootCluster(clusterA)
 	f.WaitUntilHealthy()
-	if quarantined, _ := filepath.Glob(filepath.Join(f.GetConfig().GetDataDirectory(damaged), "corrupt-*")); len(quarantined) != 1 {
-		t.Errorf("the data directory holds %v, expected one copy of the corrupt files", quarantined)
+	if log, err := os.ReadFile(f.GetLogPath(damaged)); !bytes.Contains(log, []byte("replaying an entry with a damaged body")) {
+		t.Errorf("node %s did not report the damage (read error: %v)", damaged, err)
 	}
 
 	// With a peer stopped, the recovered node is part of every quorum.

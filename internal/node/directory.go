@@ -77,9 +77,17 @@ func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error
 	case stored.ShardCount != expected.ShardCount:
 		return fmt.Errorf("it has %d shards, but shard_count is %d", stored.ShardCount, expected.ShardCount)
 	case stored.FormatVersion < expected.FormatVersion:
-		return writeIdentity(fileSystem, directory, expected)
+		return upgradeDirectory(fileSystem, directory, expected)
 	}
 	return nil
+}
+
+// upgradeDirectory first makes room on a full disk. Format 2 has no ballast, but never released what its log preallocated.
+func upgradeDirectory(fileSystem vfs.FS, directory string, stamp identity) error {
+	if err := segmentlog.ReleasePreallocation(fileSystem, fileSystem.PathJoin(directory, LogDirectory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("release the log's preallocated space: %w", err)
+	}
+	return writeIdentity(fileSystem, directory, stamp)
 }
 
 func stampIdentity(fileSystem vfs.FS, directory string, stamp identity) error {

@@ -83,6 +83,25 @@ func rewriteRange(scanner *segmentScanner, file vfs.File, start, end int) error 
 	return file.SyncData()
 }
 
+// ReleasePreallocation frees the space beyond the end of each segment of the closed log in directory.
+// It changes no content, and needs no free space.
+func ReleasePreallocation(fileSystem vfs.FS, directory string) error {
+	segments, err := openSegmentSet(fileSystem, directory)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments.list() {
+		file, err := fileSystem.OpenReadWrite(segments.getPath(segment.ID), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = errors.Join(truncateFile(file, int(segment.Size)), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // truncateFile releases the space beyond size: a torn tail, and what the writer preallocated.
 func truncateFile(file vfs.File, size int) error {
 	if file.Fd() == vfs.InvalidFd { // A file in memory has no preallocation.

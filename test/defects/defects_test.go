@@ -27,6 +27,7 @@ type patch struct {
 	path, original, replacement string
 }
 
+// Only the tests without chaos runs call t.Parallel, so their load starts after the runs in real time have ended.
 func TestChaosCatchesDefects(t *testing.T) {
 	for name, test := range map[string]struct {
 		patch
@@ -100,6 +101,7 @@ func (p patch) requireChaosViolation(t *testing.T, faults []string) {
 // TestVirtualTimeTestsCatchDefects covers the defects that killing a process
 // cannot expose, or exposes only within a window of microseconds.
 func TestVirtualTimeTestsCatchDefects(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		packagePath, testName, expectedOutput string
@@ -121,6 +123,7 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 
 // requireTestFailure fails unless a test of the patched product fails with expectedOutput.
 func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedOutput string) {
+	t.Parallel()
 	output, _ := p.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+testName+"$", packagePath)
 	if !strings.Contains(string(output), "--- FAIL: "+testName) || !strings.Contains(string(output), expectedOutput) {
 		t.Fatalf("%s did not fail with %q:\n%.4000s", testName, expectedOutput, output)
@@ -131,6 +134,7 @@ func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedO
 // TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one
 // seed in eight has one; in others the replicas detect their loss and refuse to vote.
 func TestSimulationCatchesMissingFsync(t *testing.T) {
+	t.Parallel()
 	const batchSize, lastSeed = 12, 72
 	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
 	var output []byte

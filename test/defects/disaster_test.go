@@ -2,12 +2,10 @@
 
 package defects_test
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 func TestSimulatedDisastersCatchDefects(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		testName, expectedOutput string
@@ -29,10 +27,7 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		}, "TestSeededShardRestore", "not known to be at full strength"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output, _ := test.runGo(t, "test", "-vet=off", "-run", "^"+test.testName+"$", "./internal/tools/simulation")
-			if !strings.Contains(string(output), test.expectedOutput) {
-				t.Fatalf("%s did not fail with %q:\n%.4000s", test.testName, test.expectedOutput, output)
-			}
+			test.requireTestFailure(t, "./internal/tools/simulation", test.testName, test.expectedOutput)
 		})
 	}
 }

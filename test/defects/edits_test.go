@@ -17,6 +17,7 @@ func TestChaosCatchesDefectsOfEdits(t *testing.T) {
 }
 
 func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
+	t.Parallel()
 	const histories, retention = "TestHistoriesThatNeedEachRule", "TestSupersededUploadIsRetainedWhicheverDirectionShipsFirst"
 	for name, test := range map[string]struct {
 		patch

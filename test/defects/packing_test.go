@@ -5,6 +5,7 @@ package defects_test
 import "testing"
 
 func TestPackingDefectsAreCaught(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		packagePath, testName, expectedOutput string

@@ -5,6 +5,7 @@ package defects_test
 import "testing"
 
 func TestSimulationCatchesDefectsOfPurgesAndUploads(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		expectedOutput string
@@ -18,13 +19,13 @@ func TestSimulationCatchesDefectsOfPurgesAndUploads(t *testing.T) {
 		}, "lacks the acknowledged part"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test.requireTestFailure(t, "./internal/tools/simulation", "TestPurgesAndUploadsAcrossEpochs", test.expectedOutput)
 		})
 	}
 }
 
 func TestShardTestsCatchDefectsOfPurgesAndUploads(t *testing.T) {
+	t.Parallel()
 	const histories, resurrected = "TestPrefixHistoriesThatNeedEachRule", "resurrected"
 	const sweep, upload = "internal/shard/sweep.go", "internal/shard/upload.go"
 	for name, test := range map[string]struct {
@@ -62,7 +63,6 @@ func TestShardTestsCatchDefectsOfPurgesAndUploads(t *testing.T) {
 		}, "TestListingReadsEachRunOfTombstonesOnce", "listed"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test.requireTestFailure(t, "./internal/shard", test.testName, test.expectedOutput)
 		})
 	}

@@ -5,6 +5,7 @@ package defects_test
 import "testing"
 
 func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
+	t.Parallel()
 	patch{
 		"internal/replication/puller.go",
 		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",
@@ -13,6 +14,7 @@ func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 }
 
 func TestReplicationTestsCatchDefects(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		testName, expectedOutput string

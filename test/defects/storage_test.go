@@ -2,12 +2,10 @@
 
 package defects_test
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
 func TestStorageTestsCatchDefects(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		packagePath, testName, expectedOutput string
@@ -23,11 +21,6 @@ func TestStorageTestsCatchDefects(t *testing.T) {
 			"",
 		}, "./internal/multiraft", "TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy", "expected no leader"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			output, _ := test.runGo(t, "test", "-vet=off", "-run", "^"+test.testName+"$", test.packagePath)
-			if !strings.Contains(string(output), test.expectedOutput) {
-				t.Fatalf("%s did not fail with %q:\n%.4000s", test.testName, test.expectedOutput, output)
-			}
-		})
+		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}
 }

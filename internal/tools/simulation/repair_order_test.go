@@ -61,6 +61,5 @@ func TestPackWithFewestSpareFragmentsIsRepairedFirst(t *testing.T) {
 		if index := criticalIndex.Load(); index > 2*concurrentRepairCount {
 			t.Errorf("the pack without a spare fragment was repaired after %d others, expected at most %d", index, 2*concurrentRepairCount)
 		}
-		t.Log(criticalIndex.Load())
 	})
 }

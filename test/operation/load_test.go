@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -78,7 +79,8 @@ func (l *load) expectNoFailure(t *testing.T) {
 	t.Helper()
 	var longest time.Duration
 	for operation := range l.GetHistory().All() {
-		if !operation.Outcome.IsAnswer() {
+		hasLostRace := operation.Kind.IsBound() && operation.Status == http.StatusPreconditionFailed
+		if !operation.Outcome.IsAnswer() && !hasLostRace {
 			t.Fatalf("a request failed: %v", operation)
 		}
 		longest = max(longest, operation.GetLatency())

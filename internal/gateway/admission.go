@@ -32,7 +32,7 @@ const (
 	largeUploadBudget = 128 << 20 // One buffer for each upload.
 	downloadBudget    = 128 << 20 // Inline bodies.
 	streamBudget      = 128 << 20 // One buffer for each download of a larger body.
-	readAheadBudget   = 128 << 20 // Chunks that only make such a download faster.
+	readAheadBudget   = 64 << 20  // Chunks that only make such a download faster.
 	pipelineBudget    = 192 << 20 // Packs of several chunks, which only make an upload faster.
 	fetchBudget       = 16 << 20  // Replies in flight, which wait in the memory of other nodes.
 

@@ -42,6 +42,8 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 	case content.IsInline():
 		// The body is in memory already, so waiting for the budget would bound nothing.
 		if !o.gateway.admission.downloads.TryAcquire(content.Size) {
+			o.gateway.admission.recycleBuffer(o.buffer)
+			o.inline, o.buffer = nil, nil
 			return nil, o.gateway.admission.refuseRequest()
 		}
 		reader := &inlineReader{Reader: bytes.NewReader(o.inline[offset : offset+length]), admission: o.gateway.admission, buffer: o.buffer, size: content.Size}

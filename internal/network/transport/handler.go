@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -125,7 +124,7 @@ func (r *Request) answer(kind frameKind, parts ...[]byte) {
 	switch {
 	case r.callID == 0:
 	case r.connection == nil:
-		r.transport.local.complete(r.callID, kind, slices.Concat(parts...))
+		r.transport.local.complete(r.callID, kind, joinPayload(parts))
 	default:
 		r.connection.sendFrame(frameHeader{kind: kind, callID: r.callID}, parts)
 	}

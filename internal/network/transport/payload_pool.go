@@ -23,12 +23,30 @@ func allocatePayload(size int) []byte {
 	return make([]byte, size, 1<<exponent)
 }
 
-// ReleasePayload lets the transport reuse the memory of Payload, which nothing may refer to afterwards.
-// Calling it is optional.
-func (r *Request) ReleasePayload() {
-	exponent := bits.TrailingZeros(uint(cap(r.Payload)))
-	if exponent >= minPooledPayloadBits && exponent <= maxPooledPayloadBits && cap(r.Payload) == 1<<exponent {
-		payloadPools[exponent].Put(new(r.Payload))
+// joinPayload returns a copy of the concatenation of parts.
+func joinPayload(parts [][]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
 	}
+	payload := allocatePayload(size)[:0]
+	for _, part := range parts {
+		payload = append(payload, part...)
+	}
+	return payload
+}
+
+// ReleasePayload lets the transport reuse the memory of a reply, which nothing may refer to afterwards.
+// Calling it is optional.
+func ReleasePayload(payload []byte) {
+	exponent := bits.TrailingZeros(uint(cap(payload)))
+	if exponent >= minPooledPayloadBits && exponent <= maxPooledPayloadBits && cap(payload) == 1<<exponent {
+		payloadPools[exponent].Put(new(payload))
+	}
+}
+
+// ReleasePayload does the same for Payload.
+func (r *Request) ReleasePayload() {
+	ReleasePayload(r.Payload)
 	r.Payload = nil
 }

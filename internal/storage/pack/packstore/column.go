@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
@@ -51,6 +52,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 	defer cancel()
 	fragmentCount := len(r.layout.Fragments)
 	r.states, r.cells, r.results = make([]cellState, fragmentCount), make([][]byte, fragmentCount), make(chan cellResult, fragmentCount)
+	defer r.releaseCells()
 	// Any fragment of a replicated pack is as good as the first, which spreads the reads of a hot body.
 	r.isDecoding = r.layout.DataCount == 1 || slices.ContainsFunc(r.targets, func(target cellTarget) bool { return !r.isResponsive(target.index) })
 
@@ -83,6 +85,14 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 		r.observeTimings(start)
 	}
 	return r.copyToTargets()
+}
+
+func (r *columnRead) releaseCells() {
+	for index, state := range r.states {
+		if state == cellReceived {
+			transport.ReleasePayload(r.cells[index])
+		}
+	}
 }
 
 func (r *columnRead) getHedgePolicy() *hedgePolicy {

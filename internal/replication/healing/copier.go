@@ -73,8 +73,8 @@ func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 			missing = append(missing, body.Key)
 		}
 	}
-	if len(relocations) == 0 {
-		return missing, nil
+	if err := c.dropUnreferencedBlobs(ctx, missing); err != nil || len(relocations) == 0 {
+		return missing, err
 	}
 	if err := target.Commit(ctx, pack.FullStrength); err != nil {
 		return nil, err
@@ -97,4 +97,19 @@ func (c *Copier) dropManifests(ctx context.Context, lost []shard.StoredBody) (ot
 		err = c.Commit(ctx, &command)
 	}
 	return others, err
+}
+
+// dropUnreferencedBlobs keeps replaced content among missing from holding on to a lost pack. Any other
+// body stays in its pack, whose disks may yet return, and which the status reports as unreadable.
+func (c *Copier) dropUnreferencedBlobs(ctx context.Context, missing []shard.BodyKey) error {
+	var command shard.DropBlobs
+	for _, key := range missing {
+		if blob, isChunk := key.GetBlob(); isChunk {
+			command.Blobs = append(command.Blobs, blob)
+		}
+	}
+	if len(command.Blobs) == 0 {
+		return nil
+	}
+	return c.Commit(ctx, &command)
 }

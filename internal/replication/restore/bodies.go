@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/replication/healing"
-	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // replaceLostBodies checks the packs of the next rows. The lost entries of the log may have
@@ -15,11 +14,7 @@ func (r *reconciler) replaceLostBodies(ctx context.Context) (isDone bool, err er
 	if err != nil {
 		return false, err
 	}
-	missing, err := copier.ReplaceBodies(ctx, lost)
-	if err == nil {
-		err = r.dropUnreferencedBlobs(ctx, missing)
-	}
-	if err != nil {
+	if _, err := copier.ReplaceBodies(ctx, lost); err != nil {
 		return false, err
 	}
 	r.nextRow = next
@@ -38,19 +33,4 @@ func (r *reconciler) isPackReadable(ctx context.Context, number uint64) bool {
 		r.readablePacks[number] = isReadable
 	}
 	return isReadable
-}
-
-// dropUnreferencedBlobs keeps replaced content among missing from holding on to a lost pack. Any other
-// body stays in its pack, whose disks may yet return, and which the status reports as unreadable.
-func (r *reconciler) dropUnreferencedBlobs(ctx context.Context, missing []shard.BodyKey) error {
-	var command shard.DropBlobs
-	for _, key := range missing {
-		if blob, isChunk := key.GetBlob(); isChunk {
-			command.Blobs = append(command.Blobs, blob)
-		}
-	}
-	if len(command.Blobs) == 0 {
-		return nil
-	}
-	return r.Commit(ctx, &command)
 }

@@ -54,9 +54,14 @@ func (s *Service) finishEvacuations(ctx context.Context) (failures error) {
 // itself, unless it is lost, for fragments whose commit is still in flight.
 func (s *Service) checkEvacuated(ctx context.Context, id topology.DiskID) (bool, error) {
 	for _, shard := range s.listShards() {
-		page, err := callShard[placedPage](ctx, s, shard, methodListPlaced, tableRequest{Disk: id})
-		if err != nil || len(page.Fragments) > 0 || page.NextNumber != 0 {
-			return false, err
+		for request := (tableRequest{Disk: id, OmitsLost: true}); ; {
+			page, err := callShard[placedPage](ctx, s, shard, methodListPlaced, request)
+			if err != nil || len(page.Fragments) > 0 {
+				return false, err
+			}
+			if request.FromNumber = page.NextNumber; page.NextNumber == 0 {
+				break
+			}
 		}
 	}
 	if s.options.Packs.GetView().GetCondition(id) == packstore.ConditionLost {

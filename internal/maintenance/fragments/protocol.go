@@ -31,6 +31,8 @@ type tableRequest struct {
 	Disk        topology.DiskID
 	Fragments   []pack.FragmentID `json:",omitempty"`
 	FromNumber  uint64            `json:",omitempty"` // Of methodListPlaced.
+	// OmitsLost makes methodListPlaced skip the fragments that are beyond repair.
+	OmitsLost bool `json:",omitempty"`
 }
 
 // placedPage lists fragments that a shard's table places on a disk.
@@ -46,7 +48,7 @@ type classification struct {
 }
 
 func (s *Service) registerHandlers() {
-	handleTableRead(s, methodListPlaced, listPlaced)
+	handleTableRead(s, methodListPlaced, s.listPlaced)
 	handleTableRead(s, methodClassify, classifyFragments)
 	s.options.Server.Handle(methodMarkDamaged, s.handleMarkDamaged)
 	transport.HandleJSON(s.options.Transport, methodCheckEvacuated, transport.AccessNodes, s.handleCheckEvacuated)
@@ -101,14 +103,15 @@ func callShard[Output any](ctx context.Context, s *Service, id topology.ShardID,
 	return output, err
 }
 
-func listPlaced(table *shard.Shard, request tableRequest) (page placedPage, err error) {
+func (s *Service) listPlaced(table *shard.Shard, request tableRequest) (page placedPage, err error) {
+	view := s.options.Packs.GetView()
 	numbers, err := table.ListPacksOnDisk(request.Disk, request.FromNumber, pageSize)
 	if len(numbers) == pageSize {
 		page.NextNumber = numbers[pageSize-1] + 1
 	}
 	err = errors.Join(err, visitLayouts(table, numbers, func(layout *pack.Layout) {
 		for index, fragment := range layout.Fragments {
-			if fragment.Disk == request.Disk {
+			if fragment.Disk == request.Disk && (!request.OmitsLost || !view.IsBeyondRepair(layout, index)) {
 				page.Fragments = append(page.Fragments, layout.GetFragmentID(index))
 			}
 		}

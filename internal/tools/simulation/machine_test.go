@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport/memnet"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
@@ -37,6 +38,7 @@ type machine struct {
 	diskFaults  faultinject.DiskFaults
 	diskLatency atomic.Int64 // The longest delay of a file operation, in nanoseconds.
 	clockOffset atomic.Int64
+	isLeaving   atomic.Bool // The test has removed the node, so it may stop.
 
 	// Each has its own stream, so that the number of file operations does not change what a crash keeps.
 	crashRandom   *rand.Rand
@@ -132,7 +134,8 @@ func (p *process) handleFatalError(err error) {
 	if p.hasCrashed() {
 		return
 	}
-	if !errors.Is(err, errorfs.ErrInjected) {
+	isRemoved := p.machine.isLeaving.Load() && errors.Is(err, control.ErrRetired)
+	if !errors.Is(err, errorfs.ErrInjected) && !isRemoved {
 		p.machine.deployment.t.Errorf("node %s stopped on its own: %v", p.machine.id, err)
 	}
 	p.failOnce.Do(func() { close(p.failed) })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -201,6 +203,43 @@ func TestNodeRemovalWaitsForItsFragments(t *testing.T) {
 		p.nodes = p.nodes[:3]
 		p.requireBodiesOn(failed, 1, 2)
 	})
+}
+
+func TestNodeRemovalEndsDespiteALostPack(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRunning=", isRunning), func(t *testing.T) {
+			runPackTest(t, layout{nodeCount: 4}, func(t *testing.T, p packTest) {
+				_, err := p.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: new(shortRepairDelay)})
+				p.expectSuccess(history.Put, 1)
+				requireNoError(t, errors.Join(err, p.waitUntilReplicated()))
+				time.Sleep(pastLease)
+				leaving, staying := p.nodes[3], p.nodes[:3]
+				for _, m := range staying {
+					path := m.listFragmentFiles()[0]
+					requireNoError(t, errors.Join(m.disk.Remove(path), atomicfile.SyncDirectory(m.disk, m.disk.PathDir(path))))
+				}
+				for _, m := range staying {
+					m.stop(0)
+					m.start()
+				}
+				p.waitForPacks(topology.ClusterA, func(packs *admin.PackStatus) bool { return packs.UnreadablePacks == 1 })
+				if leaving.isLeaving.Store(true); !isRunning {
+					leaving.stop(0)
+				}
+				requireNoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
+				_, err = p.operator.WaitUntil(newRecoveryContext(t), func(c *control.Configuration) bool { return c.IsRetired(leaving.id) })
+				requireNoError(t, err)
+
+				if isKept := slices.ContainsFunc(staying, func(m *machine) bool { return len(m.listFragmentFiles()) > 0 }); isKept != isRunning {
+					t.Errorf("the last fragment was kept: %t, expected %t", isKept, isRunning)
+				}
+				result, err := p.admin.Verify(newRecoveryContext(t), admin.VerifyOptions{Bodies: true})
+				if err != nil || result.Bodies.UnreadableCount != 1 {
+					t.Errorf("Verify returned %+v and %v, expected one unreadable object", result, err)
+				}
+			})
+		})
+	}
 }
 
 func TestDiskNodeAndDomainAreDestroyedUnderLoad(t *testing.T) {

@@ -23,10 +23,10 @@ func (c Condition) NeedsReplacement() bool { return c == ConditionEvacuating || 
 
 // GetCondition returns the condition of a disk.
 func (v *View) GetCondition(id topology.DiskID) Condition {
-	node := v.findNode(id.GetNode())
-	if node == nil || node.isLost || node.report != nil && node.report.findDisk(id) == nil {
+	if v.isGone(id) {
 		return ConditionLost
 	}
+	node := v.findNode(id.GetNode())
 	switch isEvacuating := node.isLeaving || slices.Contains(v.retiringDisks, id); {
 	case isEvacuating && node.isDown:
 		return ConditionLost
@@ -36,6 +36,27 @@ func (v *View) GetCondition(id topology.DiskID) Condition {
 		return ConditionUnreachable
 	}
 	return ConditionSound
+}
+
+// isGone reports whether a disk has failed, or its node has been down for the repair delay.
+func (v *View) isGone(id topology.DiskID) bool {
+	node := v.findNode(id.GetNode())
+	return node == nil || node.isLost || node.report != nil && node.report.findDisk(id) == nil
+}
+
+// IsBeyondRepair reports whether the fragment at index is gone, together with too many others to rebuild it.
+func (v *View) IsBeyondRepair(layout *pack.Layout, index int) bool {
+	return v.isGone(layout.Fragments[index].Disk) && v.isPackLost(layout)
+}
+
+func (v *View) isPackLost(layout *pack.Layout) bool {
+	lostCount := 0
+	for _, fragment := range layout.Fragments {
+		if fragment.IsDamaged || v.isGone(fragment.Disk) {
+			lostCount++
+		}
+	}
+	return lostCount > layout.GetParityCount()
 }
 
 func (r *nodeReport) findDisk(id topology.DiskID) *diskReport {
@@ -84,6 +105,9 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 			indexes = append(indexes, index)
 		}
 	}
+	if plan, found := v.planCopies(layout, indexes); found {
+		return plan, true
+	}
 	if len(indexes) == 0 || reachableCount < int(layout.DataCount) {
 		return Plan{}, false
 	}
@@ -102,6 +126,18 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	slowCandidates := v.listCandidates(func(n *nodeView) bool { return n.isWritable() && n.isSlow })
 	candidates := append(v.listCandidates((*nodeView).isPreferred), slowCandidates...)
 	return Plan{indexes, v.placeReplacements(layout, indexes, candidates)}, countPlaceable((*nodeView).isWritable) > 0
+}
+
+// planCopies plans to move the intact fragments of a lost pack off evacuating disks, which needs no
+// decoding. They are kept because the other disks may yet return. indexes lists all that need a replacement.
+func (v *View) planCopies(layout *pack.Layout, indexes []int) (Plan, bool) {
+	intact := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		return v.getFragmentCondition(layout.Fragments[index]) != ConditionEvacuating
+	})
+	if len(intact) == 0 || !v.isPackLost(layout) {
+		return Plan{}, false
+	}
+	return Plan{intact, v.placeReplacements(layout, indexes, v.listCandidates((*nodeView).isWritable))}, true
 }
 
 // PlanEncoding plans to encode the pack anew if the cluster now permits a cheaper code.

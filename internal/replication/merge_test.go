@@ -20,7 +20,7 @@ func TestDrainFloorRaisesOffersUpToMinDrainRate(t *testing.T) {
 			w.drainFloor.SetLimit(rate.Limit(minRate))
 			raisedCount := 0
 			for range seconds * time.Second / time.Millisecond {
-				if scheduler.GetClass(w.applyDrainFloor(ctx, batchLength)) == scheduler.ClassIngest {
+				if scheduler.GetClass(w.applyDrainFloor(ctx, batchLength, 0)) == scheduler.ClassIngest {
 					raisedCount += batchLength
 				}
 				time.Sleep(time.Millisecond)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -45,10 +46,32 @@ func (f *fixture) replaceOnDisk(id topology.NodeID, text, replacement string) {
 	f.t.Fatalf("the log of node %s does not contain %q", id, text)
 }
 
+func (f *fixture) invertFirstBytes(paths []string) {
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		f.RequireNoError(err)
+		first := make([]byte, 1)
+		_, readError := file.ReadAt(first, 0)
+		_, err = file.WriteAt([]byte{^first[0]}, 0)
+		f.RequireNoError(errors.Join(readError, err, file.Close()))
+	}
+}
+
 func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	const intact, corrupt = "the intact marker", "a corrupt marker!"
 	f := startFixture(t)
 	f.CutLink()
+	damagedVideo := objectState{body: strings.Repeat("d", videoSize)}
+	f.applyChanges(clusterA, "damaged video", uploadObject(damagedVideo.body))
+	var fragments []string
+	for _, id := range f.ListNodes(clusterA) {
+		f.WaitUntil("each node has a fragment", func() bool {
+			paths, err := filepath.Glob(filepath.Join(f.GetConfig().GetDefaultPackDirectory(id), disk.FragmentDirectory, "*", "*"))
+			f.RequireNoError(err)
+			fragments = append(fragments, paths...)
+			return len(paths) > 0
+		})
+	}
 	damaged := objectState{body: intact + strings.Repeat("d", 30<<10)} // The content lane reads it from the log.
 	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
 	// The videos follow it in the backlog, and evict it from the nodes' caches.
@@ -62,22 +85,26 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	for _, id := range f.ListNodes(clusterA) {
 		f.replaceOnDisk(id, intact, corrupt)
 	}
+	f.invertFirstBytes(fragments)
 
 	f.HealLink()
-	f.WaitUntil("only one object is unshipped", func() bool { return f.GetStatus().GetBacklog(clusterA) == 1 })
+	f.WaitUntil("only the damaged objects are unshipped", func() bool { return f.GetStatus().GetBacklog(clusterA) == 2 })
 	for key, expectedState := range expected {
 		if f.readState(clusterB, key) != expectedState {
 			t.Errorf("key %q has not reached b", key)
 		}
 	}
-	if state := f.readState(clusterB, "damaged"); state != (objectState{}) {
-		t.Errorf("b has the object whose every replica is corrupt: %+.40v", state)
+	for _, key := range []string{"damaged", "damaged video"} {
+		if state := f.readState(clusterB, key); state != (objectState{}) {
+			t.Errorf("b has %q, whose every replica is corrupt: %+.40v", key, state)
+		}
 	}
 
 	for _, id := range f.ListNodes(clusterA) {
 		f.replaceOnDisk(id, corrupt, intact)
 	}
-	expected["damaged"] = damaged
+	f.invertFirstBytes(fragments)
+	expected["damaged"], expected["damaged video"] = damaged, damagedVideo
 	f.requireConvergence(expected)
 }
 

@@ -156,6 +156,9 @@ func (g *Gateway) findCompletion(ctx context.Context, bucket Bucket, name string
 		return refused, refusal
 	}
 	result.Version = record.Content.Version
+	if bucket.IsVersioned() {
+		result.Target = new(record.Content.GetVersionInfo())
+	}
 	result.describeRecord(&record)
 	return result, nil
 }

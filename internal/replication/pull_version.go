@@ -16,6 +16,11 @@ func getFilterKey(key object.Key) object.Key {
 // confirmCurrentVersion follows the pull of the peer's current version, which has the key offered. If another version
 // is current here, the peer may have deleted it, so it pulls that one too. It reports whether no such doubt remains.
 func (p *puller) confirmCurrentVersion(currentKey, offered object.Key) (isConfirmed bool, err error) {
+	if offered != (object.Key{}) {
+		if record, err := p.worker.Shard.GetRecord(offered); record == nil || !record.IsVisible() {
+			return false, err // It is deleted here, and the peer may have others beneath it.
+		}
+	}
 	for pulled, count := offered, 0; count < maxPulledVersions; count++ {
 		local, err := p.worker.Shard.GetRecord(currentKey)
 		if err != nil || local == nil || !local.IsVisible() || local.Content.Version.Epoch >= p.epoch {

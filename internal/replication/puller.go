@@ -172,7 +172,7 @@ func (p *puller) runPull(started *pull, query *pullRequest) {
 	close(started.done)
 }
 
-// mergePeerRecord also returns the key of the peer's record, or zero if it has none.
+// mergePeerRecord also returns the key of the peer's record, or zero unless that is visible.
 func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerged bool, err error) {
 	ctx, cancel := context.WithTimeout(p.context, pullTimeout)
 	defer cancel()
@@ -181,7 +181,7 @@ func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerg
 		return offered, false, err
 	}
 	command, _, _ := shard.DecodeCommand(reply) // receiveOffers reports a malformed reply.
-	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 {
+	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 && merge.Offers[0].Record.IsVisible() {
 		offered = merge.Offers[0].Key
 	}
 	outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)

@@ -18,7 +18,7 @@ func checkBuckets(c client) {
 	c.withNode(topology.ClusterB, 0).send("HEAD", "", "").expectStatus(200)
 	c.send("GET", "?location", "").expectTexts("LocationConstraint", "")
 	c.send("GET", "?versioning", "").expectStatus(200).expectTexts("Status")
-	c.send("PUT", "?versioning", "<VersioningConfiguration/>").expectError(501, "NotImplemented")
+	c.send("PUT", "?versioning", "<VersioningConfiguration/>").expectError(400, "MalformedXML")
 	other := c
 	for _, other.bucket = range []string{"ab", "Upper", "a_b", "a..b", "-ab", "10.0.0.1", strings.Repeat("a", 64)} {
 		other.send("PUT", "", "").expectError(400, "InvalidBucketName")

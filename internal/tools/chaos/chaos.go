@@ -155,6 +155,10 @@ func checkConvergence(ctx context.Context, target *deployment, clients *load, re
 	if report.Add(purgeReport); err != nil {
 		return fmt.Errorf("read the final state of the purged bucket: %w", err)
 	}
+	versionReport, err := clients.versions.Check(ctx)
+	if report.Add(versionReport); err != nil {
+		return fmt.Errorf("read the final state of the versioned bucket: %w", err)
+	}
 	if err := clients.checkRacedBuckets(ctx, report); err != nil {
 		return err
 	}
@@ -170,5 +174,6 @@ func writeHistory(path string, clients *load) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(clients.driver.GetHistory().WriteText(file), clients.conditional.writeText(file), clients.purges.WriteText(file), file.Close())
+	return errors.Join(clients.driver.GetHistory().WriteText(file), clients.conditional.writeText(file),
+		clients.purges.WriteText(file), clients.versions.WriteText(file), file.Close())
 }

@@ -43,6 +43,7 @@ type load struct {
 	driver       *workload.Driver
 	clients      map[topology.Site][]*s3client.Client
 	purges       *workload.PurgeLoad
+	versions     *workload.VersionLoad
 	conditional  *conditionalLoad
 	racedBuckets []string // Those that acknowledged an upload; owned by raceBucketDeletions.
 }
@@ -75,12 +76,17 @@ func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
 	if l.purges, err = workload.NewPurgeLoad(options); err != nil {
 		return nil, err
 	}
-	return l, errors.Join(l.driver.CreateBucket(topology.ClusterA), l.purges.CreateBucket(topology.ClusterA))
+	options.Bucket = bucketName + "-versions"
+	if l.versions, err = workload.NewVersionLoad(options); err != nil {
+		return nil, err
+	}
+	return l, errors.Join(l.driver.CreateBucket(topology.ClusterA), l.purges.CreateBucket(topology.ClusterA), l.versions.CreateBucket(topology.ClusterA))
 }
 
 func (l *load) close() {
 	l.driver.CloseIdleConnections()
 	l.purges.CloseIdleConnections()
+	l.versions.CloseIdleConnections()
 	for _, clients := range l.clients {
 		for _, client := range clients {
 			client.CloseIdleConnections()
@@ -130,6 +136,7 @@ func (l *load) run(ctx context.Context) {
 		}
 	}
 	clients.Go(func() { l.purges.Run(ctx, l.seed) })
+	clients.Go(func() { l.versions.Run(ctx, l.seed) })
 	l.raceBucketDeletions(ctx, seeds)
 	clients.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -15,22 +16,33 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// checkedLoad is a load with a bucket and a history of its own.
+type checkedLoad interface {
+	Run(ctx context.Context, seed uint64)
+	Check(ctx context.Context) (history.Report, error)
+	WriteText(output io.Writer) error
+}
+
 // startPurgeLoad runs purges and open uploads until the returned function is called.
 func (d *deployment) startPurgeLoad(seed uint64) (load *workload.PurgeLoad, stop func()) {
 	load, err := workload.NewPurgeLoad(d.makeWorkloadOptions("purges", drawBodySize))
 	requireNoError(d.t, err)
 	d.createBucket(load.Driver)
+	return load, d.startLoad(load, seed)
+}
+
+func (d *deployment) startLoad(load checkedLoad, seed uint64) (stop func()) {
 	ctx, cancel := context.WithCancel(d.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { load.Run(ctx, seed) })
-	return load, func() {
+	return func() {
 		cancel()
 		running.Wait()
 	}
 }
 
-// checkPurgeLoad checks the history of load. Both backlogs must be empty.
-func (d *deployment) checkPurgeLoad(load *workload.PurgeLoad) history.Report {
+// checkLoad checks the history of load. Both backlogs must be empty.
+func (d *deployment) checkLoad(load checkedLoad, name string) history.Report {
 	ctx, cancel := context.WithTimeout(d.t.Context(), recoveryTimeout)
 	defer cancel()
 	report, err := load.Check(ctx)
@@ -38,7 +50,7 @@ func (d *deployment) checkPurgeLoad(load *workload.PurgeLoad) history.Report {
 		d.t.Error(err)
 		var text bytes.Buffer
 		requireNoError(d.t, load.WriteText(&text))
-		d.saveArtifact("purge-history.txt", text.Bytes())
+		d.saveArtifact(name+"-history.txt", text.Bytes())
 	}
 	return report
 }
@@ -71,6 +83,6 @@ func TestPurgesAndUploadsAcrossEpochs(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		stopLoad()
 		d.checkHistory(driver)
-		t.Logf("%+v", d.checkPurgeLoad(load))
+		t.Logf("%+v", d.checkLoad(load, "purge"))
 	})
 }

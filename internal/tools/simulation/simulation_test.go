@@ -60,12 +60,15 @@ func runFaults(t *testing.T, shape layout, random *rand.Rand) {
 	driver := d.newDriver(drawBodySize)
 	stopClients := startClients(driver, random)
 	purges, stopPurges := d.startPurgeLoad(shape.diskSeed)
+	versions, stopVersions := d.startVersionLoad(shape.diskSeed)
 	injectFaults(d, shape, random, faultDuration)
 	time.Sleep(2 * time.Second)
 	stopPurges()
+	stopVersions()
 	stopClients()
 	report := d.checkHistory(driver)
-	report.Add(d.checkPurgeLoad(purges))
+	report.Add(d.checkLoad(purges, "purge"))
+	report.Add(d.checkLoad(versions, "version"))
 	t.Logf("%d operations, %d acknowledged writes, %d of unknown outcome, in %v",
 		report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, driver.GetHistory().GetTime().Round(time.Second))
 }

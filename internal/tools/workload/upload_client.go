@@ -2,13 +2,11 @@ package workload
 
 import (
 	"context"
-	"crypto/md5"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -82,7 +80,7 @@ func (c *uploadClient) uploadPart(upload *history.Upload, number int) history.Op
 	c.beginRequest(http.MethodPut, upload.Key, fmt.Sprintf("partNumber=%d&uploadId=%s", number, upload.ID))
 	c.setObjectBody(value)
 	reply := c.sendPrepared()
-	upload.RecordPart(reply.Outcome, history.Part{Number: number, ETag: fmt.Sprintf(`"%x"`, md5.Sum(c.body))}, value)
+	upload.RecordPart(reply.Outcome, history.Part{Number: number, ETag: formatETag(c.body)}, value)
 	return reply
 }
 
@@ -129,17 +127,12 @@ func (c *uploadClient) readObject(upload *history.Upload) history.Operation {
 // checkFinalState checks every upload and its object on both clusters.
 func (c *uploadClient) checkFinalState(ctx context.Context) error {
 	for _, upload := range c.uploads {
-		for cluster, clients := range c.driver.clients {
-			for attempt := 0; ; attempt++ {
-				c.client = clients[attempt%len(clients)]
-				if reply := c.listParts(upload, true); reply.Outcome.IsAnswer() && reply.Cluster == cluster && c.readObject(upload).Outcome.IsAnswer() {
-					break
-				}
-				if attempt == maxAttemptCount || ctx.Err() != nil {
-					return fmt.Errorf("cluster %s gave no answer about the upload of %s in %d attempts", cluster, upload.Key, attempt+1)
-				}
-				time.Sleep(retryInterval)
-			}
+		err := c.retryInBothClusters(ctx, upload.Key, func(cluster topology.Site) bool {
+			reply := c.listParts(upload, true)
+			return reply.Outcome.IsAnswer() && reply.Cluster == cluster && c.readObject(upload).Outcome.IsAnswer()
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

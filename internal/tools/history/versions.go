@@ -1,0 +1,171 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// RuleVersions is the rule of VersionedKey.
+const RuleVersions Rule = "a versioned key keeps every version, in order, until it is removed (P1, P2, P4)"
+
+// VersionedKey checks one key of a versioned bucket, to which one client sends one request at a
+// time. So the order of the acknowledged writes is known without the server's version numbers.
+type VersionedKey struct {
+	versions        []*acknowledgedVersion // Oldest first.
+	unknownVersions []ObjectVersion        // Without an ID until one is observed.
+	unknownTags     []Value
+	hasUnknownPurge bool
+}
+
+// ObjectVersion is a version as a client sees it.
+type ObjectVersion struct {
+	ID       string `xml:"VersionId"`
+	ETag     string // Empty for a delete marker.
+	IsLatest bool
+}
+
+type acknowledgedVersion struct {
+	ObjectVersion
+	// addedIn and removedIn hold the clusters that have acknowledged or shown that change.
+	addedIn, removedIn []topology.Site
+	mayBeRemoved       bool
+	tag                Value
+}
+
+func (k *VersionedKey) findIndex(id string) int {
+	return slices.IndexFunc(k.versions, func(version *acknowledgedVersion) bool { return version.ID == id })
+}
+
+// GetRecentID returns the ID of an acknowledged version, the newest for age 0, or "" if there is none.
+func (k *VersionedKey) GetRecentID(age int) string {
+	if len(k.versions) == 0 {
+		return ""
+	}
+	return k.versions[len(k.versions)-1-age%len(k.versions)].ID
+}
+
+// RecordAddition records the reply to a put, or to a delete without a version ID.
+func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion) {
+	if reply.Outcome == Unknown {
+		k.unknownVersions = append(k.unknownVersions, ObjectVersion{ETag: added.ETag})
+	}
+	if reply.Outcome == Succeeded {
+		k.versions = append(k.versions, &acknowledgedVersion{ObjectVersion: added, addedIn: []topology.Site{reply.Cluster}})
+	}
+}
+
+// RecordRemoval records the reply to the delete of version id, or to a purge if id is empty.
+func (k *VersionedKey) RecordRemoval(reply *Operation, id string) {
+	k.hasUnknownPurge = k.hasUnknownPurge || id == "" && reply.Outcome == Unknown
+	for _, version := range k.versions {
+		if id != "" && id != version.ID || reply.Outcome == Refused {
+			continue
+		}
+		if version.mayBeRemoved = true; reply.Outcome == Succeeded {
+			version.removedIn = append(version.removedIn, reply.Cluster)
+		}
+	}
+}
+
+// RecordTag records the reply to a tag edit, which changed version id, or no version if that is empty.
+// Unless the request named id, the edit also applies to the higher versions that had yet to drain.
+func (k *VersionedKey) RecordTag(reply *Operation, id string, isNamed bool, tag Value) {
+	first := k.findIndex(id)
+	if reply.Outcome == Unknown || reply.Outcome == Succeeded && first < 0 {
+		k.unknownTags = append(k.unknownTags, tag)
+		return
+	}
+	for index, version := range k.versions {
+		if reply.Outcome == Succeeded && (index == first || index > first && !isNamed) {
+			version.tag = tag
+		}
+	}
+}
+
+// CheckListing checks a listing of all versions of the key.
+func (k *VersionedKey) CheckListing(reply *Operation, listed []ObjectVersion) error {
+	previous := len(k.versions)
+	for position, version := range listed {
+		index := k.findIndex(version.ID)
+		if index >= previous || version.IsLatest != (position == 0) {
+			return fmt.Errorf("the listing %v is out of order at version %s", listed, version.ID)
+		}
+		if index >= 0 {
+			previous = index
+		}
+	}
+	return k.checkPresence(reply, listed, k.versions)
+}
+
+// CheckRead checks a read of version id, or of the current version if id is empty. shown has at most one element.
+func (k *VersionedKey) CheckRead(reply *Operation, id string, shown []ObjectVersion) error {
+	covered := k.versions
+	if id != "" {
+		covered = covered[k.findIndex(id):][:1]
+	} else if len(shown) > 0 {
+		index := k.findIndex(shown[0].ID)
+		if covered = nil; index >= 0 { // The position of an unacknowledged version is unknown.
+			covered = k.versions[index:]
+		}
+	}
+	return k.checkPresence(reply, shown, covered)
+}
+
+// checkPresence checks an answer which says that of the covered versions, exactly those in shown exist.
+func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, covered []*acknowledgedVersion) error {
+	for _, version := range shown {
+		if !k.identifyVersion(version) {
+			return fmt.Errorf("cluster %s shows version %v, which no request wrote", reply.Cluster, version)
+		}
+	}
+	isCurrent := reply.IsFinal || reply.IsPrimary && (reply.IsDrained || reply.Pull == PullMerged)
+	mustReflect := func(clusters []topology.Site) bool {
+		return isCurrent && len(clusters) > 0 || slices.Contains(clusters, reply.Cluster)
+	}
+	for _, version := range covered {
+		switch isShown := slices.ContainsFunc(shown, func(other ObjectVersion) bool { return other.ID == version.ID }); {
+		case isShown && mustReflect(version.removedIn):
+			return fmt.Errorf("cluster %s shows the removed version %s", reply.Cluster, version.ID)
+		case isShown:
+			version.addedIn = append(version.addedIn, reply.Cluster)
+		case !mustReflect(version.addedIn):
+		case !version.mayBeRemoved && !k.hasUnknownPurge:
+			return fmt.Errorf("cluster %s lacks the acknowledged version %s", reply.Cluster, version.ID)
+		default:
+			version.removedIn = append(version.removedIn, reply.Cluster)
+		}
+	}
+	return nil
+}
+
+// identifyVersion reports whether a request wrote shown. A request of unknown outcome accounts for one version.
+func (k *VersionedKey) identifyVersion(shown ObjectVersion) bool {
+	if index := k.findIndex(shown.ID); index >= 0 {
+		return k.versions[index].ETag == shown.ETag
+	}
+	for index, candidate := range k.unknownVersions {
+		if candidate.ETag == shown.ETag && cmp.Or(candidate.ID, shown.ID) == shown.ID {
+			k.unknownVersions[index].ID = shown.ID
+			return true
+		}
+	}
+	return false
+}
+
+// CheckFinalTag checks the tag that version id has after the last drain.
+func (k *VersionedKey) CheckFinalTag(id string, tag Value) error {
+	if index := k.findIndex(id); index >= 0 && k.versions[index].tag != tag && !slices.Contains(k.unknownTags, tag) {
+		return fmt.Errorf("version %s has the tag %d, expected %d", id, tag, k.versions[index].tag)
+	}
+	return nil
+}
+
+// AddVersionViolation records err, unless it is nil, as a violation of RuleVersions.
+func (r *Report) AddVersionViolation(key uint32, err error) {
+	if err != nil {
+		r.addViolation(RuleVersions, key, "%v", err)
+	}
+}

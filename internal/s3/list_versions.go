@@ -29,7 +29,7 @@ func listObjectVersions(r *request) error {
 	r.xml.AddString("VersionIdMarker", marker)
 	if page.IsTruncated {
 		list.addName("NextKeyMarker", page.LastName)
-		r.xml.AddString("NextVersionIdMarker", r.formatVersionMarker(&page))
+		r.xml.AddOptional("NextVersionIdMarker", r.formatVersionMarker(&page))
 	}
 	for index := range page.Objects {
 		list.addVersion(&page.Objects[index])
@@ -40,8 +40,11 @@ func listObjectVersions(r *request) error {
 
 // formatVersionMarker gives even a null version by its position, which stays valid if the client deletes it.
 func (r *request) formatVersionMarker(page *gateway.ObjectPage) string {
-	if page.LastVersion == nil || !r.bucket.IsVersioned() {
+	switch {
+	case !r.bucket.IsVersioned():
 		return nullVersionID
+	case page.LastVersion == nil: // The page ends with a common prefix.
+		return ""
 	}
 	return r.bucket.FormatVersionID(page.LastName, object.VersionID(page.LastVersion.Version))
 }

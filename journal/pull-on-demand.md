@@ -26,6 +26,10 @@ These were rejected by reasoning, not built. A revocation had the same priority 
 One run on one busy machine: 2 x 3 nodes, 2 shards with 112,000 dirty keys each, a 40 ms link of 8 MB/s, 1,500 writes a second. The drain took
 14.0 s, and the stale window was 1.0 s. 3.9% of requests pulled, with a p99 of 91 ms against a limit of 119.
 
+With real sizes on a link of 30 MB/s and data in memory, the drain took 24.1 s and the stale window was 0.8 s, or 11.5 s for bodies over 1 MB.
+Pulled requests missed their gate, 90 ms against 69: it leaves no time to transmit a large photo. On a saturated disk, where the median write took
+500 ms, most pulls missed their deadline and the stale window was 28 s of a 52 s drain.
+
 Pulls made the benchmark's probe of deletes meaningless, because its reads pulled what they sampled. It now reads the status first.
 
 ## Faults that the scripted tests found

@@ -27,7 +27,7 @@ func TestReplicationTestsCatchDefects(t *testing.T) {
 		}, "TestPurgeAppliesWithTheFilter", `the read of "album/0"`},
 		"a change coalesces into a shipment that has read its record": {patch{
 			"internal/replication/shipment_table.go", "position >= t.nextPositions[priority]", "true",
-		}, "TestHotKeyHasBoundedEntriesAndDelaysNoOther", "b lacks"},
+		}, "TestChangeAtAnyStepOfAShipmentShips", "has shipped"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.requireTestFailure(t, "./internal/replication", test.testName, test.expectedOutput)

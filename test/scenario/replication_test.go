@@ -74,13 +74,13 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	}
 	damaged := objectState{body: intact + strings.Repeat("d", 30<<10)} // The content lane reads it from the log.
 	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
-	// The videos follow it in the backlog, and evict it from the nodes' caches.
+	// The other objects follow it in the backlog. The photos also evict it from the 16 MiB that each log caches.
 	expected := map[string]objectState{}
 	f.uploadVideos(clusterA, expected)
-	for index := range 30 {
+	for index := range 320 {
 		key := fmt.Sprint("photo", index)
-		f.applyChanges(clusterA, key, uploadObject(key))
-		expected[key] = objectState{body: key}
+		expected[key] = objectState{body: key + strings.Repeat("p", 60<<10)}
+		f.applyChanges(clusterA, key, uploadObject(expected[key].body))
 	}
 	for _, id := range f.ListNodes(clusterA) {
 		f.replaceOnDisk(id, intact, corrupt)

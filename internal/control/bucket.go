@@ -13,13 +13,14 @@ import (
 
 // Bucket describes one incarnation of a bucket.
 type Bucket struct {
-	ID         object.BucketID  `json:"id"`
-	Name       string           `json:"name"`
-	Owner      object.UserID    `json:"owner"`
-	CreatedAt  time.Time        `json:"created_at"`
-	Grants     []object.Grant   `json:"grants,omitempty"`
-	CORS       []CORSRule       `json:"cors,omitempty"`
-	Versioning VersioningStatus `json:"versioning,omitempty"`
+	ID                 object.BucketID  `json:"id"`
+	Name               string           `json:"name"`
+	Owner              object.UserID    `json:"owner"`
+	CreatedAt          time.Time        `json:"created_at"`
+	Grants             []object.Grant   `json:"grants,omitempty"`
+	CORS               []CORSRule       `json:"cors,omitempty"`
+	Versioning         VersioningStatus `json:"versioning,omitempty"`
+	VersioningRevision uint64           `json:"versioning_revision,omitempty"` // The CatalogRevision that set Versioning.
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.
 	Deleting bool `json:"deleting,omitempty"`

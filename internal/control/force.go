@@ -55,7 +55,7 @@ type recoverBuckets struct {
 	Owners     map[object.UserID]*User
 }
 
-// findLostBuckets returns the buckets of c that were created after the forced
+// findLostBuckets returns the buckets of c that were created or versioned after the forced
 // failover which led to next had branched off.
 func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
 	lost := recoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
@@ -63,7 +63,7 @@ func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
 		return lost
 	}
 	for _, bucket := range slices.SortedFunc(c.IterateBuckets(), func(x, y *Bucket) int { return cmp.Compare(x.ID, y.ID) }) {
-		if uint64(bucket.ID) > next.Forks[len(c.Forks)] {
+		if max(uint64(bucket.ID), bucket.VersioningRevision) > next.Forks[len(c.Forks)] {
 			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
 		}
 	}
@@ -77,6 +77,10 @@ func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
 	for _, bucket := range r.Buckets {
 		if slices.Contains(c.RecoveredBuckets, bucket.ID) {
 			continue // Every returning node submits it.
+		}
+		if uint64(bucket.ID) <= c.Forks[r.Generation-1] {
+			c.recoverVersioning(bucket)
+			continue
 		}
 		addSuffix := func(name string) string { return fmt.Sprintf("%.30s-recovered-%d", name, bucket.ID) }
 		var rows []catalogRow

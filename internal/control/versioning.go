@@ -31,5 +31,15 @@ func (s setBucketVersioning) apply(c *Configuration, _ time.Time) error {
 	if s.Status != VersioningEnabled && s.Status != VersioningSuspended {
 		return newInvalidError("versioning status %q is neither %s nor %s", s.Status, VersioningEnabled, VersioningSuspended)
 	}
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Versioning = s.Status })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Versioning, bucket.VersioningRevision = s.Status, c.CatalogRevision+1 })
+}
+
+// recoverVersioning gives an unversioned bucket the state that it had in a replaced
+// control group. Otherwise reads would not see the versions that drain into it.
+func (c *Configuration) recoverVersioning(lost *Bucket) {
+	if bucket := c.FindBucketByID(lost.ID); bucket != nil && !bucket.IsVersioned() {
+		updated := *bucket
+		updated.Versioning, updated.VersioningRevision = lost.Versioning, c.CatalogRevision+1
+		c.changeCatalog(newBucketRow(updated))
+	}
 }

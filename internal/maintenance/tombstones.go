@@ -12,6 +12,8 @@ import (
 const (
 	tombstoneInterval = time.Second
 	sweepInterval     = time.Second
+	// tombstonesPerCommand is about one scheduler slice of lookups that miss the row cache.
+	tombstonesPerCommand = 64
 )
 
 // collectTombstones removes the tombstones that no offer can contradict any more.
@@ -22,7 +24,7 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 		return err
 	}
 	for {
-		command := &shard.CollectTombstones{Stable: stable, Time: w.options.Now().UnixMilli()}
+		command := &shard.CollectTombstones{Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand}
 		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -189,8 +190,12 @@ func (a *applier) applyBatch(task applyTask) error {
 	if err != nil {
 		return err
 	}
+	start := time.Now()
 	if err := a.commitBatch(); err != nil {
 		return err
+	}
+	if last := task.entries[len(task.entries)-1].proposals; last != nil && !isUserEntry(last) {
+		a.replica.group.backgroundApplyTime.Store(int64(time.Since(start)))
 	}
 	a.report(task, changes)
 	a.completeProposals(task.entries)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -30,6 +31,8 @@ const (
 	maxUserEntriesInFlight = 2
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
 	backgroundSliceBytes = 16 << 10
+	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
+	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
 	userIdleTicks = 10
 )
@@ -52,6 +55,10 @@ type Group struct {
 	status       atomic.Pointer[Status]
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64
+
+	// backgroundApplyTime is how long the latest batch that ended in a background entry of this leader took.
+	backgroundApplyTime atomic.Int64
+	hasUsers            atomic.Bool // As of the latest background entry.
 
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
@@ -105,6 +112,10 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 	}})
 	select {
 	case c := <-completed:
+		if scheduler.GetClass(ctx) == scheduler.ClassMaintenance && g.hasUsers.Load() {
+			// A short command can stand for many lookups, so its cost is the time that it took.
+			_ = wait.Sleep(ctx, min((maintenanceDivisor-1)*time.Duration(g.backgroundApplyTime.Load()), time.Second))
+		}
 		return c.result, c.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -209,7 +220,7 @@ func (g *Group) takeProposals(inFlight entryCounts, tick int) (users, background
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
 	byteLimit := backgroundSliceBytes
-	if tick-g.lastUserTick > userIdleTicks {
+	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
 		byteLimit = maxEntryBytes
 	}
 	for byteCount := 0; g.background.Len() > 0 && byteCount < byteLimit; {

@@ -89,13 +89,13 @@ func (c *packCollector) addBodies(ctx context.Context, add func(*packwriter.Pack
 }
 
 // waitUntilFilled reports false if shared becomes due before it is full.
-func (c *packCollector) waitUntilFilled(shared *sharedPack) bool {
+func (c *packCollector) waitUntilFilled(shared *sharedPack, ageLimit time.Duration) bool {
 	for start := time.Now(); ; {
 		select {
 		case <-shared.filled:
 			return true
 		case <-time.After(urgentPackAge):
-			if c.isUrgent() || time.Since(start) >= maxPackAge {
+			if c.isUrgent() || time.Since(start) >= ageLimit {
 				return false
 			}
 		}
@@ -115,7 +115,7 @@ func (c *packCollector) selectAgeLimit() time.Duration {
 
 // commitPack writes shared when it is due, and closes it after its requests.
 func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buffer *packBuffer, ageLimit time.Duration) {
-	if !c.waitUntilFilled(shared) {
+	if !c.waitUntilFilled(shared, ageLimit) {
 		c.lock <- struct{}{}
 		if c.filling == shared {
 			c.filling = nil

@@ -850,14 +850,15 @@ func (z *CoalescedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
 		return
 	}
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendUint64(o, z.Limit)
 	return
 }
 
@@ -886,6 +887,14 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Limit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -900,7 +909,7 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectTombstones) Msgsize() (s int) {
-	s = 1 + z.Stable.Msgsize() + msgp.Int64Size
+	s = 1 + z.Stable.Msgsize() + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -28,7 +29,8 @@ type CollectTombstones struct {
 	Stable object.Version // At most the shipped version of either cluster.
 	// Time, unless zero, is the leader's wall clock in Unix milliseconds. A tombstone stays until that
 	// has passed its date, so that a new object of the key cannot get a date of the deleted one.
-	Time int64
+	Time  int64
+	Limit uint64 // The number of entries to examine; zero stands for MaxTombstonesPerCommand.
 }
 
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
@@ -36,7 +38,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state.raiseStable(c.Stable)
 	head := state.Tombstones.Head
 	tx.savePage(&tx.buffers.tombstonePage)
-	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+MaxTombstonesPerCommand))
+	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+min(cmp.Or(c.Limit, MaxTombstonesPerCommand), MaxTombstonesPerCommand)))
 	if err != nil {
 		return nil, err
 	}

@@ -17,8 +17,6 @@ const (
 	// Aged bodies wait until they fill 1/minPackDivisor of a pack, but for at most maxWaitFactor times the pack age.
 	minPackDivisor = 8
 	maxWaitFactor  = 20
-	// The log is filling once its disk's free space is less than this multiple of its size.
-	spaciousFactor = 4
 )
 
 // logPacker moves bodies from the leader's log into packs.
@@ -56,16 +54,16 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	if !p.options.Packs.CanWriteFullStrength() {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
-	position, class, minCost := p.agedPosition, scheduler.ClassIngest, p.getPackSize()/minPackDivisor
-	if log := p.options.Log; log.GetSpace().GetFreeBytes() < spaciousFactor*log.GetStatistics().SizeBytes {
-		position = log.GetEndPosition()
+	position, minCost := p.agedPosition, p.getPackSize()/minPackDivisor
+	if log := p.options.Log; log.GetSpace().GetFreeBytes() < log.GetStatistics().SizeBytes {
+		position = log.GetEndPosition() // The log is filling its disk.
 	} else if p.options.GetConfiguration().HasUndrainedEpoch() {
-		class = scheduler.ClassMaintenance
+		return nil // A drain needs the same network and disks, and reads its bodies fastest from the log.
 	}
 	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
 		minCost = 0
 	}
-	hasMoved, hasRemainder, err := p.packBodies(scheduler.WithClass(ctx, class), position, minCost)
+	hasMoved, hasRemainder, err := p.packBodies(scheduler.WithClass(ctx, scheduler.ClassIngest), position, minCost)
 	if err == nil && (hasMoved || !hasRemainder) {
 		p.waitingSince = time.Time{}
 	}

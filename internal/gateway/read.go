@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -20,7 +21,8 @@ type Object struct {
 	gateway *Gateway
 	address shardrpc.Address
 	inline  []byte
-	buffer  *buffer // Holds inline unless it came with the leader's reply.
+	buffer  *buffer // Holds inline unless payload does.
+	payload []byte  // The leader's reply.
 }
 
 // GetSmallBody returns the whole body if it is small enough to be held outside
@@ -46,8 +48,11 @@ func (o *Object) OpenRange(ctx context.Context, offset, length int64) (io.ReadCl
 			o.inline, o.buffer = nil, nil
 			return nil, o.gateway.admission.refuseRequest()
 		}
-		reader := &inlineReader{Reader: bytes.NewReader(o.inline[offset : offset+length]), admission: o.gateway.admission, buffer: o.buffer, size: content.Size}
-		o.inline, o.buffer = nil, nil
+		reader := &inlineReader{
+			Reader:    bytes.NewReader(o.inline[offset : offset+length]),
+			admission: o.gateway.admission, buffer: o.buffer, payload: o.payload, size: content.Size,
+		}
+		o.inline, o.buffer, o.payload = nil, nil, nil
 		return reader, nil
 	}
 	return o.gateway.openRangeReader(ctx, o.address, content.Parts, offset, length)
@@ -58,6 +63,7 @@ type inlineReader struct {
 	*bytes.Reader
 	admission *admission
 	buffer    *buffer
+	payload   []byte
 	size      int64
 }
 
@@ -66,7 +72,8 @@ func (r *inlineReader) Close() error {
 	r.Reset(nil)
 	r.admission.downloads.Release(r.size)
 	r.admission.recycleBuffer(r.buffer)
-	r.size, r.buffer = 0, nil
+	transport.ReleasePayload(r.payload)
+	r.size, r.buffer, r.payload = 0, nil, nil
 	return nil
 }
 
@@ -194,7 +201,7 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 	if reply.Packed == nil && content.Size <= maxBodySize && content.IsInline() && (int64(len(reply.Body)) != content.Size || object.ComputeCRC(reply.Body) != content.InlineCRC) {
 		return Object{}, nil, fmt.Errorf("%w: the body of version %s from %s does not match its CRC", ErrUnavailable, content.Version, address)
 	}
-	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body}, reply.Packed, nil
+	return Object{Record: *reply.Record, gateway: g, address: address, inline: reply.Body, payload: reply.Payload}, reply.Packed, nil
 }
 
 // runRead admits one read of bucket and validates its result. read returns the

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
@@ -77,7 +76,7 @@ func (t *Transport) submitDirect(to topology.NodeID, lane Lane, method Method, c
 
 // submitLocal runs the handler on the caller's goroutine.
 func (t *Transport) submitLocal(method Method, call pendingCall, parts [][]byte) (callHandle, error) {
-	request := &Request{From: t.options.Self, Payload: slices.Concat(parts...), transport: t}
+	request := &Request{From: t.options.Self, Payload: joinPayload(parts), transport: t}
 	isOpen := t.context.Err() == nil
 	if call.done != nil {
 		request.callID, isOpen = t.local.add(call)

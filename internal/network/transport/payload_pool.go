@@ -1,51 +1,47 @@
 package transport
 
-import (
-	"math/bits"
-	"sync"
+import "sync"
+
+// Payloads of bulk transfers are pooled. A drain or a download receives hundreds of megabytes a second, which
+// would otherwise multiply the garbage collections that users' requests wait for. Capacities are multiples of
+// payloadStep, the runtime's page size, so a payload that is never released costs no more than without the pool.
+const (
+	payloadStep                    = 8 << 10
+	minPooledSteps, maxPooledSteps = 32<<10/payloadStep + 1, (1<<20 + 64<<10) / payloadStep
 )
 
-// Payloads of bulk transfers are pooled in powers of two. A drain receives a hundred megabytes a second
-// and node, which would otherwise double the garbage collections that users' requests wait for.
-const minPooledPayloadBits, maxPooledPayloadBits = 16, 19
-
-var payloadPools [maxPooledPayloadBits + 1]sync.Pool // Of *[]byte, by the logarithm of their capacity.
+var payloadPools [maxPooledSteps + 1]sync.Pool // Of *[]byte, by their capacity in steps.
 
 // allocatePayload returns size bytes with any content.
 func allocatePayload(size int) []byte {
-	exponent := bits.Len(uint(max(size, 1) - 1))
-	if exponent < minPooledPayloadBits || exponent > maxPooledPayloadBits {
+	stepCount := (size + payloadStep - 1) / payloadStep
+	if stepCount < minPooledSteps || stepCount > maxPooledSteps {
 		return make([]byte, size)
 	}
-	if pooled, found := payloadPools[exponent].Get().(*[]byte); found {
+	if pooled, found := payloadPools[stepCount].Get().(*[]byte); found {
 		return (*pooled)[:size]
 	}
-	return make([]byte, size, 1<<exponent)
+	return make([]byte, size, stepCount*payloadStep)
 }
 
-// joinPayload returns a copy of the concatenation of parts.
+// joinPayload returns a copy of parts that its receiver owns.
 func joinPayload(parts [][]byte) []byte {
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
-	payload := allocatePayload(size)[:0]
+	payload := allocatePayload(getPayloadSize(parts))[:0]
 	for _, part := range parts {
 		payload = append(payload, part...)
 	}
 	return payload
 }
 
-// ReleasePayload lets the transport reuse the memory of a reply, which nothing may refer to afterwards.
-// Calling it is optional.
+// ReleasePayload lets the transport reuse the memory of a whole request or reply, which nothing may
+// refer to afterwards. Calling it is optional.
 func ReleasePayload(payload []byte) {
-	exponent := bits.TrailingZeros(uint(cap(payload)))
-	if exponent >= minPooledPayloadBits && exponent <= maxPooledPayloadBits && cap(payload) == 1<<exponent {
-		payloadPools[exponent].Put(new(payload))
+	if stepCount := cap(payload) / payloadStep; stepCount >= minPooledSteps && stepCount <= maxPooledSteps {
+		payloadPools[stepCount].Put(new(payload))
 	}
 }
 
-// ReleasePayload does the same for Payload.
+// ReleasePayload releases r.Payload, as the function of that name does.
 func (r *Request) ReleasePayload() {
 	ReleasePayload(r.Payload)
 	r.Payload = nil

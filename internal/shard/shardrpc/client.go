@@ -90,7 +90,10 @@ func (r *Router) Propose(ctx context.Context, address Address, command shard.Com
 // ReadObject reads the record of key linearizably, and an inline body of up to maxBodySize bytes.
 func (r *Router) ReadObject(ctx context.Context, address Address, key object.Key, maxBodySize int64) (reply ObjectReply, err error) {
 	request := objectRequest{Key: key, MaxBodySize: maxBodySize}
-	reply.Body, err = r.callRead(ctx, address, methodReadObject, &request, &reply)
+	if reply.Payload, err = r.Call(ctx, address, transport.LaneRequest, methodReadObject, EncodeMessage(&request)); err != nil {
+		return reply, convertReadError(err)
+	}
+	reply.Body, err = reply.UnmarshalMsg(reply.Payload)
 	return reply, err
 }
 

@@ -45,6 +45,8 @@ type ObjectReply struct {
 	Packed   *pack.Address  // Replaces Body if that is packed.
 	Pull     PullResult
 	Body     []byte `msg:"-"` // The inline body, which follows the message.
+	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
+	Payload []byte `msg:"-"`
 }
 
 // ChunkRequest names a range of a chunk for Router.LocateChunk.

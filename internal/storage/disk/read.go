@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,16 +13,29 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
-// MaxReadSize is the largest range of one Read.
-const MaxReadSize = 4 * PieceSize
+// MaxReadSize is the largest range of one Read. It holds any photo or chunk.
+const MaxReadSize = 1 << 20
 
 // ErrDamaged reports that a block of a fragment is unreadable or has a wrong checksum.
 var ErrDamaged = errors.New("the fragment is damaged")
 
-// blockBuffer holds the blocks of any range of MaxReadSize bytes.
-type blockBuffer [(MaxReadSize/blockDataSize + 1) * blockSize]byte
+// blockBuffers holds *[]byte by the logarithm of their number of blocks. A range may start inside a block.
+var blockBuffers = make([]sync.Pool, getBufferClass(MaxReadSize/blockDataSize+2)+1)
 
-var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
+func getBufferClass(blockCount int) int { return bits.Len(uint(blockCount - 1)) }
+
+// borrowBlockBuffer returns room for at least blockCount blocks, to be passed to returnBlockBuffer.
+func borrowBlockBuffer(blockCount int) *[]byte {
+	class := getBufferClass(blockCount)
+	if pooled, found := blockBuffers[class].Get().(*[]byte); found {
+		return pooled
+	}
+	return new(make([]byte, blockSize<<class))
+}
+
+func returnBlockBuffer(buffer *[]byte) {
+	blockBuffers[getBufferClass(len(*buffer)/blockSize)].Put(buffer)
+}
 
 // Read verifies size bytes of a fragment from offset on, and passes them to use as consecutive
 // parts that are valid only during the call. The error for an absent fragment is fs.ErrNotExist.
@@ -38,12 +52,12 @@ func (d *Disk) Read(ctx context.Context, id pack.FragmentID, offset int64, size 
 		return d.observeError(err)
 	}
 	defer file.Close()
-	buffer := blockBuffers.Get().(*blockBuffer)
-	defer blockBuffers.Put(buffer)
 
 	start := int(offset % blockDataSize)
 	lastIndex, end := (start+size-1)/blockDataSize, (start+size-1)%blockDataSize+1
-	parts, err := d.readBlocks(ctx, id, file, offset/blockDataSize, buffer[:(lastIndex+1)*blockSize])
+	buffer := borrowBlockBuffer(lastIndex + 1)
+	defer returnBlockBuffer(buffer)
+	parts, err := d.readBlocks(ctx, id, file, offset/blockDataSize, (*buffer)[:(lastIndex+1)*blockSize])
 	if err != nil {
 		return err
 	}
@@ -65,12 +79,12 @@ func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
 	defer file.Close()
 	evictFromPageCache(file)
 	defer evictFromPageCache(file)
-	buffer := blockBuffers.Get().(*blockBuffer)
-	defer blockBuffers.Put(buffer)
 
 	const blockCount = PieceSize / blockDataSize
+	buffer := borrowBlockBuffer(blockCount)
+	defer returnBlockBuffer(buffer)
 	for blockIndex := int64(0); ; blockIndex += blockCount {
-		parts, err := d.readBlocks(ctx, id, file, blockIndex, buffer[:blockCount*blockSize])
+		parts, err := d.readBlocks(ctx, id, file, blockIndex, (*buffer)[:blockCount*blockSize])
 		if err != nil || len(parts[len(parts)-1]) < blockDataSize {
 			return err
 		}

@@ -65,9 +65,9 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, seed checksumSeed
 }
 
 func (d *Disk) writeBlocks(file vfs.File, seed checksumSeed, blockIndex int64, piece []byte, isLast bool) error {
-	buffer := blockBuffers.Get().(*blockBuffer)
-	defer blockBuffers.Put(buffer)
-	blocks := buffer[:0]
+	buffer := borrowBlockBuffer(len(piece)/blockDataSize + 1)
+	defer returnBlockBuffer(buffer)
+	blocks := (*buffer)[:0]
 	for data := range slices.Chunk(piece, blockDataSize) {
 		blocks = seed.appendBlock(blocks, blockIndex, data)
 		blockIndex++

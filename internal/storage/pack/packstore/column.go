@@ -84,6 +84,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 	if isUser {
 		r.observeTimings(start)
 	}
+	defer r.releaseCells()
 	return r.copyToTargets()
 }
 

@@ -179,12 +179,7 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 
 // addRetained adds the changes that the peer's writes replaced before they could be offered.
 func (r keyResult) addRetained(retained shard.RetainedKey) keyResult {
-	var superseded object.Registers
-	for index, version := range retained.Versions {
-		if retained.Superseded.Has(1<<index) && !r.since.After(version) {
-			superseded |= 1 << index
-		}
-	}
+	superseded := retained.FindSupersededSince(r.since)
 	if r.EntryResult == shard.ResultOverwritten && superseded != 0 {
 		r.Superseded = 0
 	}

@@ -102,7 +102,7 @@ func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.De
 			return
 		}
 		for _, deferred := range entries {
-			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: deferred.Entry.ComputeResult(record, outcome)})
+			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: w.Shard.ComputeResult(&deferred.Entry, record, outcome)})
 		}
 		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || acquire(ctx, slots) != nil {
 			return

@@ -206,14 +206,14 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 		w.addDeferred(command, deferred)
 	}
 	for _, entry := range batch.missing {
-		command.AddResult(entry, nil, 0)
+		command.AddResult(entry, shard.EntryResult{})
 	}
 	for index, entry := range batch.entries {
 		record := &batch.merge.Offers[index].Record
 		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
 			w.addDeferred(command, deferEntry(entry, record))
 		} else {
-			command.AddResult(entry, record, outcome)
+			command.AddResult(entry, w.Shard.ComputeResult(entry, record, outcome))
 		}
 	}
 }

@@ -12,8 +12,8 @@ type EntryResult struct {
 	Applied, Superseded object.Registers
 }
 
-// ResultOverwritten means that the peer's later writes arrived first and replaced every change. Only
-// a retained copy still shows which registers had changed.
+// ResultOverwritten means that the peer's later writes arrived first and replaced every change,
+// and that nothing shows which registers had changed. That is the case for a delete.
 var ResultOverwritten = EntryResult{Superseded: object.ContentRegister}
 
 func (r EntryResult) encode() byte { return byte(r.Applied | r.Superseded<<object.RegisterCount) }
@@ -42,19 +42,35 @@ func (e *DirtyEntry) FindChanges(record *object.Record) object.Registers {
 
 // ComputeResult says what became of the entry's changes, given the peer's answer to
 // the offer of record. record is nil if it has been collected.
-func (e *DirtyEntry) ComputeResult(record *object.Record, outcome Outcome) EntryResult {
+func (s *Shard) ComputeResult(entry *DirtyEntry, record *object.Record, outcome Outcome) EntryResult {
 	if record == nil {
 		return EntryResult{}
 	}
-	changed := e.FindChanges(record)
-	if changed == 0 {
+	changed := entry.FindChanges(record)
+	applied := changed &^ outcome.GetSuperseded()
+	// The record no longer shows the changes that the peer's writes have replaced here.
+	if changed.Has(object.ContentRegister) || entry.Size > 0 {
+		changed = object.AllRegisters
+	} else if changed |= s.findOverwrittenChanges(entry, record); changed == 0 {
 		return ResultOverwritten
 	}
-	applied := changed &^ outcome.GetSuperseded()
-	if changed.Has(object.ContentRegister) {
-		changed = object.AllRegisters // Including any that the peer's writes have replaced here.
-	}
 	return EntryResult{Applied: applied, Superseded: changed &^ applied}
+}
+
+// findOverwrittenChanges returns the registers of entry that only a retained copy still shows.
+// They merely feed the drain report, so it omits those that cannot be read.
+func (s *Shard) findOverwrittenChanges(entry *DirtyEntry, record *object.Record) (overwritten object.Registers) {
+	if record.GetLatestVersion().Epoch <= entry.GetEpoch() {
+		return 0
+	}
+	key := entry.Key.GetObjectKey()
+	page, _ := s.ListRetained(entry.GetEpoch(), KeyFilter{Bucket: key.Bucket, Prefix: key.Name + "\x00"}, nil)
+	for _, retained := range page.Keys {
+		if retained.Key == entry.Key {
+			overwritten |= retained.FindSupersededSince(entry.OldestChange.Version)
+		}
+	}
+	return overwritten
 }
 
 // Acknowledge clears the claimed entries in [From, To). The peer has durably
@@ -76,9 +92,9 @@ type CoalescedEntry struct {
 	Position, Into uint64
 }
 
-// AddResult records the peer's final answer to the offer of record, as in DirtyEntry.ComputeResult.
-func (a *Acknowledge) AddResult(entry *DirtyEntry, record *object.Record, outcome Outcome) {
-	result, index := entry.ComputeResult(record, outcome), int(entry.Position-a.From)
+// AddResult records a result of Shard.ComputeResult.
+func (a *Acknowledge) AddResult(entry *DirtyEntry, result EntryResult) {
+	index := int(entry.Position - a.From)
 	a.Counters.addResult(entry, result)
 	if index >= len(a.Results) {
 		a.Results = append(a.Results, make([]byte, index+1-len(a.Results))...)

@@ -32,7 +32,7 @@ func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	requireNoError(t, err)
 	acknowledge := &Acknowledge{From: 1, To: 3, Deferred: []DeferredEntry{{Priority: PriorityNormal, Entry: entries[0]}}}
 	record, _ := replica.read(testKey)
-	acknowledge.AddResult(&entries[1], record, Outcome(object.AllRegisters))
+	acknowledge.AddResult(&entries[1], replica.ComputeResult(&entries[1], record, Outcome(object.AllRegisters)))
 	replica.run(acknowledge)
 	replica.run(&AdvanceEpoch{Epoch: 2})
 	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != video.Version.GetPrevious() {

@@ -112,9 +112,9 @@ func (p *testPair) deliver(index int) {
 	receiver.peerShipped = object.MaxVersion(receiver.peerShipped, message.shipped)
 	for _, entry := range message.entries {
 		if len(outcomes) > 0 {
-			message.acknowledge.AddResult(&entry, &message.merge.Offers[0].Record, outcomes[0])
+			message.acknowledge.AddResult(&entry, p.sides[message.sender].ComputeResult(&entry, &message.merge.Offers[0].Record, outcomes[0]))
 		} else {
-			message.acknowledge.AddResult(&entry, nil, 0)
+			message.acknowledge.AddResult(&entry, EntryResult{})
 		}
 	}
 	message.entries, message.isMerged = nil, true

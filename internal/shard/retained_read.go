@@ -21,6 +21,16 @@ type RetainedKey struct {
 	Versions   object.Versions
 }
 
+// FindSupersededSince returns the superseded registers that were written at or after since.
+func (k *RetainedKey) FindSupersededSince(since object.Version) (superseded object.Registers) {
+	for index, version := range k.Versions {
+		if k.Superseded.Has(1<<index) && !since.After(version) {
+			superseded |= 1 << index
+		}
+	}
+	return superseded
+}
+
 // RetainedPage is a part of the retained copies of one epoch, in the order of their keys.
 type RetainedPage struct {
 	Keys []RetainedKey

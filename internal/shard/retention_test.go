@@ -144,7 +144,7 @@ func (r *testReplica) planAcknowledge(count uint64, outcome Outcome, isDeferred 
 		if record, _ := r.read(entry.Key); isDeferred(entry) {
 			command.Deferred = append(command.Deferred, DeferredEntry{Priority: PriorityNormal, Entry: entry})
 		} else {
-			command.AddResult(&entry, record, outcome)
+			command.AddResult(&entry, r.ComputeResult(&entry, record, outcome))
 		}
 	}
 	return command

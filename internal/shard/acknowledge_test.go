@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+func TestResultIncludesRegistersThatThePeerOverwroteBeforeTheOffer(t *testing.T) {
+	const all, tags, acl = object.AllRegisters, object.TagsRegister, object.ACLRegister
+	for name, test := range map[string]struct {
+		body                string
+		edited, overwritten object.Registers
+		expected            EntryResult
+	}{
+		"an upload":        {"unshipped", all, all, EntryResult{Superseded: all}},
+		"an empty upload":  {"", all, all, EntryResult{Superseded: all}},
+		"an edit":          {"", tags, all, EntryResult{Superseded: tags}},
+		"one of two edits": {"", tags | acl, acl, EntryResult{Applied: tags, Superseded: acl}},
+	} {
+		link := newTestLink(t)
+		link.a.put(testKey, "shipped")
+		link.a.shipKey(testKey)
+		if test.edited == all {
+			link.a.put(testKey, test.body)
+		} else {
+			link.a.write(&Write{Operation: OperationEdit, Registers: test.edited, Record: new(object.Record)})
+		}
+		entry := link.a.listBacklog()[0]
+		if test.overwritten == all {
+			link.b.write(&Write{Epoch: 2, Operation: OperationDelete})
+		} else {
+			link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Registers: test.overwritten, Record: new(object.Record)})
+		}
+		link.b.shipKey(testKey)
+
+		record, err := link.a.GetRecord(testKey)
+		requireNoError(t, err)
+		if actual := link.a.ComputeResult(&entry, record, 0); actual != test.expected {
+			t.Errorf("%s has the result %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}

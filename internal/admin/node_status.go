@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -47,7 +48,8 @@ type NodeUsage struct {
 	LostBodies        int    `json:"lost_bodies"` // Corrupt in this node's log, with no copy found so far.
 	RetryingObjects   int    `json:"retrying_objects"`
 
-	Erasure erasure.Status `json:"erasure"`
+	LogScrub scrub.State    `json:"log_scrub"`
+	Erasure  erasure.Status `json:"erasure"`
 
 	CPUSeconds          float64              `json:"cpu_seconds"`
 	PeakMemoryBytes     uint64               `json:"peak_memory_bytes"`
@@ -67,6 +69,7 @@ func (s *Server) GetUsage() NodeUsage {
 		LogWrittenBytes:     s.options.Log.GetStatistics().WrittenBytes,
 		CorruptBodies:       store.CorruptBodyCount,
 		LostBodies:          store.LostBodyCount,
+		LogScrub:            store.Scrub,
 		Erasure:             s.options.GetErasureStatus(),
 		CertificateExpiries: s.options.GetCertificateExpiries(),
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -44,8 +45,9 @@ type Options struct {
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
 	// not wait for Close.
-	OnFatal func(error)
-	Logger  *slog.Logger
+	OnFatal   func(error)
+	Logger    *slog.Logger
+	Scheduler *scheduler.Scheduler
 	// CheckpointBytes is the amount of log between checkpoints, which bounds the
 	// replay at the next start. The default is 128 MiB.
 	CheckpointBytes int
@@ -81,6 +83,7 @@ type Host struct {
 // the log ends before the row store's checkpoint.
 func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
+	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), marks: Marks{}}
 	host.groups.Store(&map[GroupID]*Group{})
@@ -111,7 +114,7 @@ func Open(options Options) (*Host, error) {
 	host.handleBlocking(methodReadExport, host.readExport)
 	host.handleBlocking(methodFetchBody, host.serveBody)
 	host.handleBlocking(methodReadSuccessors, host.readSuccessors)
-	options.Store.SetBodyFetcher(host.fetchBody)
+	options.Store.GetBodySources().SetReplicaFetcher(host.fetchBody)
 	host.workers.start(host.loop.run)
 	host.workers.start(host.loop.backfiller.run)
 	return host, nil

@@ -9,7 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -63,8 +65,23 @@ func (h *Host) fetchGroupData(ctx context.Context, group GroupID, to topology.No
 	lane := transport.LaneBulk
 	if group.IsControl() {
 		lane = transport.LaneControl
+	} else if scheduler.GetClass(ctx) != scheduler.ClassUser {
+		lane = transport.LaneBackground
 	}
 	return h.options.Transport.Call(ctx, to, lane, method, parts...)
+}
+
+// fetchSnapshotData sends one request of an import. A shard's waits for its turn on the network.
+func (h *Host) fetchSnapshotData(ctx context.Context, group GroupID, source topology.NodeID, sessionID, request []byte) ([]byte, error) {
+	if !group.IsControl() {
+		ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
+		credit, err := h.options.Scheduler.GetPeer(source).Acquire(ctx, snapshot.ReplyBytes)
+		if err != nil {
+			return nil, err
+		}
+		defer credit.Cancel() // The call includes the source's reads, so it is no sample of the network.
+	}
+	return h.fetchGroupData(ctx, group, source, methodReadExport, sessionID, request)
 }
 
 // importSnapshot runs on a goroutine of its own and uses only the replica's immutable fields.
@@ -75,7 +92,7 @@ func (r *replica) importSnapshot(source topology.NodeID) error {
 		return err
 	}
 	imported, err := r.group.table.Import(r.ctx, func(ctx context.Context, request []byte) ([]byte, error) {
-		return host.fetchGroupData(ctx, r.group.id, source, methodReadExport, sessionID, request)
+		return host.fetchSnapshotData(ctx, r.group.id, source, sessionID, request)
 	})
 	if err != nil {
 		return err

@@ -125,13 +125,15 @@ func (n *Node) openStorage() error {
 	n.closeLater(n.log.Close)
 
 	n.store, err = rowstore.Open(rowstore.Options{
-		Scheduler:   n.scheduler,
-		FS:          options.FS,
-		Directory:   options.FS.PathJoin(n.directory, rowDirectory),
-		Log:         n.log,
-		Logger:      options.Logger,
-		OnFatal:     options.OnFatal,
-		MemoryBytes: options.MemoryBytes,
+		Scheduler:     n.scheduler,
+		FS:            options.FS,
+		Directory:     options.FS.PathJoin(n.directory, rowDirectory),
+		Log:           n.log,
+		Logger:        options.Logger,
+		OnFatal:       options.OnFatal,
+		MemoryBytes:   options.MemoryBytes,
+		ScrubDeadline: options.Config.GetScrubDeadline(),
+		Now:           options.Now,
 	})
 	if err != nil {
 		return err
@@ -180,6 +182,7 @@ func (n *Node) openRaftHost() error {
 		Log:                n.log,
 		Store:              n.store,
 		Transport:          n.transport,
+		Scheduler:          n.scheduler,
 		NewStateMachine:    n.newStateMachine,
 		ListBodies:         listCommandBodies,
 		ValidateCommand:    n.validateCommand,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
 
 //msgp:vartuple BodyQuery BodyReference BodyReply
@@ -42,8 +43,8 @@ func (k BodyKey) GetBlob() (object.BlobID, bool) {
 }
 
 // MakeBodyReference returns the BodyReference of the body of row.
-func MakeBodyReference(row rowstore.KeyedRow) (BodyReference, error) {
-	stored, err := describeBody(row.Key, row.Row)
+func MakeBodyReference(row snapshot.Row) (BodyReference, error) {
+	stored, err := describeBody(row.Key, rowstore.Row{Value: row.Value, Body: rowstore.Body{CRC: row.BodyCRC}})
 	return stored.GetReference(), err
 }
 

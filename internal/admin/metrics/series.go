@@ -74,6 +74,7 @@ func collectStore(out output, statistics rowstore.Statistics) {
 	out.addGauge("index_size_bytes", "Size of the row index on disk.", float64(statistics.IndexSizeBytes))
 	out.addCounter("compaction_relocated_bytes_total", "Live bytes that compaction copied.", statistics.RelocatedBytes)
 	out.addCounter("compaction_removed_segments_total", "Segments that compaction removed.", statistics.RemovedSegmentCount)
+	out.addGauge("log_scrub_progress_ratio", "Progress of the current scrub pass over the index and the log.", statistics.Scrub.Progress)
 	out.addCounter("scrub_bytes_total", "Body bytes that the scrub verified.", statistics.ScrubbedBytes)
 	out.addCounter("corrupt_bodies_total", "Bodies that failed their checksum.", statistics.CorruptBodyCount)
 	out.addCounter("repaired_bodies_total", "Bodies restored from another replica or the other cluster.", statistics.RepairedBodyCount)

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -45,7 +46,7 @@ type Service struct {
 // Start lets the row store repair from the other cluster, and follows the node's leaderships.
 func Start(options Options) *Service {
 	s := &Service{options: options}
-	options.Rows.SetRemoteFetcher(s.fetchLogBody)
+	options.Rows.GetBodySources().SetRemoteFetcher(s.fetchLogBody)
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*packHealer]{Host: options.Host, Logger: options.Logger, NewWorker: s.newPackHealer})
 	return s
 }
@@ -53,7 +54,7 @@ func Start(options Options) *Service {
 // Close stops the healing of packs and waits for it.
 func (s *Service) Close() { s.runner.Close() }
 
-func (s *Service) fetchLogBody(ctx context.Context, tableID uint32, row rowstore.KeyedRow) []byte {
+func (s *Service) fetchLogBody(ctx context.Context, tableID uint32, row snapshot.Row) []byte {
 	reference, err := shard.MakeBodyReference(row)
 	if err != nil || multiraft.GroupID(tableID).IsControl() {
 		return nil

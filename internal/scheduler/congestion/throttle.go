@@ -1,3 +1,4 @@
+// Package congestion keeps users' requests from filling the Go runtime's run queue.
 package congestion
 
 import "runtime"

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -29,8 +28,8 @@ type Index interface {
 	GetMutationCount() uint64
 	// VisitBodies passes the length of each body in segment to visit, until that returns false.
 	VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error
-	// RelocateBodies copies the bodies of segment to the end of the log, and calls pace after every few.
-	RelocateBodies(ctx context.Context, segment uint32, pace func(bodyCount, byteCount int) error) error
+	// RelocateBodies copies the bodies of segment to the end of the log, in the scheduler class of ctx.
+	RelocateBodies(ctx context.Context, segment uint32) error
 	// IsReferenced returns false only if no row has a body in segment, now or later.
 	IsReferenced(ctx context.Context, segment uint32) (bool, error)
 	// Flush makes the rows durable.
@@ -45,14 +44,12 @@ type Compactor struct {
 	index                    Index
 	cycleCount, removedCount atomic.Uint64
 
-	lock    *semaphore.Weighted // Guards the rest.
-	limiter *rate.Limiter
+	lock *semaphore.Weighted // Guards the rest.
 
 	// The state at the start of the last cycle.
 	lastStart         time.Time
 	lastFloor         uint32
 	lastMutationCount uint64
-	lastWrittenBytes  uint64
 	lastScanDuration  time.Duration
 	// minSegmentCount is the fewest segments that were below the retention floor since then.
 	minSegmentCount int
@@ -65,10 +62,9 @@ type Compactor struct {
 // New returns a compactor whose owner calls Step.
 func New(log *segmentlog.Log, index Index) *Compactor {
 	return &Compactor{
-		log:     log,
-		index:   index,
-		lock:    semaphore.NewWeighted(1),
-		limiter: rate.NewLimiter(minRelocationBytesPerSecond, relocationBurstBytes),
+		log:   log,
+		index: index,
+		lock:  semaphore.NewWeighted(1),
 		// After a start, the first cycle waits for growth or for IdleCycleInterval like any other.
 		lastStart:         time.Now(),
 		lastFloor:         log.GetActiveSegment(),
@@ -166,7 +162,6 @@ func (c *Compactor) RemoveAll(ctx context.Context) error {
 		return err
 	}
 	defer c.lock.Release(1)
-	c.limiter.SetLimit(rate.Inf) // Each cycle sets its own limit.
 	var kept []uint32
 	for floor := c.index.GetRetentionFloor(); ; {
 		if err := c.stepLocked(ctx); err != nil {
@@ -201,7 +196,7 @@ func (c *Compactor) RemoveAll(ctx context.Context) error {
 func (c *Compactor) emptySegment(ctx context.Context, segment uint32) error {
 	const attemptCount = 3 // A batch can move a body behind the walk.
 	for range attemptCount {
-		if err := c.relocateSegment(ctx, segment); err != nil {
+		if err := c.index.RelocateBodies(ctx, segment); err != nil {
 			return err
 		}
 		if err := c.markEmptied(ctx, []uint32{segment}); err != nil || len(c.emptied) > 0 {

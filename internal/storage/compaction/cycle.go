@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
@@ -30,8 +29,6 @@ const (
 	// A disk is spacious while its free space is this multiple of the log's size.
 	spaciousFactor = 4
 
-	relocationBurstBytes        = 1 << 20
-	minRelocationBytesPerSecond = 4 << 20
 	// minRelocationCost is the size that a smaller body counts as, because each costs an update of its row.
 	minRelocationCost = 1 << 10
 	// On a full disk only space counts, and the copy of a body has a record header.
@@ -52,11 +49,7 @@ func (c *Compactor) isCycleDue(floor uint32, segmentCount int) bool {
 }
 
 func (c *Compactor) runCycle(ctx context.Context, floor uint32, segments []segmentlog.Segment) (victims []uint32, err error) {
-	// Relocation keeps up with the writes at the live share of their rate; it runs at twice that.
-	log := c.log.GetStatistics()
-	writeRate := float64(log.WrittenBytes-c.lastWrittenBytes) / time.Since(c.lastStart).Seconds()
-	c.limiter.SetLimit(rate.Limit(max(minRelocationBytesPerSecond, 2*getMaxLiveShare(log)*writeRate)))
-	c.lastStart, c.lastWrittenBytes = time.Now(), log.WrittenBytes
+	ctx, c.lastStart = scheduler.WithClass(ctx, SelectClass(c.log.GetStatistics())), time.Now()
 	c.lastFloor, c.lastMutationCount, c.minSegmentCount = floor, c.index.GetMutationCount(), len(segments)
 
 	victims, err = c.selectVictims(ctx, segments)
@@ -65,12 +58,20 @@ func (c *Compactor) runCycle(ctx context.Context, floor uint32, segments []segme
 		return nil, err
 	}
 	for _, segment := range victims {
-		if err := c.relocateSegment(ctx, segment); err != nil {
+		if err := c.index.RelocateBodies(ctx, segment); err != nil {
 			return nil, err
 		}
 	}
 	c.cycleCount.Add(1)
 	return victims, nil
+}
+
+// SelectClass returns the class of work that frees space in log. It must keep up with users' writes once space is short.
+func SelectClass(log segmentlog.Statistics) scheduler.Class {
+	if getMaxLiveShare(log) == maxLiveShareWhenSpacious {
+		return scheduler.ClassMaintenance
+	}
+	return scheduler.ClassIngest
 }
 
 func getMaxLiveShare(log segmentlog.Statistics) float64 {
@@ -121,13 +122,4 @@ func (c *Compactor) measureLiveBytes(ctx context.Context, segment uint32, limit 
 		return liveBytes <= limit
 	})
 	return liveBytes, err
-}
-
-func (c *Compactor) relocateSegment(ctx context.Context, segment uint32) error {
-	return c.index.RelocateBodies(ctx, segment, func(bodyCount, byteCount int) error {
-		if c.log.IsFull() {
-			return nil // Uploads wait for this cycle.
-		}
-		return c.limiter.WaitN(ctx, min(max(byteCount, bodyCount*minRelocationCost), relocationBurstBytes))
-	})
 }

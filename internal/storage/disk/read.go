@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 )
 
 // MaxReadSize is the largest range of one Read. It holds any photo or chunk.
@@ -77,8 +78,8 @@ func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
 		return d.observeError(err)
 	}
 	defer file.Close()
-	evictFromPageCache(file)
-	defer evictFromPageCache(file)
+	pagecache.EvictFile(file)
+	defer pagecache.EvictFile(file)
 
 	const blockCount = PieceSize / blockDataSize
 	buffer := borrowBlockBuffer(blockCount)

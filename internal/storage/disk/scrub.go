@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -23,9 +24,7 @@ const (
 
 // ScrubState is the position of the periodic scrub of a disk. It survives a restart.
 type ScrubState struct {
-	StartedAt   time.Time `json:"started_at,omitzero"`
-	CompletedAt time.Time `json:"completed_at,omitzero"` // The end of the last whole pass.
-	Progress    float64   `json:"progress"`              // Of the current pass, from 0 to 1.
+	scrub.State
 	// The pass has verified the fragments before PackNumber of Shard.
 	Shard      topology.ShardID `json:"shard"`
 	PackNumber uint64           `json:"pack_number"`
@@ -51,29 +50,27 @@ func (d *Disk) Scrub(ctx context.Context) (ScrubResult, error) {
 	return result, err
 }
 
-// runScrubber spreads each pass evenly over half of the deadline, so that no fragment waits
-// longer than the deadline wherever two passes reach it. After a downtime it catches up.
+// runScrubber verifies each fragment when it is due. After a downtime it catches up.
 func (d *Disk) runScrubber(ctx context.Context) {
 	for wait.Sleep(ctx, checkInterval) == nil {
 		if d.GetStatus().State.IsLost() {
 			continue
 		}
-		if err := d.continueScrub(ctx, d.options.ScrubDeadline/2); err != nil && ctx.Err() == nil {
+		if err := d.continueScrub(ctx); err != nil && ctx.Err() == nil {
 			d.options.Logger.Warn("scrub was interrupted", "directory", d.directory, "error", err.Error())
 			_ = wait.Sleep(ctx, scrubSaveInterval)
 		}
 	}
 }
 
-func (d *Disk) continueScrub(ctx context.Context, period time.Duration) error {
+func (d *Disk) continueScrub(ctx context.Context) error {
 	state, savedAt := d.loadScrubState(), time.Time{}
 	waitUntilDue := func(position ScrubState) error {
 		if d.publishScrubState(position); time.Since(savedAt) >= scrubSaveInterval || position.Progress == 1 {
 			d.saveScrubState()
 			savedAt = time.Now()
 		}
-		offset := time.Duration(position.Progress * float64(period))
-		return wait.Sleep(ctx, position.StartedAt.Add(offset).Sub(d.options.Now()))
+		return wait.Sleep(ctx, position.GetDueTime(d.options.ScrubDeadline).Sub(d.options.Now()))
 	}
 	if state.Progress < 1 {
 		if _, err := d.verifyFragments(ctx, state, waitUntilDue); err != nil {
@@ -84,7 +81,7 @@ func (d *Disk) continueScrub(ctx context.Context, period time.Duration) error {
 	if err := waitUntilDue(state); err != nil {
 		return err
 	}
-	d.publishScrubState(ScrubState{StartedAt: d.options.Now()})
+	d.publishScrubState(ScrubState{State: state.StartPass(d.options.Now())})
 	return nil
 }
 
@@ -124,8 +121,8 @@ func (d *Disk) loadScrubState() ScrubState {
 		encoded, _ := atomicfile.Read(d.fs, d.fs.PathJoin(d.directory, scrubFile))
 		_ = json.Unmarshal(encoded, &state)
 	}
-	if now := d.options.Now(); state.StartedAt.IsZero() || state.StartedAt.After(now) {
-		return ScrubState{StartedAt: now, CompletedAt: state.CompletedAt}
+	if now := d.options.Now(); !state.IsResumable(now) {
+		return ScrubState{State: state.StartPass(now)}
 	}
 	return state
 }

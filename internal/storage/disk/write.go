@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -33,7 +34,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 		err = d.measureSync(func() error { return d.publishFile(file, path, id) })
 	}
 	if scheduler.GetClass(ctx) != scheduler.ClassUser {
-		evictFromPageCache(file) // A drain or a repair would otherwise displace the index and the recent uploads.
+		pagecache.EvictFile(file) // A drain or a repair would otherwise displace the index and the recent uploads.
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, ignoreNotExist(d.fs.Remove(path)))

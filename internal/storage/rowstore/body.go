@@ -6,23 +6,22 @@ import (
 	"errors"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/bodystore"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
-var errChecksumMismatch = errors.New("checksum mismatch")
-
 // readVerified returns the bytes of body from the local log.
 func (s *Store) readVerified(body Body, buffer []byte) ([]byte, error) {
-	if !body.IsInLog() {
-		return buffer[:0], nil
-	}
-	data, err := s.log.Read(body.Location, buffer)
-	if err == nil && object.ComputeCRC(data) != body.CRC {
-		return nil, errChecksumMismatch
-	}
-	return data, err
+	return bodystore.Read(s.log, body.getReference(), buffer)
+}
+
+func (b Body) getReference() bodystore.Reference {
+	return bodystore.Reference{Location: b.Location, CRC: b.CRC}
+}
+
+// ReadBodies is bodystore.ReadMany. For a nil element, ReadBody follows a relocation or repairs the body.
+func (t *Table) ReadBodies(bodies []Body) [][]byte {
+	return bodystore.ReadMany(t.store.log, len(bodies), func(index int) bodystore.Reference { return bodies[index].getReference() })
 }
 
 // ReadBody returns the verified bytes of a body in the log that was read from the row at
@@ -59,77 +58,69 @@ func (b *Batch) relocateBody(key []byte, body Body, data []byte) {
 	}
 }
 
-// bodyReference names the body of one row.
-type bodyReference struct {
-	key  []byte
-	body Body
-}
+// scanPageRowCount is the number of rows that one scheduler slice reads.
+const scanPageRowCount = 2048
 
-const (
-	scanPageRowCount = 2048
-	// A scan runs for 1/scanDutyDivisor of the time. Its length grows with the index,
-	// and at full speed it would take a processor from the node's requests.
-	scanDutyDivisor = 16
-	// A page that took longer than maxScanPageDuration was stalled, not busy.
-	maxScanPageDuration = 20 * time.Millisecond
-)
-
-// scanBodies calls visit with pages of the log bodies that isSelected accepts, among
-// the rows from lower on. Each page is a separate view of the tree, so a slow visit
-// retains no Pebble files. resumeKey follows the page's last row, and is nil for the last page.
-func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, lower []byte, isSelected func(Body) bool,
-	visit func(page []bodyReference, resumeKey []byte) error,
-) error {
-	for {
-		var page []bodyReference
-		var resumeKey []byte
-		rowCount, startedAt := 0, time.Now()
-		err := scanRows(tree, lower, nil, func(key []byte, row Row) bool {
-			if rowCount++; rowCount > scanPageRowCount {
-				resumeKey = bytes.Clone(key)
-				return false
-			}
-			if row.Body.IsInLog() && isSelected(row.Body) {
-				page = append(page, bodyReference{key: bytes.Clone(key), body: row.Body})
-			}
-			return true
+// scanBodies calls visit with pages of the keys and bodies of the rows whose body is in the log.
+// Each page is a separate view of the tree, so a slow visit retains no Pebble files.
+func (s *Store) scanBodies(ctx context.Context, tree *writeback.Tree, visit func(page []KeyedRow) error) (err error) {
+	for next := []byte{}; next != nil && err == nil; {
+		var page []KeyedRow
+		lower, rowCount := next, 0
+		next = nil
+		err = s.options.Scheduler.RunSlice(ctx, func() error {
+			return scanRows(tree, lower, nil, func(key []byte, row Row) bool {
+				if rowCount++; rowCount > scanPageRowCount {
+					next = bytes.Clone(key)
+				} else if row.Body.IsInLog() {
+					page = append(page, KeyedRow{Key: bytes.Clone(key), Row: Row{Body: row.Body}})
+				}
+				return next == nil
+			})
 		})
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-		pause := (scanDutyDivisor - 1) * min(time.Since(startedAt), maxScanPageDuration)
-		if s.log.IsFull() {
-			pause = 0 // Uploads wait for compaction.
-		}
-		if err := visit(page, resumeKey); err != nil || resumeKey == nil {
-			return err
-		}
-		lower = resumeKey
-		if err := wait.Sleep(ctx, pause); err != nil {
-			return err
+		if err == nil {
+			err = visit(page)
 		}
 	}
+	return err
+}
+
+// loadBodies is loadBody for as many rows as one scheduler slice should read. An element is also nil if its body stays corrupt.
+func (t *Table) loadBodies(ctx context.Context, tree *writeback.Tree, rows []KeyedRow) (contents [][]byte, err error) {
+	err = t.store.options.Scheduler.RunSlice(ctx, func() error {
+		contents = bodystore.ReadMany(t.store.log, len(rows), func(index int) bodystore.Reference { return rows[index].Body.getReference() })
+		return nil
+	})
+	for index := 0; index < len(contents) && err == nil; index++ {
+		if contents[index] != nil {
+			continue
+		}
+		if contents[index], err = t.loadBody(tree, rows[index]); errors.Is(err, ErrBodyCorrupt) {
+			err = nil
+		}
+	}
+	return contents, err
 }
 
 // loadBody returns the verified bytes of a body in tree, repairing it if
 // necessary. It returns nil if the row no longer has the body. A corrupt body
 // in the staging tree is deleted with its row, for the import to copy again.
-func (t *Table) loadBody(tree *writeback.Tree, reference bodyReference) ([]byte, error) {
-	data, readError := t.store.readVerified(reference.body, nil)
+func (t *Table) loadBody(tree *writeback.Tree, reference KeyedRow) ([]byte, error) {
+	data, readError := t.store.readVerified(reference.Body, nil)
 	if readError == nil {
 		return data, nil
 	}
 	batch := t.newTreeBatch(tree)
-	row, _, err := batch.Get(reference.key)
+	row, _, err := batch.Get(reference.Key)
 	batch.recordError(err)
 	row.Value = bytes.Clone(row.Value)
 	isActive := tree == t.active.Load()
-	if row.Body == reference.body && !isActive {
+	if row.Body == reference.Body && !isActive {
 		t.currentImport, t.stagingExpiry = nil, time.Now().Add(stagingLifetime)
-		batch.Delete(reference.key)
+		batch.Delete(reference.Key)
 	}
-	if err := batch.Commit(); err != nil || row.Body != reference.body || !isActive {
+	if err := batch.Commit(); err != nil || row.Body != reference.Body || !isActive {
 		return nil, err
 	}
-	return t.repairBody(reference.key, row, readError)
+	return t.repairBody(reference.Key, row, readError)
 }

@@ -171,9 +171,7 @@ func (t *Table) hasBodyList(segment uint32) (bool, error) {
 func (s *Store) listOldBodies(ctx context.Context) error {
 	for _, table := range s.getTables() {
 		for _, tree := range table.getTrees() {
-			err := s.scanBodies(ctx, tree, nil, func(Body) bool { return true }, func(page []bodyReference, _ []byte) error {
-				return table.listBodies(tree, page)
-			})
+			err := s.scanBodies(ctx, tree, func(page []KeyedRow) error { return table.listBodies(tree, page) })
 			if ignoreClosed(err) != nil {
 				return err
 			}
@@ -202,12 +200,12 @@ func (s *Store) areBodiesListed() bool {
 	return len(value) > 0
 }
 
-func (t *Table) listBodies(tree *writeback.Tree, references []bodyReference) error {
-	slices.SortFunc(references, func(a, b bodyReference) int { return compareLogPositions(a.body, b.body) })
+func (t *Table) listBodies(tree *writeback.Tree, references []KeyedRow) error {
+	slices.SortFunc(references, func(a, b KeyedRow) int { return compareLogPositions(a.Body, b.Body) })
 	for step := range slices.Chunk(references, walkStepLength) {
 		batch := t.newTreeBatch(tree)
 		for _, reference := range step {
-			batch.listBody(reference.key, reference.body)
+			batch.listBody(reference.Key, reference.Body)
 		}
 		if err := batch.Commit(); err != nil {
 			return err

@@ -2,10 +2,12 @@ package rowstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,8 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 )
+
+const testScrubDeadline = time.Hour
 
 // checkpoint does what the Raft host does to release the log.
 func (r *replica) checkpoint() {
@@ -119,40 +124,70 @@ func TestCompactionSkipsSegmentsOfLiveSmallBodies(t *testing.T) {
 	})
 }
 
-func TestScanPausesUnlessDiskIsFull(t *testing.T) {
-	const timePerRow = time.Microsecond
-	const timePerPage = scanPageRowCount * timePerRow
-	for availableBytes, expected := range map[uint64]time.Duration{1 << 30: (scanDutyDivisor + 1) * timePerPage, 1000: 2 * timePerPage} {
+// occupyScheduler makes the replica serve users, with every processor for elastic work taken, for duration.
+func (r *replica) occupyScheduler(duration time.Duration) {
+	nodeScheduler, end := r.store.options.Scheduler, time.Now().Add(duration)
+	nodeScheduler.ObserveUserRequest()
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			_ = nodeScheduler.RunSlice(scheduler.WithClass(context.Background(), scheduler.ClassRepair), func() error {
+				for ; time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+					nodeScheduler.ObserveUserRequest()
+				}
+				return nil
+			})
+		}()
+	}
+	synctest.Wait()
+}
+
+func TestCompactionYieldsToUsersUnlessSpaceIsShort(t *testing.T) {
+	for availableBytes, isExpectedToYield := range map[uint64]bool{1 << 30: true, 150_000: false, 80_000: false} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReplica(t)
-			r.putOneByteBodies(2*scanPageRowCount, 0)
-			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 20})
-			time.Sleep(time.Minute) // The log caches the free space.
-			start := time.Now()
-			selectSlowly := func(Body) bool {
-				time.Sleep(timePerRow)
-				return false
+			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 540_000})
+			r.putOneByteBodies(60, 6000)
+			r.occupyScheduler(2 * compaction.IdleCycleInterval)
+			r.compact()
+			if count := r.store.GetStatistics().RelocatedBytes; (count == 0) != isExpectedToYield {
+				t.Errorf("with %d bytes available, %d bodies were relocated while the scheduler was occupied", availableBytes, count)
 			}
-			requireNoError(t, r.store.scanBodies(t.Context(), r.table.active.Load(), nil, selectSlowly, func([]bodyReference, []byte) error { return nil }))
-			if elapsed := time.Since(start); elapsed != expected {
-				t.Errorf("with %d bytes available, the scan took %v, expected %v", availableBytes, elapsed, expected)
+			time.Sleep(2 * compaction.IdleCycleInterval)
+			if r.store.GetStatistics().RelocatedBytes == 0 {
+				t.Errorf("with %d bytes available, no body was relocated on an idle node", availableBytes)
 			}
 		})
 	}
 }
 
-func TestCompactionOfSmallBodiesIsPacedByCount(t *testing.T) {
+func TestScrubYieldsToUsers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const rowCount, pollInterval = 4000, 100 * time.Millisecond
+		const rowCount = 2*scanPageRowCount + 1
 		r := newReplica(t)
-		r.putOneByteBodies(rowCount, 6000)
-		r.checkpoint()
-		for deadline := time.Now().Add(2 * compaction.IdleCycleInterval); r.store.GetStatistics().RelocatedBytes == 0 && time.Now().Before(deadline); {
-			time.Sleep(pollInterval)
+		r.putOneByteBodies(rowCount, 0)
+		r.occupyScheduler(90 * time.Second)
+		r.store.RequestScrub()
+		for minute, expected := range []uint64{0, rowCount} {
+			time.Sleep(time.Minute)
+			if count := r.store.GetStatistics().ScrubbedBytes; count != expected {
+				t.Errorf("%d bodies were scrubbed after %d minutes, expected %d", count, minute+1, expected)
+			}
 		}
-		// Each body is one byte.
-		if count := r.store.GetStatistics().RelocatedBytes; count == 0 || count > rowCount/2 {
-			t.Errorf("%d of %d bodies were relocated within %v, expected some and at most half", count, rowCount, pollInterval)
+	})
+}
+
+func TestLostBodyIsFoundAgainAfterRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t)
+		r.putSparseRows(makeRows(0, 10, "v1"))
+		r.corruptBody("key-00003")
+		time.Sleep(testScrubDeadline)
+		requireNoError(t, r.store.Flush())
+		crashed := r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
+		restarted := openReplica(t, crashed, crashed)
+		time.Sleep(time.Minute)
+		if count := restarted.store.CountLostBodies(); count != 1 {
+			t.Errorf("CountLostBodies = %d a minute after the restart, expected 1", count)
 		}
 	})
 }
@@ -247,7 +282,7 @@ func TestCorruptBodyIsRepairedAndNeverServed(t *testing.T) {
 	for name, detectCorruption := range map[string]func(*replica){
 		"read":       func(r *replica) { _, _ = r.table.ReadBody([]byte(key), r.getBody(key), nil) },
 		"compaction": (*replica).compact,
-		"scrub":      func(*replica) { time.Sleep(defaultScrubInterval + time.Minute) },
+		"scrub":      func(*replica) { time.Sleep(testScrubDeadline) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

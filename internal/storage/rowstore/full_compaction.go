@@ -17,7 +17,9 @@ func (s *Store) CompactLog(ctx context.Context) error {
 	if err := s.waitUntilBodiesListed(ctx); err != nil {
 		return err
 	}
-	return errors.Join(s.compactor.RemoveAll(ctx), s.log.SyncRemovals())
+	// No removal of a segment prunes the list of absent bodies, which may name deleted rows.
+	pruneError := segmentIndex{s}.VisitBodies(ctx, absentSegment, func(uint32) bool { return true })
+	return errors.Join(pruneError, s.compactor.RemoveAll(ctx), s.log.SyncRemovals())
 }
 
 // EraseIndex removes every row that has been deleted or overwritten from the files of the index.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 
@@ -17,12 +18,16 @@ const (
 	lostBodyRetryInterval = 10 * time.Second
 	// maxRetriesPerRound bounds the work for a table whose bodies stay lost. Each round draws others.
 	maxRetriesPerRound = 256
+	// hasLostBodiesKey is the metadata that makes the next start scrub, to find the lost bodies again.
+	hasLostBodiesKey = "rowstore/has-lost-bodies"
+	// absentSegment is never written.
+	absentSegment = math.MaxUint32
 )
 
 // newAbsentBody returns a body that no read can find, for a row that was imported without its bytes.
 // It is repaired like a corrupt one. The random offset gives it an identity.
 func newAbsentBody(length, crc uint32) Body {
-	return Body{Location: segmentlog.Location{Segment: math.MaxUint32, Offset: rand.Uint32N(math.MaxInt32), Length: length}, CRC: crc}
+	return Body{Location: segmentlog.Location{Segment: absentSegment, Offset: rand.Uint32N(math.MaxInt32), Length: length}, CRC: crc}
 }
 
 // lostBodySet holds, by row key, the corrupt bodies for which the last repair found
@@ -81,7 +86,14 @@ func (s *Store) CountLostBodies() (count int) {
 
 // runLostBodyRepair repeats the repair of lost bodies, because the holder of a copy may have been unreachable.
 func (s *Store) runLostBodyRepair(ctx context.Context) {
+	if hasLostBodies, _ := s.GetMetadata(hasLostBodiesKey); string(hasLostBodies) == strconv.FormatBool(true) {
+		s.RequestScrub()
+	}
+	startedAt := s.options.Now()
 	for wait.Sleep(ctx, lostBodyRetryInterval) == nil {
+		if hasLostBodies := s.CountLostBodies() > 0; hasLostBodies || s.scrubber.GetState().CompletedAt.After(startedAt) {
+			s.SetMetadata(hasLostBodiesKey, strconv.AppendBool(nil, hasLostBodies))
+		}
 		for _, table := range s.getTables() {
 			table.retryLostBodies(ctx)
 		}

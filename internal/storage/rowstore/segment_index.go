@@ -12,8 +12,9 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
+// These bound what a relocation adds to one commit of the log, which users' writes share.
 const (
-	relocationBatchBytes    = 1 << 20
+	relocationBatchBytes    = 256 << 10
 	relocationBatchRowCount = 128
 )
 
@@ -29,7 +30,7 @@ func (s *Store) runCompaction(ctx context.Context) {
 
 func (s *Store) stepCompaction(ctx context.Context) error {
 	if !s.areBodiesListed() {
-		return s.listOldBodies(ctx)
+		return s.listOldBodies(scheduler.WithClass(ctx, compaction.SelectClass(s.log.GetStatistics())))
 	}
 	for _, table := range s.getTables() {
 		if err := table.discardExpiredStaging(); ignoreClosed(err) != nil {
@@ -94,27 +95,24 @@ func (s segmentIndex) WatchSnapshots() (haveEnded func() bool) {
 }
 
 // RelocateBodies implements compaction.Index.
-func (s segmentIndex) RelocateBodies(ctx context.Context, segment uint32, pace func(bodyCount, byteCount int) error) error {
+func (s segmentIndex) RelocateBodies(ctx context.Context, segment uint32) error {
 	return s.walkSegment(ctx, segment, func(table *Table, tree *writeback.Tree, rows []KeyedRow) error {
-		return table.relocateBodies(tree, rows, pace)
+		return table.relocateBodies(ctx, tree, rows)
 	})
 }
 
 // relocateBodies copies bodies to the end of the log. It reads outside the
 // table's batch, so that it delays the table's writer only for the appends.
-func (t *Table) relocateBodies(tree *writeback.Tree, references []KeyedRow, pace func(bodyCount, byteCount int) error) error {
+func (t *Table) relocateBodies(ctx context.Context, tree *writeback.Tree, references []KeyedRow) error {
 	s := t.store
 	for len(references) > 0 {
-		var bodies [][]byte
-		size := 0
-		for len(bodies) < min(len(references), relocationBatchRowCount) && size < relocationBatchBytes {
-			reference := references[len(bodies)]
-			data, err := t.loadBody(tree, bodyReference{key: reference.Key, body: reference.Body})
-			if err != nil && !errors.Is(err, ErrBodyCorrupt) { // A corrupt body keeps its segment.
-				return err
-			}
-			bodies = append(bodies, data)
-			size += len(data)
+		count, size := 0, 0
+		for ; count < min(len(references), relocationBatchRowCount) && size < relocationBatchBytes; count++ {
+			size += int(references[count].Body.Location.Length)
+		}
+		bodies, err := t.loadBodies(ctx, tree, references[:count]) // A corrupt body keeps its segment.
+		if err != nil {
+			return err
 		}
 		if uint64(size) > s.log.GetSpace().GetCompactionBudget() {
 			return StopWalk // Other writes took the room. The segments that are empty by now make more.
@@ -130,12 +128,7 @@ func (t *Table) relocateBodies(tree *writeback.Tree, references []KeyedRow, pace
 		}
 		references = references[len(bodies):]
 		s.counters.relocatedBytes.Add(uint64(size))
-		if s.log.GetPendingBytes() >= 2*relocationBatchBytes {
-			if err := s.log.WaitDurable(); err != nil {
-				return err
-			}
-		}
-		if err := pace(len(bodies), size); err != nil {
+		if err := s.log.WaitDurable(); err != nil {
 			return err
 		}
 	}

@@ -22,15 +22,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/bodystore"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
+	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
 const (
-	defaultMemoryBytes         = 192 << 20
-	defaultScrubInterval       = 10 * time.Minute
-	defaultScrubBytesPerSecond = 8 << 20
+	defaultMemoryBytes   = 192 << 20
+	defaultScrubDeadline = 14 * 24 * time.Hour
 )
 
 var (
@@ -56,10 +57,9 @@ type Options struct {
 	OnFatal func(error)
 	// MemoryBytes bounds the memtables, the row cache and the block cache together.
 	MemoryBytes int
-	// ScrubInterval is the delay before each scrub pass.
-	ScrubInterval time.Duration
-	// ScrubBytesPerSecond limits the rate at which a scrub pass reads bodies.
-	ScrubBytesPerSecond int
+	// ScrubDeadline is the longest time for which a row or a body goes unverified.
+	ScrubDeadline time.Duration
+	Now           func() time.Time // The wall clock.
 }
 
 // Statistics holds a store's counters, cumulative since Open, and its gauges.
@@ -68,7 +68,7 @@ type Statistics struct {
 	CompactionCount     uint64
 	RelocatedBytes      uint64
 	RemovedSegmentCount uint64
-	ScrubPassCount      uint64
+	Scrub               scrub.State
 	ScrubbedBytes       uint64
 	CorruptBodyCount    uint64
 	LostBodyCount       int
@@ -79,7 +79,7 @@ type Statistics struct {
 
 type counters struct {
 	mutations, relocatedBytes                          atomic.Uint64
-	scrubPasses, scrubbedBytes, corruptBodies          atomic.Uint64
+	scrubbedBytes, corruptBodies                       atomic.Uint64
 	repairedBodies, importedBodyBytes, reusedBodyBytes atomic.Uint64
 }
 
@@ -89,13 +89,12 @@ type Store struct {
 	log       *segmentlog.Log
 	trees     *writeback.Store
 	compactor *compaction.Compactor
+	scrubber  *scrub.Scrubber
+	sources   bodystore.Sources
 	counters  counters
 
 	retentionFloor atomic.Uint32
 	bodiesListed   chan struct{} // Closed once the body lists are complete.
-	scrubRequest   chan struct{}
-	fetchRemote    atomic.Pointer[RemoteFetcher]
-	fetchBody      atomic.Pointer[BodyFetcher]
 
 	lifetime context.Context // Ends with Close or a fatal error.
 	cancel   context.CancelCauseFunc
@@ -111,8 +110,10 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
-	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
-	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
+	options.ScrubDeadline = cmp.Or(options.ScrubDeadline, defaultScrubDeadline)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	if err := segmentlog.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create row store directory: %w", err)
 	}
@@ -140,7 +141,6 @@ func Open(options Options) (*Store, error) {
 		lifetime:     lifetime,
 		cancel:       cancel,
 		tables:       map[uint32]*Table{},
-		scrubRequest: make(chan struct{}, 1),
 		bodiesListed: make(chan struct{}),
 		exports:      map[*Export]struct{}{},
 	}
@@ -151,10 +151,11 @@ func Open(options Options) (*Store, error) {
 		s.markBodiesListed()
 	}
 	s.compactor = compaction.New(s.log, segmentIndex{s})
+	s.scrubber = scrub.NewScrubber(scrub.Options{Tables: s, Deadline: options.ScrubDeadline, Now: options.Now, Logger: options.Logger})
 	s.workers.Go(func() { s.runCompaction(s.lifetime) })
 	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
 	s.workers.Go(func() { s.runLostBodyRepair(s.lifetime) })
-	s.workers.Go(func() { s.runScrub(s.lifetime) })
+	s.workers.Go(func() { s.scrubber.Run(s.lifetime) })
 	return s, nil
 }
 
@@ -227,7 +228,7 @@ func (s *Store) GetStatistics() Statistics {
 		CompactionCount:     cycleCount,
 		RelocatedBytes:      s.counters.relocatedBytes.Load(),
 		RemovedSegmentCount: removedCount,
-		ScrubPassCount:      s.counters.scrubPasses.Load(),
+		Scrub:               s.scrubber.GetState(),
 		ScrubbedBytes:       s.counters.scrubbedBytes.Load(),
 		CorruptBodyCount:    s.counters.corruptBodies.Load(),
 		LostBodyCount:       s.CountLostBodies(),

@@ -52,7 +52,7 @@ func openReplica(t testing.TB, disk *vfs.MemFS, fs vfs.FS) *replica {
 	onFatal := func(err error) { t.Errorf("OnFatal: %v", err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: fs, Directory: "/log", SegmentSize: testSegmentSize, OnFatal: onFatal})
 	requireNoError(t, err)
-	store, err := Open(Options{FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
+	store, err := Open(Options{ScrubDeadline: testScrubDeadline, FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
 	requireNoError(t, err)
 	r := &replica{t: t, disk: disk, log: log, store: store, table: store.OpenTable(testTableID)}
 	r.close = sync.OnceFunc(func() { requireNoError(t, errors.Join(store.Close(), log.Close())) })
@@ -135,7 +135,7 @@ func (r *replica) corruptBody(key string) {
 }
 
 func (r *replica) setPeers(peers ...*replica) {
-	r.store.SetBodyFetcher(func(_ context.Context, _ uint32, request []byte, accept func([]byte) bool) {
+	r.store.GetBodySources().SetReplicaFetcher(func(_ context.Context, _ uint32, request []byte, accept func([]byte) bool) {
 		for _, peer := range peers {
 			if reply, err := peer.table.ServeBody(request, func(_, _ uint32) []byte { return nil }); err == nil && accept(reply) {
 				return
@@ -221,7 +221,7 @@ func TestFlushReturnsAfterFailedFsync(t *testing.T) {
 		onFatal := func(err error) { fatal <- err }
 		log, err := segmentlog.Open(segmentlog.Options{FS: fs, Directory: "/log", OnFatal: onFatal})
 		requireNoError(t, err)
-		store, err := Open(Options{FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
+		store, err := Open(Options{ScrubDeadline: testScrubDeadline, FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
 		requireNoError(t, err)
 		isFailing.Store(true)
 		if err := store.Flush(); !errors.Is(err, errorfs.ErrInjected) || !errors.Is(<-fatal, errorfs.ErrInjected) {

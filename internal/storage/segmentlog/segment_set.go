@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pagecache"
 )
 
 const (
@@ -191,6 +192,14 @@ func (s *segmentSet) remove(id uint32) error {
 		return fmt.Errorf("remove segment %d: %w", id, err)
 	}
 	return nil
+}
+
+// EvictSegment makes the next reads of a segment's file reach the medium. They report a file that cannot be opened.
+func (l *Log) EvictSegment(id uint32) {
+	if reader, err := l.segments.acquireReader(id); err == nil {
+		pagecache.EvictFile(reader.file)
+		reader.release()
+	}
 }
 
 // SyncRemovals keeps the segments that have been removed from reappearing after a crash.

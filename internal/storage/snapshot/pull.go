@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	bodyRequestBytes      = 1 << 20
+	// ReplyBytes is about the size of a full reply.
+	ReplyBytes            = 1 << 20
 	maxConcurrentRequests = 2
 	// MaxBytesInFlight bounds the bodies that a pull has requested and not staged. The last body of a request may double it.
-	MaxBytesInFlight = 2 * bodyRequestBytes * maxConcurrentRequests
+	MaxBytesInFlight = 2 * ReplyBytes * maxConcurrentRequests
 )
 
 // Caller delivers request to Serve on another replica and returns the reply. It is called concurrently.
@@ -68,7 +69,7 @@ func pullPage(ctx context.Context, call Caller, target Target, startKey []byte) 
 	group.SetLimit(maxConcurrentRequests)
 	for len(missing) > 0 && ctx.Err() == nil {
 		count := 0
-		for size := 0; count < len(missing) && size < bodyRequestBytes; count++ {
+		for size := 0; count < len(missing) && size < ReplyBytes; count++ {
 			size += int(missing[count].BodyLength)
 		}
 		rows := missing[:count]

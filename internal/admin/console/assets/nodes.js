@@ -46,6 +46,9 @@ export function createNodeDetails(status, site, selectedID) {
     Replicas: `${node.complete_replicas} of ${node.assigned_replicas} complete`,
     Leads: `${node.led_shards} shards`,
     "Free on the log disk": formatBytes(node.log_available_bytes),
+    "Log scrub": formatPercent(node.log_scrub.progress),
+    "Last log scrub": formatDateTime(node.log_scrub.completed_at),
+    "Deletes erased through": formatDateTime(node.erasure.erased_through),
     "Peak memory": formatBytes(node.peak_memory_bytes),
     "Certificate expires": formatDateTime(node.certificate_expiries.node),
   };

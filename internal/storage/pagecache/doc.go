@@ -1,0 +1,2 @@
+// Package pagecache controls the kernel's cache of files.
+package pagecache

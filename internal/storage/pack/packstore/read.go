@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -50,17 +51,26 @@ type cellTarget struct {
 
 // readCells fills targets, which have one length, from offset on in their fragments.
 func (s *Store) readCells(ctx context.Context, layout *pack.Layout, offset int64, targets []cellTarget) error {
-	size, columnSize := len(targets[0].data), disk.PieceSize
 	if scheduler.GetClass(ctx) == scheduler.ClassUser {
-		columnSize = disk.MaxReadSize
+		return s.readColumns(ctx, layout, offset, targets, disk.MaxReadSize)
 	}
+	return s.readColumns(ctx, layout, offset, targets, disk.PieceSize)
+}
+
+func (s *Store) readColumns(ctx context.Context, layout *pack.Layout, offset int64, targets []cellTarget, columnSize int) error {
+	size := len(targets[0].data)
 	return runConcurrently(ctx, (size+columnSize-1)/columnSize, func(ctx context.Context, number int) error {
 		start := number * columnSize
 		r := columnRead{store: s, layout: layout, offset: offset + int64(start), size: min(columnSize, size-start)}
 		for _, target := range targets {
 			r.targets = append(r.targets, cellTarget{target.index, target.data[start : start+r.size]})
 		}
-		return r.fillTargets(ctx)
+		err := r.fillTargets(ctx)
+		if errors.Is(err, ErrUnavailable) && r.pendingCount == 0 && r.size > disk.PieceSize {
+			// The fragments may be damaged at different offsets.
+			return s.readColumns(ctx, layout, r.offset, r.targets, disk.PieceSize)
+		}
+		return err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -172,6 +173,8 @@ func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Rec
 	return transfers.Wait()
 }
 
+var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
+
 type missingChunk struct {
 	shard.StageChunk
 	size int64
@@ -209,7 +212,9 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 }
 
 func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChunk) error {
-	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, nil)
+	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	defer chunkBuffers.Put(buffer)
+	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, buffer[:])
 	if err != nil {
 		r.credit.Cancel()
 		return err

@@ -96,10 +96,14 @@ func (n *Node) listQuarantines() ([]string, error) {
 // checkQuarantineIsEmpty first deletes what it may. The other files can be the last copies of live objects.
 func (n *Node) checkQuarantineIsEmpty() error {
 	names, err := n.listQuarantines()
-	if names = slices.DeleteFunc(names, n.removeQuarantineIfDue); len(names) > 0 {
-		return fmt.Errorf("the directories %v in %s are kept until every replica has recovered", names, n.directory)
+	for _, name := range names {
+		n.removeQuarantineIfDue(name)
 	}
-	return err
+	kept, listError := n.listQuarantines()
+	if len(kept) > 0 {
+		return fmt.Errorf("the directories %v in %s remain, because a replica has not recovered or they cannot be deleted", kept, n.directory)
+	}
+	return errors.Join(err, listError, atomicfile.SyncDirectory(n.options.FS, n.directory))
 }
 
 // startQuarantineRemoval deletes the quarantined files once every replica has recovered, or once the disk is full.

@@ -12,9 +12,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/tools/disksearch"
@@ -167,6 +169,10 @@ func runErasureTest(t *testing.T, test func(*erasureFixture)) {
 func TestCompactErasesDeletedObjects(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		f.deleteObjects()
+		m := f.machines[0]
+		requireNoError(f.t, m.disk.MkdirAll(m.getPath("corrupt-files"), 0o700))
+		requireNoError(f.t, atomicfile.Write(m.disk, m.getPath("corrupt-files/segment"), f.traces["a body in the log"]))
+		requireNoError(f.t, atomicfile.SyncDirectory(m.disk, m.getPath("")))
 		f.runCompact()
 		f.requireTraces(false)
 		for _, m := range f.machines { // A file whose removal was not synced would reappear.
@@ -210,5 +216,54 @@ func TestSupersededObjectIsErasedOnlyAfterItsRetention(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.runCompact()
 		f.requireTraces(false)
+	})
+}
+
+func TestPackIsRewrittenAfterItsManifestIsTrimmedOrLost(t *testing.T) {
+	for name, isLost := range map[string]bool{"trimmed": false, "lost": true} {
+		t.Run(name, func(t *testing.T) {
+			runErasureTest(t, func(f *erasureFixture) {
+				f.deleteObjects()
+				var earlier []string
+				for _, m := range f.listMachines(topology.ClusterA) {
+					earlier = append(earlier, m.listFragmentFiles()...)
+				}
+				f.runCompact()
+				for _, m := range f.listMachines(topology.ClusterA) {
+					m.stop(0)
+					for _, path := range m.listFragmentFiles() {
+						if isLost && !slices.Contains(earlier, path) {
+							requireNoError(f.t, m.disk.Remove(path))
+						}
+					}
+					m.start()
+				}
+				time.Sleep(30 * time.Second) // Cluster b heals the lost bodies.
+				if results, err := f.operator.Compact(f.t.Context()); err != nil || results[0].PackCount != 1 {
+					f.t.Errorf("compact returned %+v and %v, expected one merged pack in cluster a", results, err)
+				}
+				f.requireTraces(false)
+			})
+		})
+	}
+}
+
+func TestStatusReportsOverdueErasure(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		requireOverdue := func(expected bool) {
+			f.t.Helper()
+			status, err := f.admin.GetStatus(f.t.Context())
+			requireNoError(f.t, err)
+			if slices.ContainsFunc(status.Problems, func(p problem.Problem) bool { return p.Kind == problem.ErasureOverdue }) != expected {
+				f.t.Errorf("the problems are %+v, expected ErasureOverdue: %t", status.Problems, expected)
+			}
+		}
+		requireOverdue(false)
+		for _, m := range f.machines {
+			m.clockOffset.Store(int64(control.DefaultErasureDeadline))
+		}
+		requireOverdue(true)
+		f.runCompact()
+		requireOverdue(false)
 	})
 }

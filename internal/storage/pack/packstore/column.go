@@ -84,7 +84,6 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 	if isUser {
 		r.observeTimings(start)
 	}
-	defer r.releaseCells()
 	return r.copyToTargets()
 }
 

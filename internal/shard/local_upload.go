@@ -79,6 +79,20 @@ func (tx *transaction) removeLocalUpload(key object.Key, id object.UploadID, kep
 	return StatusApplied, nil
 }
 
+// sweepLocalUpload removes the upload at rowKey if a prefix tombstone covers it, and otherwise
+// returns it. Every prefix tombstone is later than every local upload.
+func (tx *transaction) sweepLocalUpload(rowKey []byte) (*Upload, error) {
+	upload := new(Upload)
+	if found, err := getValue(tx.batch, rowKey, upload); err != nil || !found {
+		return nil, err
+	}
+	if covering, err := tx.getView().findPrefixVersion(upload.Key); err != nil || covering == (object.Version{}) {
+		return upload, err
+	}
+	_, err := tx.removeLocalUpload(upload.Key, upload.ID, nil)
+	return nil, err
+}
+
 // ConvertUpload replaces a local upload by records, which replicate. It has no effect
 // unless the cluster holds the shard's epoch, and no result.
 type ConvertUpload struct {
@@ -88,11 +102,11 @@ type ConvertUpload struct {
 }
 
 func (c *ConvertUpload) apply(tx *transaction) (any, error) {
-	var upload Upload
-	if found, err := getValue(tx.batch, makeLocalUploadKey(c.Key, c.ID), &upload); err != nil || !found || !tx.holdsEpoch() {
+	upload, err := tx.sweepLocalUpload(makeLocalUploadKey(c.Key, c.ID))
+	if err != nil || upload == nil || !tx.holdsEpoch() {
 		return nil, err
 	}
-	if err := tx.createUpload(&upload, c.Time); err != nil {
+	if err := tx.createUpload(upload, c.Time); err != nil {
 		return nil, err
 	}
 	for index := range upload.MaxPartNumber {
@@ -105,7 +119,7 @@ func (c *ConvertUpload) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
-	_, err := tx.removeLocalUpload(c.Key, c.ID, nil)
+	_, err = tx.removeLocalUpload(c.Key, c.ID, nil)
 	return nil, err
 }
 

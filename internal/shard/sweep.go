@@ -70,7 +70,11 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 // sweepRow stores what reads of a record already return. A tombstone that could be collected
 // is not stored: at or below the stable version it is not dirty, and the peer has the delete.
 func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
-	if rowKey[0] == prefixRetained {
+	switch rowKey[0] {
+	case prefixLocalUpload:
+		_, err := tx.sweepLocalUpload(rowKey)
+		return err
+	case prefixRetained:
 		return tx.sweepRetained(rowKey)
 	}
 	row, err := tx.loadRecord(decodeRecordKey(rowKey))
@@ -123,7 +127,9 @@ func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
 
 // listCoveredRows returns the keys of up to limit rows under prefix, starting at row key from.
 func listCoveredRows(table *rowstore.Table, prefix object.Key, from []byte, limit int) (rowKeys [][]byte, err error) {
-	for _, lower := range [][]byte{makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), makeRecordKey(prefix.MakeVersionPrefix()), appendObjectKey(nil, prefixRetained, prefix)} { // In ascending order.
+	for _, lower := range [][]byte{ // In ascending order.
+		appendObjectKey(nil, prefixLocalUpload, prefix), makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), makeRecordKey(prefix.MakeVersionPrefix()), appendObjectKey(nil, prefixRetained, prefix),
+	} {
 		iterator, err := table.NewIterator(lower, makeUpperBound(lower))
 		if err != nil {
 			return nil, err

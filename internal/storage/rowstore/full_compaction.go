@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
@@ -15,6 +16,10 @@ func (s *Store) GetRetentionFloor() uint32 { return s.retentionFloor.Load() }
 // CompactLog removes every segment below the retention floor, whatever its live share.
 func (s *Store) CompactLog(ctx context.Context) error {
 	if err := s.waitUntilBodiesListed(ctx); err != nil {
+		return err
+	}
+	// The rows of an aborted import miss every later delete.
+	if err := s.discardExpiredStaging(time.Now().Add(stagingLifetime)); err != nil {
 		return err
 	}
 	// No removal of a segment prunes the list of absent bodies, which may name deleted rows.

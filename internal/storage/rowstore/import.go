@@ -182,12 +182,20 @@ func (i *Import) Abort() {
 	}
 }
 
-// discardExpiredStaging clears the staging tree if no import has used it for
-// stagingLifetime.
-func (t *Table) discardExpiredStaging() error {
+func (s *Store) discardExpiredStaging(now time.Time) error {
+	for _, table := range s.getTables() {
+		if err := table.discardExpiredStaging(now); ignoreClosed(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardExpiredStaging clears the staging tree if, as of now, no import has used it for stagingLifetime.
+func (t *Table) discardExpiredStaging(now time.Time) error {
 	t.lock()
 	defer t.unlock()
-	if t.currentImport != nil || t.stagingExpiry.IsZero() || !time.Now().After(t.stagingExpiry) {
+	if t.currentImport != nil || t.stagingExpiry.IsZero() || now.Before(t.stagingExpiry) {
 		return nil
 	}
 	hasStagedRows, err := hasRows(t.staging)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -32,10 +33,8 @@ func (s *Store) stepCompaction(ctx context.Context) error {
 	if !s.areBodiesListed() {
 		return s.listOldBodies(scheduler.WithClass(ctx, compaction.SelectClass(s.log.GetStatistics())))
 	}
-	for _, table := range s.getTables() {
-		if err := table.discardExpiredStaging(); ignoreClosed(err) != nil {
-			return err
-		}
+	if err := s.discardExpiredStaging(time.Now()); err != nil {
+		return err
 	}
 	return s.compactor.Step(ctx)
 }

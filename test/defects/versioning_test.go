@@ -25,7 +25,6 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 		}, "has the tag"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test.requireTestFailure(t, "./internal/tools/simulation", "TestVersionsAcrossEpochs", test.expectedOutput)
 		})
 	}
@@ -47,7 +46,6 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 		}, "./internal/replication", "TestReadPullsTheCurrentVersion", "expected"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput)
 		})
 	}

@@ -13,6 +13,7 @@ func TestChaosCatchesReadThatIgnoresDeleteMarkers(t *testing.T) {
 }
 
 func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		expectedOutput string
@@ -31,6 +32,7 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 }
 
 func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		patch
 		packagePath, testName, expectedOutput string

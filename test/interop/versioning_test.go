@@ -54,6 +54,7 @@ var versioningClients = map[string]versioningClient{
 		uploadFile:       func(s *session, path, key string) { s.runRclone("copyto", "--ignore-times", path, s.getURL(key)) },
 		deleteAlbum: func(s *session) {
 			s.requireNoError(os.WriteFile(filepath.Join(s.home, "time"), []byte(time.Now().Format(time.RFC3339Nano)), 0o600))
+			time.Sleep(time.Second) // A listing has dates in whole seconds.
 			s.runRclone("delete", s.getURL(albumPrefix))
 		},
 		undeleteAlbum: func(s *session) {

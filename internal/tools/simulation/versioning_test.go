@@ -26,7 +26,7 @@ func TestVersionsAcrossEpochs(t *testing.T) {
 		d := startDeployment(t, shape)
 		driver := d.newDriver(drawBodySize)
 		load, stopLoad := d.startVersionLoad(random.Uint64())
-		time.Sleep(4 * time.Second)
+		time.Sleep(8 * time.Second)
 		heal := d.cutRoutes(func(r route) bool { return r.isBetweenSites() && r.to.GetSite() == r.from.GetSite().GetPeer() })
 		for _, target := range []topology.Site{topology.ClusterB, topology.ClusterA} {
 			time.Sleep(3 * time.Second)

@@ -20,7 +20,7 @@ import (
 const (
 	versionClientCount = 2
 	// A client's keys come into use one by one, like the accounts of a PurgeLoad.
-	recentVersionedKeyCount = 16
+	recentVersionedKeyCount = 32
 )
 
 // VersionLoad adds, removes, edits, reads and lists versions in a versioned bucket of its own.

@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -72,10 +74,12 @@ func (l *catalogLoader) buildCatalog() (*Catalog, error) {
 	}
 	for index, definition := range indexDefinitions {
 		builders.Go(func() {
-			for _, row := range rows {
-				if definition.includes(row) {
-					c.indexes[index].Set(row)
-				}
+			included := slices.DeleteFunc(slices.Clone(rows), func(row *catalogRow) bool { return !definition.includes(row) })
+			if catalogIndex(index) == indexSecondaryKeys {
+				sortBySecondaryKey(included)
+			}
+			for _, row := range included {
+				c.indexes[index].Load(row) // It is Set, but faster in ascending order.
 			}
 		})
 	}
@@ -85,4 +89,25 @@ func (l *catalogLoader) buildCatalog() (*Catalog, error) {
 	builders.Wait()
 	c.evictTombstones()
 	return c, nil
+}
+
+// sortBySecondaryKey sorts rows, which are in order of kind and name, as hasLowerSecondaryKey does.
+// It reads each row once, where that function has several cache misses per comparison.
+func sortBySecondaryKey(rows []*catalogRow) {
+	type sortKey struct {
+		row          *catalogRow
+		kind         rowKind
+		secondaryKey string
+		index        int
+	}
+	keys := make([]sortKey, len(rows))
+	for index, row := range rows {
+		keys[index] = sortKey{row, row.Kind, row.getSecondaryKey(), index}
+	}
+	slices.SortFunc(keys, func(x, y sortKey) int {
+		return cmp.Or(cmp.Compare(x.kind, y.kind), strings.Compare(x.secondaryKey, y.secondaryKey), x.index-y.index)
+	})
+	for index, key := range keys {
+		rows[index] = key.row
+	}
 }

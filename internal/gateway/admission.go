@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"math/bits"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/congestion"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 )
 
 const (
@@ -72,7 +72,7 @@ type admission struct {
 	uploads                                          *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
 	packWrites                                       *scheduler.Backlog
 
-	pools []sync.Pool // Of *buffer; index i holds those of minBufferSize<<i bytes.
+	pools []freelist.List[buffer] // Index i holds those of minBufferSize<<i bytes.
 }
 
 func newAdmission() *admission {
@@ -88,7 +88,7 @@ func newAdmission() *admission {
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
 		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
 		packWrites:    &scheduler.Backlog{MinBytes: minPackBacklog, InitialBytes: 1 << 20, MaxBytes: maxPackBacklog, MaxDelay: maxPackDelay},
-		pools:         make([]sync.Pool, findSizeClass(maxUploadPackSize)+1),
+		pools:         make([]freelist.List[buffer], findSizeClass(maxUploadPackSize)+1),
 	}
 }
 
@@ -184,8 +184,8 @@ func (a *admission) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buf
 }
 
 func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
-	pooled, found := a.pools[class].Get().(*buffer)
-	if !found {
+	pooled := a.pools[class].Get()
+	if pooled == nil {
 		size, capacity := minBufferSize<<class, minBufferSize<<class
 		if size > maxSmallBody {
 			capacity += manifestSize

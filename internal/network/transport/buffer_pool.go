@@ -1,8 +1,9 @@
 package transport
 
 import (
-	"slices"
-	"sync"
+	"math/bits"
+
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 )
 
 // maxPrivateBufferSize is the largest queue buffer that an idle connection keeps.
@@ -10,18 +11,22 @@ const maxPrivateBufferSize = 32 << 10
 
 // bufferPool shares large queue buffers among a transport's connections, so that
 // their memory follows the traffic in flight and not the number of peers.
-type bufferPool struct{ pool sync.Pool }
+type bufferPool struct {
+	pools [bits.UintSize]freelist.List[[]byte] // Those at index i hold at least 1<<i bytes.
+}
 
-// grow returns buffer, or a copy with room for size more bytes if those need a large buffer.
+// grow returns buffer, or a copy in a pooled buffer if size more bytes need a large one.
+// The caller must not use buffer afterwards.
 func (p *bufferPool) grow(buffer []byte, size int) []byte {
 	if len(buffer)+size <= max(cap(buffer), maxPrivateBufferSize) {
 		return buffer
 	}
-	if pooled, found := p.pool.Get().(*[]byte); found && cap(*pooled) >= len(buffer)+size {
+	defer p.recycle(buffer)
+	exponent := bits.Len(uint(len(buffer) + size - 1))
+	if pooled := p.pools[exponent].Get(); pooled != nil {
 		return append(*pooled, buffer...)
 	}
-	// append would grow a large buffer by a quarter at a time, and so copy each byte four times.
-	return slices.Grow(buffer, len(buffer)+size)
+	return append(make([]byte, 0, 1<<exponent), buffer...)
 }
 
 // recycle returns buffer emptied, or nil if the pool took it.
@@ -29,6 +34,6 @@ func (p *bufferPool) recycle(buffer []byte) []byte {
 	if cap(buffer) <= maxPrivateBufferSize {
 		return buffer[:0]
 	}
-	p.pool.Put(new(buffer[:0]))
+	p.pools[bits.Len(uint(cap(buffer)))-1].Put(new(buffer[:0]))
 	return nil
 }

@@ -133,28 +133,18 @@ type buffer struct {
 // findSizeClass returns the smallest i for which minBufferSize<<i holds size bytes.
 func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBufferSize) }
 
-// allocateBuffer returns an upload's first buffer, for size bytes up to object.ChunkSize.
-func (a *admission) allocateBuffer(ctx context.Context, size int) (*buffer, error) {
-	class, budget := findSizeClass(size), a.smallUploads
-	if size > maxSmallBody {
-		if a.uploads.IsFull() {
-			return nil, a.refuseRequest()
-		}
-		budget = a.largeUploads
+// reserveBuffer charges an upload's first buffer, for size bytes up to object.ChunkSize, to the budget that it returns.
+func (a *admission) reserveBuffer(ctx context.Context, size int) (*semaphore.Weighted, error) {
+	byteCount := int64(minBufferSize) << findSizeClass(size)
+	switch {
+	case size <= maxSmallBody:
+		return a.smallUploads, a.reserveMemory(ctx, a.smallUploads, byteCount, memoryTimeout)
+	case a.uploads.IsFull():
+		return nil, a.refuseRequest()
+	case a.largeUploads.TryAcquire(byteCount):
+		return a.largeUploads, nil
 	}
-	if budget.TryAcquire(minBufferSize << class) {
-		return a.getPooledBuffer(class, budget), nil
-	}
-	var err error
-	if budget == a.largeUploads {
-		err = a.waitForLargeBuffer(ctx, minBufferSize<<class)
-	} else {
-		err = a.reserveMemory(ctx, budget, minBufferSize<<class, memoryTimeout)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return a.getPooledBuffer(class, budget), nil
+	return a.largeUploads, a.waitForLargeBuffer(ctx, byteCount)
 }
 
 // waitForLargeBuffer takes size bytes from largeUploads. It refuses at once if

@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -33,11 +35,11 @@ func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allo
 		return stored, ErrBodyTooLarge
 	}
 	source := chunkSource{body: body}
-	first, err := g.admission.allocateBuffer(ctx, source.getNextSize())
+	budget, err := g.admission.reserveBuffer(ctx, source.getNextSize())
 	if err != nil {
 		return stored, err
 	}
-	chunk, err := source.readChunk(first)
+	first, chunk, err := source.readFirstChunk(g.admission, budget)
 	switch {
 	case err != nil:
 		g.admission.freeBuffer(first)
@@ -86,19 +88,43 @@ func (s *chunkSource) getRemainingSize(limit int) int {
 	return int(min(s.body.Size-s.offset, int64(limit)))
 }
 
+// readFirstChunk is readChunk into a new buffer, which is reserved in budget. It takes one of
+// the largest size only after maxSmallBody bytes, so a client that stalls early occupies little memory.
+func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (target *buffer, chunk []byte, err error) {
+	class, start := findSizeClass(s.getNextSize()), time.Now()
+	var prefix []byte
+	if class == findSizeClass(object.ChunkSize) {
+		small := a.borrowBuffer(maxSmallBody)
+		defer a.recycleBuffer(small)
+		prefix, err = s.extendChunk(small.data[:0], maxSmallBody)
+	}
+	target = a.getPooledBuffer(class, budget)
+	if chunk = append(target.data[:0], prefix...); err == nil {
+		chunk, err = s.extendChunk(chunk, s.getNextSize())
+	}
+	chunk, err = s.finishChunk(chunk, start, err)
+	return target, chunk, err
+}
+
 // readChunk reads the next chunk into target. Only the last chunk can be empty.
 func (s *chunkSource) readChunk(target *buffer) ([]byte, error) {
-	chunk := target.data[:s.getNextSize()]
-	length, start := 0, time.Now()
-	var err error
-	// io.ReadFull would hide an error that comes with the last bytes, and make a
-	// truncated stream look like the end of a body of UnknownSize.
-	for length < len(chunk) && err == nil {
-		var count int
-		count, err = s.body.Reader.Read(chunk[length:])
-		length += count
+	start := time.Now()
+	chunk, err := s.extendChunk(target.data[:0], s.getNextSize())
+	return s.finishChunk(chunk, start, err)
+}
+
+// extendChunk reads until chunk has size bytes. io.ReadFull would hide an error that comes
+// with the last bytes, and make a truncated stream look like the end of a body of UnknownSize.
+func (s *chunkSource) extendChunk(chunk []byte, size int) (_ []byte, err error) {
+	for count := 0; len(chunk) < size && err == nil; chunk = chunk[:len(chunk)+count] {
+		count, err = s.body.Reader.Read(chunk[len(chunk):size])
 	}
-	s.offset, s.readTime = s.offset+int64(length), time.Since(start)
+	return chunk, err
+}
+
+// finishChunk accounts for a chunk whose read began at start and ended with err.
+func (s *chunkSource) finishChunk(chunk []byte, start time.Time, err error) ([]byte, error) {
+	s.offset, s.readTime = s.offset+int64(len(chunk)), time.Since(start)
 	s.isComplete = s.offset == s.body.Size || s.body.Size == UnknownSize && errors.Is(err, io.EOF)
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF) && !s.isComplete:
@@ -108,5 +134,5 @@ func (s *chunkSource) readChunk(target *buffer) ([]byte, error) {
 	case s.offset > MaxBodySize:
 		return nil, ErrBodyTooLarge
 	}
-	return chunk[:length], nil
+	return chunk, nil
 }

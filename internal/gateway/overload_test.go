@@ -142,8 +142,8 @@ func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 		expectRefusal := func(expectedDelay time.Duration) {
 			t.Helper()
 			start := time.Now()
-			if _, err := a.allocateBuffer(t.Context(), object.ChunkSize); !errors.Is(err, ErrOverloaded) || time.Since(start) != expectedDelay {
-				t.Fatalf("allocateBuffer returned %v after %v, expected ErrOverloaded after %v", err, time.Since(start), expectedDelay)
+			if _, err := a.reserveBuffer(t.Context(), object.ChunkSize); !errors.Is(err, ErrOverloaded) || time.Since(start) != expectedDelay {
+				t.Fatalf("reserveBuffer returned %v after %v, expected ErrOverloaded after %v", err, time.Since(start), expectedDelay)
 			}
 		}
 		expectRefusal(memoryTimeout)
@@ -152,6 +152,6 @@ func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 		expectRefusal(memoryTimeout)
 
 		a.largeUploads.Release(object.ChunkSize)
-		requireValue(a.allocateBuffer(t.Context(), object.ChunkSize))
+		requireValue(a.reserveBuffer(t.Context(), object.ChunkSize))
 	})
 }

@@ -169,11 +169,11 @@ func (tx *transaction) endCompletedUpload(key object.Key, content *object.Conten
 	return tx.replaceRecord(row, completion, rowstore.Body{})
 }
 
-// moveBacklogBytes makes the backlog count each byte of a completed upload once. The dirty entry of object
-// key takes over the parts whose entries are unclaimed. The other parts have shipped, or are shipping.
+// moveBacklogBytes makes the backlog count each byte of a completed upload once. The dirty entry of
+// key, an object or a version, takes over the parts whose entries are unclaimed. The others have shipped, or are shipping.
 func (tx *transaction) moveBacklogBytes(key object.Key, content *object.Content) error {
 	var size int64
-	row, uploadKey := new(recordRow), key.MakeUploadKey(*content.Upload)
+	row, uploadKey := new(recordRow), key.GetObjectKey().MakeUploadKey(*content.Upload)
 	for _, part := range content.Parts {
 		err := row.loadStored(tx.batch, uploadKey.MakePartKey(part.Number))
 		if err == nil && row.DirtyPosition >= tx.state.Claimed {

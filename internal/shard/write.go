@@ -93,7 +93,7 @@ func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object
 	if err := w.writeRegisters(tx, row, previous, &change, object.AllRegisters, body, result); err != nil {
 		return 0, err
 	}
-	return StatusApplied, tx.endCompletedUpload(w.Key, &change.Content, true, w.Time)
+	return StatusApplied, tx.endCompletedUpload(row.key, &change.Content, true, w.Time)
 }
 
 // writeRegisters issues the next version to the given registers of change, and merges them into row.

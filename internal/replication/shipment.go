@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -173,7 +173,7 @@ func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Rec
 	return transfers.Wait()
 }
 
-var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
+var chunkBuffers freelist.List[[object.ChunkSize]byte]
 
 type missingChunk struct {
 	shard.StageChunk
@@ -212,7 +212,7 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 }
 
 func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChunk) error {
-	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
 	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, buffer[:])
 	if err != nil {

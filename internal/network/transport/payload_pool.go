@@ -1,6 +1,6 @@
 package transport
 
-import "sync"
+import "github.com/epochstore/epochstore/internal/scheduler/freelist"
 
 // Payloads of bulk transfers are pooled. A drain or a download receives hundreds of megabytes a second, which
 // would otherwise multiply the garbage collections that users' requests wait for. Capacities are multiples of
@@ -10,7 +10,7 @@ const (
 	minPooledSteps, maxPooledSteps = 32<<10/payloadStep + 1, (1<<20 + 64<<10) / payloadStep
 )
 
-var payloadPools [maxPooledSteps + 1]sync.Pool // Of *[]byte, by their capacity in steps.
+var payloadPools [maxPooledSteps + 1]freelist.List[[]byte] // By their capacity in steps.
 
 // allocatePayload returns size bytes with any content.
 func allocatePayload(size int) []byte {
@@ -18,7 +18,7 @@ func allocatePayload(size int) []byte {
 	if stepCount < minPooledSteps || stepCount > maxPooledSteps {
 		return make([]byte, size)
 	}
-	if pooled, found := payloadPools[stepCount].Get().(*[]byte); found {
+	if pooled := payloadPools[stepCount].Get(); pooled != nil {
 		return (*pooled)[:size]
 	}
 	return make([]byte, size, stepCount*payloadStep)

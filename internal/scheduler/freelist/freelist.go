@@ -25,6 +25,14 @@ func (l *List[Item]) Get() (item *Item) {
 	return item
 }
 
+// GetOrNew is Get, but returns a new zero item if the list is empty.
+func (l *List[Item]) GetOrNew() *Item {
+	if item := l.Get(); item != nil {
+		return item
+	}
+	return new(Item)
+}
+
 // Put adds an item that the caller no longer uses.
 func (l *List[Item]) Put(item *Item) {
 	l.retainer.Put(item)

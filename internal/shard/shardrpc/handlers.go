@@ -3,14 +3,14 @@ package shardrpc
 import (
 	"bytes"
 	"fmt"
-	"sync"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // chunkBuffers holds the buffers that chunks and inline bodies are read into. A reply copies its payload.
-var chunkBuffers = sync.Pool{New: func() any { return new([object.ChunkSize]byte) }}
+var chunkBuffers freelist.List[[object.ChunkSize]byte]
 
 // handlePropose commits the encoded shard.Command in the payload.
 func handlePropose(request Request) { request.Group.Propose(request.Payload, request.replyToProposal) }
@@ -44,7 +44,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode object request: %w", err)
 	}
-	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
 	if input.RetainedEpoch != 0 {
 		return replyWithRetained(request, &input, buffer[:])
@@ -75,7 +75,7 @@ func handleReadChunk(request Request) error {
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode chunk request: %w", err)
 	}
-	buffer := chunkBuffers.Get().(*[object.ChunkSize]byte)
+	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
 	request.Shard.RecordBlobRead(input.Anchor)
 	data, packed, err := input.selectRange(request.Shard.LocateChunk(input.Blob, input.Index, buffer[:]))

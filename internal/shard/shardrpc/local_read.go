@@ -35,7 +35,7 @@ func (s *Server) LocateLocalChunk(address Address, request ChunkRequest, buffer 
 	found = s.HasLocalReplica(address.Shard) && s.readLocalShard(address, func(replica *shard.Shard) (err error) {
 		whole := buffer
 		if cap(buffer) < object.ChunkSize { // A chunk in the log is verified as a whole.
-			borrowed := chunkBuffers.Get().(*[object.ChunkSize]byte)
+			borrowed := chunkBuffers.GetOrNew()
 			defer chunkBuffers.Put(borrowed)
 			defer func() { data = append(buffer[:0], data...) }()
 			whole = borrowed[:]

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/pagecache"
 )
@@ -20,15 +20,15 @@ const MaxReadSize = 1 << 20
 // ErrDamaged reports that a block of a fragment is unreadable or has a wrong checksum.
 var ErrDamaged = errors.New("the fragment is damaged")
 
-// blockBuffers holds *[]byte by the logarithm of their number of blocks. A range may start inside a block.
-var blockBuffers = make([]sync.Pool, getBufferClass(MaxReadSize/blockDataSize+2)+1)
+// blockBuffers holds buffers by the logarithm of their number of blocks. A range may start inside a block.
+var blockBuffers = make([]freelist.List[[]byte], getBufferClass(MaxReadSize/blockDataSize+2)+1)
 
 func getBufferClass(blockCount int) int { return bits.Len(uint(blockCount - 1)) }
 
 // borrowBlockBuffer returns room for at least blockCount blocks, to be passed to returnBlockBuffer.
 func borrowBlockBuffer(blockCount int) *[]byte {
 	class := getBufferClass(blockCount)
-	if pooled, found := blockBuffers[class].Get().(*[]byte); found {
+	if pooled := blockBuffers[class].Get(); pooled != nil {
 		return pooled
 	}
 	return new(make([]byte, blockSize<<class))

@@ -65,16 +65,29 @@ func (s *Server) handleBodyChecks() {
 				return shard.BodyCheck{}, fmt.Errorf("the node has no replica of shard %d", request.Shard)
 			}
 			ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
-			return group.GetStateMachine().(*shard.Shard).CheckBodies(ctx, request.Input.From, request.Input.IncludesPacked)
+			check, err := group.GetStateMachine().(*shard.Shard).CheckBodies(ctx, request.Input.From, request.Input.IncludesPacked)
+			if host.GetGroup(group.GetID()) != group { // Its reads failed, but no body is lost.
+				return shard.BodyCheck{}, fmt.Errorf("the replica of shard %d was removed during the check", request.Shard)
+			}
+			return check, err
 		})
 }
 
 // checkBodies reads the bodies of one shard on each of its replicas. reports says which nodes are reachable.
-func (v *verification) checkBodies(ctx context.Context, address shardAddress, reports *snapshot) error {
-	voters, err := callShard[[]topology.NodeID](ctx, v.client, address, methodListVoters, struct{}{})
-	if err != nil {
-		return err
+// After a failure it starts again if a replica has moved meanwhile.
+func (v *verification) checkBodies(ctx context.Context, address shardAddress, reports *snapshot) (failure error) {
+	for checked := []topology.NodeID(nil); ; {
+		voters, err := callShard[[]topology.NodeID](ctx, v.client, address, methodListVoters, struct{}{})
+		if err != nil || failure != nil && slices.Equal(voters, checked) {
+			return cmp.Or(failure, err)
+		}
+		if checked, failure = voters, v.checkVoters(ctx, address, voters, reports); failure == nil {
+			return nil
+		}
 	}
+}
+
+func (v *verification) checkVoters(ctx context.Context, address shardAddress, voters []topology.NodeID, reports *snapshot) error {
 	reachable := slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return reports.answers[node].report == nil })
 	if len(reachable) == 0 {
 		return fmt.Errorf("no replica of shard %d of cluster %s is reachable", address.id, address.cluster)

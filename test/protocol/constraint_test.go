@@ -32,6 +32,7 @@ func checkNoConditionIsIgnored(c client) {
 	c.send("PUT", "key", "", "If-None-Match", "").expectError(400, "InvalidArgument")
 	c.send("PUT", "copy", "", "x-amz-copy-source", c.bucket+"/key", "x-amz-copy-source-if-unmodified-since", "1999").expectError(400, "InvalidArgument")
 	c.send("DELETE", "key?versionId=", "").expectError(400, "InvalidArgument")
+	c.send("DELETE", "key?versionId=3", "").expectError(400, "InvalidArgument")
 	for _, condition := range []string{"<ETag/>", `<ETag>""</ETag>`, "<VersionId/>", "<ETag>" + etag + "</ETag><ETag>other</ETag>"} {
 		c.send("POST", "?delete", "<Delete><Object><Key>key</Key>"+condition+"</Object></Delete>").expectStatus(400)
 	}

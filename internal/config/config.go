@@ -4,6 +4,7 @@ package config
 import (
 	"crypto/tls"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -56,6 +57,9 @@ type S3 struct {
 	KeyFile         string `toml:"key_file"`
 	// LoadBalancerAddress is the [HOST]:PORT on which the generated HAProxy configuration listens.
 	LoadBalancerAddress string `toml:"load_balancer_address,omitempty"`
+	// TrustedProxies holds the load balancers whose X-Forwarded-For names the client. If it is nil, a node cannot tell a client
+	// from a proxy, and refuses policies on aws:SourceIp. An empty list states that there is no proxy (journal/bucket-policies.md).
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitzero"`
 	// AccessLogDirectory enables a record of who requested what. It is off by default, because it takes
 	// about 300 bytes of disk a request. Set it for audits, and rotate the files (journal/deployment-files.md).
 	AccessLogDirectory string `toml:"access_log_directory,omitempty"`

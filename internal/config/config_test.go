@@ -2,6 +2,7 @@ package config
 
 import (
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -165,6 +166,18 @@ func TestLoadHostsErrorsNameTheLine(t *testing.T) {
 	for _, line := range []string{"a", "c host", "a host:port", "a http://host", "a host rack 1", "a host:0"} {
 		if _, err := LoadHosts(writeTemporaryFile(t, "\n"+line)); err == nil || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("LoadHosts(%q) = %v, expected an error that names line 2", line, err)
+		}
+	}
+}
+
+func TestSaveDistinguishesEmptyTrustedProxiesFromUnset(t *testing.T) {
+	file := createExample(t)
+	for _, file.S3.TrustedProxies = range [][]netip.Prefix{nil, {}, {netip.MustParsePrefix("192.0.2.0/24")}} {
+		if err := file.Save(); err != nil {
+			t.Fatal(err)
+		}
+		if loaded, err := Load(file.Path); err != nil || !reflect.DeepEqual(loaded.S3, file.S3) {
+			t.Errorf("Load did not return trusted_proxies %#v; its error is %v", file.S3.TrustedProxies, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,6 +39,7 @@ type CreateOptions struct {
 	ManualFailover bool
 
 	LoadBalancerAddress string
+	TrustedProxies      []netip.Prefix
 	AccessLogDirectory  string
 }
 
@@ -63,6 +65,7 @@ func Create(options CreateOptions) (*File, error) {
 	file.S3.Region = cmp.Or(options.Region, file.S3.Region)
 	file.S3.Domain = options.Domain
 	file.S3.LoadBalancerAddress = options.LoadBalancerAddress
+	file.S3.TrustedProxies = options.TrustedProxies
 	file.S3.AccessLogDirectory = options.AccessLogDirectory
 	file.Nodes = options.Nodes
 	file.AutomaticFailover = !options.ManualFailover

@@ -7,7 +7,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -21,6 +23,13 @@ type Bucket struct {
 	CORS               []CORSRule       `json:"cors,omitempty"`
 	Versioning         VersioningStatus `json:"versioning,omitempty"`
 	VersioningRevision uint64           `json:"versioning_revision,omitempty"` // The CatalogRevision that set Versioning.
+
+	Policy            *policy.Policy    `json:"policy,omitempty"`
+	PublicAccessBlock PublicAccessBlock `json:"public_access_block,omitzero"`
+	Ownership         ObjectOwnership   `json:"ownership,omitempty"`
+	Lifecycle         lifecycle.Rules   `json:"lifecycle,omitempty"`
+	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
+
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.
 	Deleting bool `json:"deleting,omitempty"`
@@ -53,8 +62,8 @@ type CORSRule struct {
 }
 
 // CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
-func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant) error {
-	_, err := c.submitAsPrimary(ctx, createBucket{Name: name, Owner: owner, Grants: grants})
+func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership ObjectOwnership) error {
+	_, err := c.submitAsPrimary(ctx, createBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership})
 	return err
 }
 
@@ -183,9 +192,10 @@ func (c *Configuration) putBucket(bucket Bucket) error {
 }
 
 type createBucket struct {
-	Name   string
-	Owner  object.UserID
-	Grants []object.Grant
+	Name      string
+	Owner     object.UserID
+	Grants    []object.Grant
+	Ownership ObjectOwnership `json:",omitempty"`
 }
 
 func (b createBucket) apply(c *Configuration, now time.Time) error {
@@ -199,7 +209,7 @@ func (b createBucket) apply(c *Configuration, now time.Time) error {
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants})
+	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
 }
 
 type setBucketGrants struct {

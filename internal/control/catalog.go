@@ -87,6 +87,7 @@ const (
 	indexSecondaryKeys
 	indexBucketIDs
 	indexDeletingBuckets
+	indexLifecycleBuckets
 	indexPlaintextSecrets
 	catalogIndexCount
 )
@@ -100,6 +101,7 @@ var indexDefinitions = [catalogIndexCount]struct {
 	indexSecondaryKeys:    {hasLowerSecondaryKey, func(r *catalogRow) bool { return !r.isTombstone() }},
 	indexBucketIDs:        {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil }},
 	indexDeletingBuckets:  {hasLowerPosition, func(r *catalogRow) bool { return r.Bucket != nil && r.Bucket.Deleting }},
+	indexLifecycleBuckets: {hasLowerBucketID, func(r *catalogRow) bool { return r.Bucket != nil && len(r.Bucket.Lifecycle) > 0 }},
 	indexPlaintextSecrets: {hasLowerPosition, func(r *catalogRow) bool { return r.AccessKey != nil && r.AccessKey.Secret != "" }},
 }
 

@@ -11,7 +11,7 @@ const (
 	MaxBucketCount       = 150_000
 	MaxUserCount         = 150_000
 	MaxAccessKeysPerUser = 4
-	// BucketSettingsAllowance is the size of the ACL and CORS rules that any bucket may have.
+	// BucketSettingsAllowance is the size of the settings that any bucket may have.
 	// What exceeds it counts against MaxExcessSettingsSize, which all buckets share.
 	BucketSettingsAllowance = 1 << 10
 	MaxExcessSettingsSize   = 64 << 20
@@ -33,13 +33,22 @@ func (c *Configuration) checkSettingsSize(bucket *Bucket) error {
 	if growth <= 0 || c.totals.excessSettingsSize+growth <= MaxExcessSettingsSize || c.ClusterVersion == release.VersionInitial {
 		return nil
 	}
-	return newInvalidError("the ACL and CORS rules of bucket %q take %d bytes; each bucket may use %d, and the further %d that all buckets share are in use",
+	return newInvalidError("the ACL, policy, CORS rules and lifecycle rules of bucket %q take %d bytes; each bucket may use %d, and the further %d that all buckets share are in use",
 		bucket.Name, bucket.getSettingsSize(), BucketSettingsAllowance, MaxExcessSettingsSize)
 }
 
-// getSettingsSize approximates the memory of Grants and CORS. Commands are refused by it, so it is part of the log's format.
+// getSettingsSize approximates the memory of Grants, CORS, Policy and Lifecycle.
+// Commands are refused by it, so it is part of the log's format.
 func (b *Bucket) getSettingsSize() (size int) {
 	const grantOverhead, ruleOverhead, stringOverhead = 24, 128, 16
+	const parsedPolicyFactor = 2
+	size = parsedPolicyFactor * len(b.Policy.GetDocument())
+	for _, rule := range b.Lifecycle {
+		size += ruleOverhead + len(rule.ID) + len(rule.Filter.Prefix)
+		for _, tag := range rule.Filter.Tags {
+			size += 2*stringOverhead + len(tag.Name) + len(tag.Value)
+		}
+	}
 	for _, grant := range b.Grants {
 		size += grantOverhead + len(grant.Grantee)
 	}

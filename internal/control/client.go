@@ -48,6 +48,7 @@ type Client struct {
 	leaseMutex          sync.Mutex // Orders the updates of lease.
 	writesInFlight      atomic.Int64
 	forwardingHoldCount atomic.Int64
+	clockSample         atomic.Pointer[clockSample]
 
 	listeners  []func(*Configuration) // Guarded by adoptLock.
 	applied    atomic.Pointer[Configuration]
@@ -128,6 +129,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodFetchCatalog, transport.AccessAll, c.handleFetchCatalog)
 	transport.HandleJSON(c.transport, methodAllowStaleReads, transport.AccessOperator, c.handleAllowStaleReads)
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)
+	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })

@@ -26,6 +26,11 @@ var commandTypes = map[string]reflect.Type{
 	"delete_bucket":     reflect.TypeFor[deleteBucket](),
 	"record_fence":      reflect.TypeFor[recordDeletionFence](),
 
+	"set_bucket_policy":       reflect.TypeFor[setBucketPolicy](),
+	"set_public_access_block": reflect.TypeFor[setPublicAccessBlock](),
+	"set_object_ownership":    reflect.TypeFor[setObjectOwnership](),
+	"set_bucket_lifecycle":    reflect.TypeFor[setBucketLifecycle](),
+
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
 	"add_access_key":    reflect.TypeFor[AddAccessKey](),

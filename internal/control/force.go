@@ -117,7 +117,7 @@ func (c *Client) saveLostBuckets(next *Configuration) error {
 
 // submitLostBuckets splits lost into commands that fit a log entry even if every bucket has the largest settings.
 func (c *Client) submitLostBuckets(ctx context.Context, lost recoverBuckets) error {
-	const batchSize = 8
+	const batchSize = 4
 	for buckets := range slices.Chunk(lost.Buckets, batchSize) {
 		batch := recoverBuckets{Generation: lost.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}
 		for _, bucket := range buckets {

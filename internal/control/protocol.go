@@ -26,6 +26,7 @@ const (
 	methodFetchCatalog
 	methodAllowStaleReads
 	methodHoldUploads
+	methodReadClock
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.

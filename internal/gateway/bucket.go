@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,7 +29,7 @@ type Bucket struct {
 	Cluster topology.Site
 	// AccessKeyID, unless empty, must still exist when a write commits, however long its body took to arrive.
 	AccessKeyID string
-	// Authorizer, unless nil, is asked before a write commits if the bucket's ACL has changed.
+	// Authorizer, unless nil, is asked before a write commits if the bucket's settings have changed.
 	Authorizer Authorizer
 	// Pulls, unless nil, records the pulls for which operations on the bucket wait.
 	Pulls *PullRecorder
@@ -40,16 +39,16 @@ type Bucket struct {
 
 // Authorizer repeats the authorization of a request.
 type Authorizer interface {
-	// CheckBucketACL returns the request's error if the ACL of current no longer permits it.
-	CheckBucketACL(current Bucket) error
+	// ReauthorizeWrite returns the request's error if current no longer permits its write to the named object or prefix.
+	ReauthorizeWrite(current Bucket, name string) error
 }
 
-// checkACL authorizes the request again if the ACL of current differs from that of b.
-func (b Bucket) checkACL(current *control.Bucket) error {
-	if b.Authorizer == nil || slices.Equal(current.Grants, b.Grants) {
+// checkPermissions authorizes a write to key again if the bucket has changed from b to current.
+func (b Bucket) checkPermissions(current *control.Bucket, key object.Key) error {
+	if b.Authorizer == nil || current == b.Bucket {
 		return nil
 	}
-	return b.Authorizer.CheckBucketACL(Bucket{Bucket: current})
+	return b.Authorizer.ReauthorizeWrite(Bucket{Bucket: current}, key.GetObjectKey().Name)
 }
 
 func (b Bucket) makeKey(name string) object.Key { return object.Key{Bucket: b.ID, Name: name} }
@@ -82,11 +81,11 @@ func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configu
 	return Bucket{Bucket: bucket, revision: configuration.CatalogRevision}, nil
 }
 
-// revalidateBucket checks that bucket still exists with the grants that the
+// revalidateBucket checks that bucket still exists with the permissions that the
 // request was authorized by, and, if checksVersioning, with the same versioning state.
 func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket, checksVersioning bool) error {
 	current, err := g.refreshBucket(ctx, bucket.Name)
-	if err == nil && (current.ID != bucket.ID || checksVersioning && current.Versioning != bucket.Versioning || !slices.Equal(current.Grants, bucket.Grants)) {
+	if err == nil && (current.ID != bucket.ID || checksVersioning && current.Versioning != bucket.Versioning || !current.HasSamePermissions(bucket.Bucket)) {
 		return ErrBucketChanged
 	}
 	return err

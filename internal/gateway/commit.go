@@ -130,7 +130,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	case current.Deleting:
 		return WriteResult{}, errBucketDeleting
 	}
-	if err := bucket.checkACL(current); err != nil {
+	if err := bucket.checkPermissions(current, write.Key); err != nil {
 		return WriteResult{}, err
 	}
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}

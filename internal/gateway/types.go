@@ -84,6 +84,7 @@ type WriteResult struct {
 	Version    object.Version
 	ETag       string              // Without quotation marks; set if the write replaced the headers.
 	Checksum   object.Checksum     // Set by PutObject and CompleteUpload.
+	Record     *object.Record      // What PutObject or CompleteUpload stored. Its versions and dates may be zero.
 	ModifiedAt int64               // Unix milliseconds; set if the write replaced the headers.
 	Versions   object.Versions     // Of the record after an edit.
 	Target     *object.VersionInfo // The version that a put, delete or edit affected; nil in an unversioned bucket.

@@ -24,11 +24,11 @@ type DeleteMarkerError struct {
 func (*DeleteMarkerError) Error() string { return ErrNoSuchKey.Error() }
 func (*DeleteMarkerError) Unwrap() error { return ErrNoSuchKey }
 
-// FenceVersioning makes every later write follow the versioning state that bucket has in configuration.
-// Otherwise a gateway that has yet to learn that versioning is enabled would overwrite an object.
-func (g *Gateway) FenceVersioning(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
+// FenceSettings makes every later write follow the settings that bucket has in configuration. Otherwise a node that has
+// yet to learn of them would overwrite an object although versioning is enabled, or apply a deleted lifecycle rule.
+func (g *Gateway) FenceSettings(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
 	if err := g.fenceBucket(ctx, configuration.GetPrimary(), bucket.ID, configuration.CatalogRevision-1); err != nil {
-		return fmt.Errorf("%w: the versioning state did not reach every shard: %s", ErrOutcomeUnknown, err.Error())
+		return fmt.Errorf("%w: the setting did not reach every shard: %s", ErrOutcomeUnknown, err.Error())
 	}
 	return nil
 }

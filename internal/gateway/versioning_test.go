@@ -11,7 +11,7 @@ func TestStaleNodeNeitherOverwritesNorHidesVersions(t *testing.T) {
 		requireValue(h.putData("key", []byte("null"), Condition{}))
 		stale := h.control.GetConfiguration()
 		h.control.setBucket(&control.Bucket{ID: h.bucket.ID, Name: testBucketName, Versioning: control.VersioningEnabled})
-		h.requireError(h.FenceVersioning(h.ctx, h.bucket, h.control.latest), nil)
+		h.requireError(h.FenceSettings(h.ctx, h.bucket, h.control.latest), nil)
 		requireValue(h.putData("key", []byte("current"), Condition{}))
 		h.control.known = stale
 		h.requireError(getError(h.HeadObject(h.ctx, h.bucket, "key")), ErrBucketChanged)

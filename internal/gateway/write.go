@@ -31,6 +31,7 @@ func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, bod
 
 func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, record *object.Record, condition Condition, body *storedBody) (WriteResult, error) {
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
+	record.Content.Owner = bucket.SelectOwner(record.Content.Owner, record.ACL.Grants)
 	write.Record = record
 	result, err := g.commit(ctx, bucket, write, body)
 	g.discardBlob(ctx, write.Key, body, err)
@@ -121,5 +122,5 @@ func (m Metadata) makeRecord() object.Record {
 }
 
 func (r *WriteResult) describeRecord(record *object.Record) {
-	r.ETag, r.Checksum = record.Content.GetETag(), record.Content.Checksum
+	r.Record, r.ETag, r.Checksum = record, record.Content.GetETag(), record.Content.Checksum
 }

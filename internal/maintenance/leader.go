@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -21,6 +22,7 @@ const warningInterval = time.Minute
 var transientErrors = []error{
 	shardrpc.ErrUnavailable, shardrpc.ErrOverloaded, shardrpc.ErrOutcomeUnknown,
 	multiraft.ErrNotLeader, multiraft.ErrOverloaded, multiraft.ErrOutcomeUnknown,
+	control.ErrNotPrimary, control.ErrUnavailable,
 }
 
 // Leader is this node's replica of a shard during one term in which it leads.

@@ -19,6 +19,7 @@ import (
 // Options configures a Service.
 type Options struct {
 	Host             *multiraft.Host
+	Control          Control
 	GetConfiguration func() *control.Configuration
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)

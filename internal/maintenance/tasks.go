@@ -8,6 +8,7 @@ func (w *worker) listTasks() []Task {
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
 		{"count the usage of buckets", usageInterval, w.countUsage},
+		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
 		{"convert local uploads", uploadInterval, w.convertLocalUploads},
 		{"remove the parts of ended uploads", uploadInterval, w.removeObsoleteParts},

@@ -35,7 +35,14 @@ func (w *worker) abortAbandonedUploads(ctx context.Context) error {
 }
 
 // abortIfAbandoned aborts upload if it is older than uploadTimeout, or its bucket has been deleted.
+// A lifecycle rule for the upload replaces uploadTimeout.
 func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) error {
+	configuration := w.options.GetConfiguration()
+	if bucket := configuration.FindBucketByID(upload.Key.Bucket); bucket != nil {
+		if expiry := bucket.Lifecycle.FindUploadExpiry(upload.Key.Name, upload.CreatedAt); expiry.Rule != nil {
+			return w.abortIfExpired(ctx, configuration, bucket, upload, expiry)
+		}
+	}
 	now := w.options.Now()
 	if now.Sub(time.UnixMilli(upload.CreatedAt)) <= uploadTimeout && !w.isBucketDeleted(upload.Key.Bucket) {
 		return nil

@@ -36,6 +36,8 @@ type maintainedShard struct {
 	t             *testing.T
 	sequence      uint64
 	clockOffset   atomic.Int64
+	leaseEpoch    atomic.Uint32          // Zero without a lease.
+	onAcquire     atomic.Pointer[func()] // Runs once, between a scan and the commit of its expiries.
 	configuration atomic.Pointer[control.Configuration]
 }
 
@@ -62,6 +64,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	s := &maintainedShard{t: t}
 	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})
 	service := Start(Options{
+		Control:          s,
 		ArePackDisksFull: func() bool { return false },
 		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },

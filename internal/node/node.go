@@ -254,6 +254,7 @@ func (n *Node) startDataPath() error {
 	n.maintenance.Store(maintenance.Start(maintenance.Options{
 		ArePackDisksFull: n.packs.IsFull,
 		Host:             n.host,
+		Control:          n.control,
 		GetConfiguration: n.control.GetConfiguration,
 		GetStableVersion: service.GetStableVersion,
 		Scheduler:        n.scheduler,

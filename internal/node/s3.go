@@ -21,13 +21,14 @@ func (n *Node) serveS3() error {
 		return fmt.Errorf("s3_address of node %s: %w", n.options.ID, err)
 	}
 	options := s3.Options{
-		Gateway:   n.gateway,
-		Control:   n.control,
-		Node:      n.options.ID,
-		Region:    file.S3.Region,
-		AccessLog: accessLog,
-		Now:       n.options.Now,
-		Logger:    n.options.Logger,
+		Gateway:        n.gateway,
+		Control:        n.control,
+		Node:           n.options.ID,
+		Region:         file.S3.Region,
+		AccessLog:      accessLog,
+		Now:            n.options.Now,
+		Logger:         n.options.Logger,
+		TrustedProxies: file.S3.TrustedProxies,
 	}
 	if n.s3TLS != nil {
 		options.TLSConfig = n.s3TLS.NewHTTPSConfig()

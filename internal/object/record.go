@@ -119,6 +119,9 @@ const (
 	AuthenticatedUsers UserID = "group:AuthenticatedUsers"
 )
 
+// IsPublic reports whether the grantee is a group.
+func (g Grant) IsPublic() bool { return g.Grantee == AllUsers || g.Grantee == AuthenticatedUsers }
+
 // Permission is a set of S3 ACL permissions.
 type Permission uint8
 

@@ -12,7 +12,7 @@ func (r *request) logAccess(latency time.Duration) {
 	record.AddAttrs(
 		slog.String("request_id", string(r.appendID(r.scratch[:0]))),
 		slog.String("remote_address", r.http.RemoteAddr().String()),
-		slog.String("forwarded_for", r.Headers.Get("x-forwarded-for")),
+		slog.String("forwarded_for", r.Headers.Get(forwardedForHeader)),
 		slog.String("user", string(r.identity.User)),
 		slog.String("operation", r.operation.name),
 		slog.String("bucket", r.bucketName),

@@ -42,16 +42,17 @@ var permissionNames = []permissionName{
 }
 
 func getObjectACL(r *request) error {
-	record, err := r.readRecord(object.PermissionReadACL)
+	record, err := r.readRecord(r.makeAccess())
 	if err != nil {
 		return err
 	}
 	r.addRecordVersionHeaders(record)
-	return r.sendACL(record.Content.Owner, record.ACL.Grants)
+	return r.sendACL(r.bucket.GetEffectiveOwner(record.Content.Owner), record.ACL.Grants)
 }
 
 func putObjectACL(r *request) error {
-	condition, err := r.authorizeEdit(object.PermissionWriteACL)
+	needed := r.makeAccess()
+	condition, err := r.authorizeEdit(needed)
 	if err != nil {
 		return err
 	}
@@ -59,14 +60,15 @@ func putObjectACL(r *request) error {
 	if err != nil {
 		return err
 	}
+	needed.record = condition.Observed
+	if err := r.authorizeGrants(needed, grants); err != nil {
+		return err
+	}
 	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants}, condition)
 	return err
 }
 
 func getBucketACL(r *request) error {
-	if err := r.refreshBucket(); err != nil {
-		return err
-	}
 	return r.sendACL(r.bucket.Owner, r.bucket.Grants)
 }
 
@@ -78,7 +80,16 @@ func putBucketACL(r *request) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
+	if err := r.authorizeGrants(r.makeAccess(), grants); err != nil {
+		return err
+	}
 	return r.server.control.SetBucketGrants(r.server.ctx, r.bucket.Bucket, grants)
+}
+
+// authorizeGrants requires that the needed access may replace an ACL by grants.
+func (r *request) authorizeGrants(needed access, grants []object.Grant) error {
+	needed.grants = grants
+	return cmp.Or(r.checkACLsEnabled(), r.authorizeAccess(needed))
 }
 
 // readACL returns the grants of a request that gives them either in headers or
@@ -164,13 +175,13 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 	return append(grants, object.Grant{Grantee: grantee, Permission: permission}), nil
 }
 
-// sendACL lists the owner's implicit full control, and then the other grants.
+// sendACL lists the owner's implicit full control, and then the other grants that are in force.
 func (r *request) sendACL(owner object.UserID, grants []object.Grant) error {
 	xml := r.startXML("AccessControlPolicy")
 	r.addUser("Owner", owner)
 	xml.OpenElement("AccessControlList")
 	r.addGrant(object.Grant{Grantee: owner, Permission: object.PermissionFullControl})
-	for _, grant := range grants {
+	for _, grant := range r.bucket.GetEffectiveGrants(grants) {
 		if grant.Grantee != owner {
 			r.addGrant(grant)
 		}

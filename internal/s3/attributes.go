@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -20,8 +21,11 @@ func getObjectAttributes(r *request) error {
 		return err
 	}
 	configuration := r.server.control.GetConfiguration()
-	record, err := r.readRecord(object.PermissionRead)
+	record, err := r.readRecord(r.makeAccess())
 	if err != nil {
+		return err
+	}
+	if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
 		return err
 	}
 	content, conditions := &record.Content, parseReadConditions(r.Headers, "if-")

@@ -5,40 +5,81 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 )
 
 // authorizeBucket resolves r.bucket and applies the operation's accessRule.
 func (r *request) authorizeBucket() (err error) {
-	access := r.operation.access
-	if r.identity.User == "" && (access == needsUser || access == needsUserWithWrite) {
+	rule := r.operation.access
+	if r.identity.User == "" && (rule == needsUser || rule == needsUserWithAction) {
 		return errAccessDenied
 	}
-	if access == needsUser {
+	if rule == needsUser {
 		return nil
 	}
 	if r.bucket, err = r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName); err != nil {
 		return err
 	}
 	r.bucket.AccessKeyID, r.bucket.Authorizer, r.bucket.Pulls = r.identity.AccessKeyID, r, &r.pulls
-	isAllowed := access == checkedByHandler || r.isBucketOwner() ||
-		access != needsBucketOwner && r.hasBucketPermission(r.bucket, access.getBucketPermission())
-	if !isAllowed {
-		return errAccessDenied
+	r.resetGranted()
+	versionError := r.selectVersion()
+	if needed := r.makeAccess(); needed.action != 0 {
+		needed.isPreliminary, needed.isImplied = true, rule == checkedByHandler
+		if err := r.authorizeAccess(needed); err != nil {
+			return err
+		}
 	}
-	return checkExpectedOwner(r.Headers, expectedOwnerHeader, r.bucket)
+	if err := checkExpectedOwner(r.Headers, expectedOwnerHeader, r.bucket); err != nil {
+		return err
+	}
+	return versionError
 }
 
-// CheckBucketACL implements gateway.Authorizer.
-func (r *request) CheckBucketACL(current gateway.Bucket) error {
-	permission := r.operation.access.getBucketPermission()
-	if r.operation.name == "PostObject" {
-		permission = object.PermissionWrite
-	}
-	if permission != 0 && !r.hasBucketPermission(current, permission) {
+// makeAccess returns the access that the operation needs to the request's bucket or object.
+func (r *request) makeAccess() access {
+	return access{action: r.operation.action, key: r.key, versionID: r.versionID, headers: r.Headers}
+}
+
+// authorizeAccess requires an access to r.bucket, now and when a write to its key commits.
+func (r *request) authorizeAccess(needed access) error {
+	if !r.isAllowed(r.bucket, needed) {
 		return errAccessDenied
 	}
+	r.granted = append(r.granted, needed)
 	return nil
+}
+
+func (r *request) resetGranted() {
+	clear(r.granted)
+	r.granted = r.granted[:0]
+}
+
+// ReauthorizeWrite implements gateway.Authorizer.
+func (r *request) ReauthorizeWrite(current gateway.Bucket, key string) error {
+	for _, granted := range r.granted {
+		if granted.key == key && !r.isAllowed(current, granted) {
+			return errAccessDenied
+		}
+	}
+	return nil
+}
+
+// authorizeNewObject requires the permission to store the request's object with metadata, which headers have described.
+func (r *request) authorizeNewObject(headers auth.Fields, metadata gateway.Metadata) error {
+	needed := access{action: policy.PutObject, key: r.key, isNewObject: true, headers: headers, tags: metadata.Tags, grants: metadata.Grants}
+	err := r.authorizeAccess(needed)
+	if needed.action = policy.PutObjectTagging; err == nil && len(metadata.Tags) > 0 {
+		err = r.authorizeAccess(needed)
+	}
+	if err != nil || !hasOtherGrantee(metadata.Grants, r.bucket.Owner) {
+		return err
+	}
+	if err := r.checkACLsEnabled(); err != nil {
+		return err
+	}
+	needed.action = policy.PutObjectACL
+	return r.authorizeAccess(needed)
 }
 
 func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket) error {
@@ -48,36 +89,23 @@ func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket)
 	return nil
 }
 
-func (r *request) isBucketOwner() bool { return r.identity.User == r.bucket.Owner }
-
-// mayRemoveVersions reports whether the user may delete for good. As in Amazon S3, WRITE on a versioned bucket does not allow that.
-func (r *request) mayRemoveVersions() bool { return !r.bucket.IsVersioned() || r.isBucketOwner() }
-
-func (r *request) hasBucketPermission(bucket gateway.Bucket, permission object.Permission) bool {
-	return auth.IsAllowed(r.identity.User, bucket.Owner, bucket.Grants, permission)
-}
-
-// hasObjectPermission gives the owner of a bucket full control of its objects.
-func (r *request) hasObjectPermission(bucket gateway.Bucket, record *object.Record, permission object.Permission) bool {
-	return r.identity.User == bucket.Owner || auth.IsAllowed(r.identity.User, record.Content.Owner, record.ACL.Grants, permission)
-}
-
-// hideMissingKey reveals that a key does not exist only to those who may list the bucket.
-func (r *request) hideMissingKey(bucket gateway.Bucket, err error) error {
-	if errors.Is(err, gateway.ErrNoSuchKey) && !r.hasBucketPermission(bucket, object.PermissionRead) {
+// hideMissingKey reveals that key does not exist only to those who may list it.
+func (r *request) hideMissingKey(bucket gateway.Bucket, key string, err error) error {
+	if errors.Is(err, gateway.ErrNoSuchKey) && !r.isAllowed(bucket, access{action: policy.ListBucket, key: key}) {
 		return errAccessDenied
 	}
 	return err
 }
 
-// readRecord returns the record of the request's object if the user holds permission on it.
-func (r *request) readRecord(permission object.Permission) (*object.Record, error) {
+// readRecord returns the record of the request's object if it permits the needed access.
+func (r *request) readRecord(needed access) (*object.Record, error) {
 	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, r.key, r.versionID)
 	if err != nil {
-		return nil, r.hideMissingKey(r.bucket, err)
+		return nil, r.hideMissingKey(r.bucket, r.key, err)
 	}
-	if !r.hasObjectPermission(r.bucket, &record, permission) {
-		return nil, errAccessDenied
+	needed.record = &record
+	if err := r.authorizeAccess(needed); err != nil {
+		return nil, err
 	}
 	return &record, nil
 }
@@ -86,10 +114,14 @@ func (r *request) readRecord(permission object.Permission) (*object.Record, erro
 func (r *request) readObject(bucket gateway.Bucket, key string, id object.VersionID) (*gateway.Object, error) {
 	stored, err := r.server.gateway.GetVersion(r.server.ctx, bucket, key, id)
 	if err != nil {
-		return nil, r.hideMissingKey(bucket, err)
+		return nil, r.hideMissingKey(bucket, key, err)
 	}
-	if !r.hasObjectPermission(bucket, &stored.Record, object.PermissionRead) {
+	if !r.isAllowed(bucket, access{action: policy.GetObject, key: key, versionID: id, record: &stored.Record}) {
 		return nil, errAccessDenied
 	}
 	return stored, nil
+}
+
+func (r *request) mayReadTags(bucket gateway.Bucket, key string, id object.VersionID, record *object.Record) bool {
+	return r.isAllowed(bucket, access{action: policy.GetObjectTagging, key: key, versionID: id, record: record})
 }

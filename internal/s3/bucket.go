@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net/netip"
@@ -28,15 +29,19 @@ func createBucket(r *request) error {
 	if err != nil {
 		return err
 	}
+	ownership := control.ObjectOwnership(r.Headers.Get(ownershipHeader))
+	if err := checkBucketGrants(grants, r.identity.User, ownership); err != nil {
+		return err
+	}
 	if _, err := r.readDocument("CreateBucketConfiguration", createBucketSchema, maxSmallDocumentSize, r.Headers); err != nil {
 		return err
 	}
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	err = r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants)
+	err = r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants, ownership)
 	if errors.Is(err, control.ErrBucketOwned) && r.server.options.Region == defaultRegion {
-		err = r.confirmRepeatedCreation(grants)
+		err = r.confirmRepeatedCreation(grants, ownership)
 	}
 	if err != nil {
 		return err
@@ -48,10 +53,13 @@ func createBucket(r *request) error {
 // confirmRepeatedCreation lets an owner create a bucket again, as Amazon S3 does
 // in us-east-1. Amazon also resets the ACL. That case is refused here, because
 // clients such as rclone create their bucket before every upload.
-func (r *request) confirmRepeatedCreation(grants []object.Grant) error {
+func (r *request) confirmRepeatedCreation(grants []object.Grant, ownership control.ObjectOwnership) error {
 	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
 	if err == nil && !slices.Equal(bucket.Grants, grants) {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has another ACL. Use PutBucketAcl to change it.")
+	}
+	if err == nil && ownership != "" && ownership != cmp.Or(bucket.Ownership, control.ObjectWriter) {
+		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has other ownership controls. Use PutBucketOwnershipControls to change them.")
 	}
 	return err
 }
@@ -82,6 +90,16 @@ func addBucketCheck(handle func(*request) error) func(*request) error {
 	}
 }
 
+// addBucketRefresh wraps a handler that reports a setting of the bucket, so that it reflects every completed change.
+func addBucketRefresh(handle func(*request) error) func(*request) error {
+	return func(r *request) error {
+		if err := r.refreshBucket(); err != nil {
+			return err
+		}
+		return handle(r)
+	}
+}
+
 func headBucket(r *request) error {
 	r.addHeader("x-amz-bucket-region", r.server.options.Region)
 	return nil
@@ -95,10 +113,6 @@ func getBucketLocation(r *request) error {
 		xml.AddText(r.server.options.Region)
 	}
 	return r.sendXML()
-}
-
-func getBucketPolicy(*request) error {
-	return s3error.New(s3error.NoSuchBucketPolicy, "The bucket has no policy. Access is governed by ACLs.")
 }
 
 func getObjectLockConfiguration(*request) error {

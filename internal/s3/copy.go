@@ -7,12 +7,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
-var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL. Use x-amz-tagging-directive REPLACE.")
+var errSourceTagsDenied = s3error.New(s3error.AccessDenied, "Copying the tags of the source needs FULL_CONTROL or s3:GetObjectTagging. Use x-amz-tagging-directive REPLACE.")
 
 var errSelfCopyChangesNothing = s3error.New(s3error.InvalidRequest, "A copy of an object onto itself needs x-amz-metadata-directive REPLACE.")
 
@@ -77,16 +78,19 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		edit.Registers |= object.TagsRegister
 		edit.Tags = options.metadata.Tags
 	}
-	if !r.isBucketOwner() || source.conditions != (readConditions{}) || options.algorithm != nil {
-		record, err := r.readForEdit(object.PermissionRead)
+	sourceAccess := access{action: policy.GetObject, key: r.key}
+	if r.bucket.Policy != nil || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)
 		}
 		if err != nil {
 			return gateway.WriteResult{}, err
 		}
-		if !options.replacesTags && len(record.Tags.Values) > 0 && !r.hasObjectPermission(r.bucket, record, tagPermission) {
-			return gateway.WriteResult{}, errSourceTagsDenied
+		if !options.replacesTags {
+			if options.metadata.Tags = record.Tags.Values; len(record.Tags.Values) > 0 && !r.mayReadTags(r.bucket, r.key, r.versionID, record) {
+				return gateway.WriteResult{}, errSourceTagsDenied
+			}
 		}
 		if options.algorithm != nil && options.algorithm.Name != record.Content.Checksum.Algorithm {
 			return gateway.WriteResult{}, newNotImplementedError("Changing the checksum algorithm by copying an object onto itself")
@@ -95,6 +99,9 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 			return gateway.WriteResult{}, err
 		}
 		options.condition.Observed = record
+	}
+	if err := r.authorizeNewObject(r.Headers, options.metadata); err != nil {
+		return gateway.WriteResult{}, err
 	}
 	return r.editObject(edit, options.condition)
 }
@@ -112,6 +119,9 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		if metadata.Tags = record.Tags.Values; len(metadata.Tags) > 0 && !canReadTags {
 			return gateway.WriteResult{}, errSourceTagsDenied
 		}
+	}
+	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
+		return gateway.WriteResult{}, err
 	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
@@ -205,7 +215,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if bucket.IsVersioned() {
 		r.http.Response.Header.Set("x-amz-copy-source-version-id", bucket.FormatVersionID(source.key, stored.Record.GetVersionID()))
 	}
-	return stored, r.hasObjectPermission(bucket, &stored.Record, tagPermission), source.conditions.checkRecord(&stored.Record)
+	return stored, r.mayReadTags(bucket, source.key, id, &stored.Record), source.conditions.checkRecord(&stored.Record)
 }
 
 func parseCopySource(headers auth.Fields) (copySource, error) {

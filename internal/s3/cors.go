@@ -20,9 +20,6 @@ var corsSchema = s3xml.Schema{
 }
 
 func getBucketCORS(r *request) error {
-	if err := r.refreshBucket(); err != nil {
-		return err
-	}
 	if len(r.bucket.CORS) == 0 {
 		return s3error.New(s3error.NoSuchCORSConfiguration, "The bucket has no CORS configuration.")
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -23,9 +23,6 @@ func deleteObject(r *request) error {
 	if condition.IfAbsent {
 		return newNotImplementedError("DELETE with If-None-Match")
 	}
-	if r.versionID != object.CurrentVersionID && !r.mayRemoveVersions() {
-		return errAccessDenied
-	}
 	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition}
 	if _, err := r.reportWrite(r.server.gateway.DeleteVersion(r.server.ctx, r.bucket, deletion)); err != nil {
 		return err
@@ -36,6 +33,9 @@ func deleteObject(r *request) error {
 // deleteObjects reports the version of each tombstone in an EpochstoreVersion
 // element, which other clients ignore.
 func deleteObjects(r *request) error {
+	if !r.mayDeleteAnyKey() {
+		return errAccessDenied
+	}
 	document, err := r.readRequiredDocument("Delete", deleteSchema, maxLargeDocumentSize)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func deleteObjects(r *request) error {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	results := r.server.gateway.DeleteObjects(r.server.ctx, r.bucket, deletions)
+	results := r.runPermittedDeletions(deletions)
 	if err := r.findCommonRefusal(results); err != nil {
 		return err
 	}
@@ -79,6 +79,28 @@ func deleteObjects(r *request) error {
 		}
 	}
 	return r.sendXML()
+}
+
+// mayDeleteAnyKey is false if every key would be denied, so that the body need not be read.
+func (r *request) mayDeleteAnyKey() bool {
+	return r.hasGrant(r.bucket, access{action: policy.DeleteObject}) || r.bucket.Policy.MayAllow(r.identity.User, policy.DeleteObject|policy.DeleteObjectVersion)
+}
+
+// runPermittedDeletions authorizes each deletion by itself, and returns one result for each.
+func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.DeletionResult {
+	results := make([]gateway.DeletionResult, len(deletions))
+	var permitted []gateway.Deletion
+	var indexes []int
+	for index, deletion := range deletions {
+		results[index].Err = r.authorizeAccess(access{action: policy.DeleteObject, key: deletion.Name, versionID: deletion.VersionID})
+		if results[index].Err == nil {
+			permitted, indexes = append(permitted, deletion), append(indexes, index)
+		}
+	}
+	for position, result := range r.server.gateway.DeleteObjects(r.server.ctx, r.bucket, permitted) {
+		results[indexes[position]] = result
+	}
+	return results
 }
 
 // findCommonRefusal returns an error if every deletion was refused with a 503.
@@ -110,19 +132,17 @@ func (r *request) parseDeletions(elements []s3xml.Element) ([]gateway.Deletion, 
 func (r *request) parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
 	deletion := gateway.Deletion{Name: element.GetText("Key"), Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}}
 	deletion.Owner = r.identity.User
+	if err := checkRepetitions(element); err != nil {
+		return deletion, err
+	}
 	for index := range element.Children {
 		switch child := &element.Children[index]; {
-		case child != element.FindChild(child.Name):
-			return deletion, newMalformedXMLError("<Object> has more than one <%s>", child.Name)
 		case child.Name == "ETag" && deletion.Condition.IfMatch == "":
 			return deletion, s3error.New(s3error.InvalidArgument, "The ETag of key %q is empty.", deletion.Name)
 		case child.Name == "VersionId":
 			var err error
 			if deletion.VersionID, err = parseVersionID(r.bucket, deletion.Name, child.Text, true); err != nil {
 				return deletion, err
-			}
-			if !r.mayRemoveVersions() {
-				return deletion, errAccessDenied
 			}
 		}
 	}

@@ -126,9 +126,6 @@ func (r *request) runOperation() error {
 	if err := r.authorizeBucket(); err != nil {
 		return err
 	}
-	if err := r.selectVersion(); err != nil {
-		return err
-	}
 	connection := getConnection(r.http)
 	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())
 	defer connection.isBusy.Store(false)

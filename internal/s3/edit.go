@@ -8,20 +8,20 @@ import (
 )
 
 // authorizeEdit checks the permission and the conditional headers of a metadata edit,
-// and returns the condition under which that decision holds. The bucket's owner
-// usually needs no read. Anyone else edits only the record that permitted it.
-func (r *request) authorizeEdit(permission object.Permission) (gateway.Condition, error) {
+// and returns the condition under which that decision holds. A user who may
+// edit any object usually needs no read. Anyone else edits only the record that permitted it.
+func (r *request) authorizeEdit(needed access) (gateway.Condition, error) {
 	conditions := parseReadConditions(r.Headers, "if-")
-	if r.isBucketOwner() && conditions == (readConditions{ifMatch: conditions.ifMatch}) && !strings.Contains(conditions.ifMatch, ",") {
+	if conditions == (readConditions{ifMatch: conditions.ifMatch}) && !strings.Contains(conditions.ifMatch, ",") && r.authorizeAccess(needed) == nil {
 		return parseWriteCondition(r.Headers)
 	}
-	record, err := r.readForEdit(permission)
+	record, err := r.readForEdit(needed)
 	return gateway.Condition{Observed: record}, err
 }
 
-// readForEdit returns the record of the request's object if the user holds
-// permission on it and the conditional headers hold.
-func (r *request) readForEdit(permission object.Permission) (*object.Record, error) {
+// readForEdit returns the record of the request's object if it permits
+// the needed access and the conditional headers hold.
+func (r *request) readForEdit(needed access) (*object.Record, error) {
 	conditions := parseReadConditions(r.Headers, "if-")
 	if conditions.ifMatch == "" && r.Headers.Has("if-match") {
 		return nil, errEmptyIfMatch
@@ -29,7 +29,7 @@ func (r *request) readForEdit(permission object.Permission) (*object.Record, err
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return nil, err
 	}
-	record, err := r.readRecord(permission)
+	record, err := r.readRecord(needed)
 	if err != nil {
 		return nil, err
 	}
@@ -46,5 +46,5 @@ func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (ga
 	if err == nil {
 		r.addVersionsHeader(result.Versions)
 	}
-	return result, r.hideMissingKey(r.bucket, err)
+	return result, r.hideMissingKey(r.bucket, r.key, err)
 }

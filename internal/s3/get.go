@@ -48,7 +48,7 @@ func getObject(r *request) error {
 
 func headObject(r *request) error {
 	configuration := r.server.control.GetConfiguration()
-	record, err := r.readRecord(object.PermissionRead)
+	record, err := r.readRecord(r.makeAccess())
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,10 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 		return
 	}
 	r.addHeader("Accept-Ranges", "bytes")
-	if len(record.Tags.Values) > 0 && r.hasObjectPermission(r.bucket, record, tagPermission) {
+	if r.versionID == object.CurrentVersionID {
+		r.addExpirationHeader(record, record.GetLastModified())
+	}
+	if len(record.Tags.Values) > 0 && r.mayReadTags(r.bucket, r.key, r.versionID, record) {
 		r.addHeader("x-amz-tagging-count", strconv.Itoa(len(record.Tags.Values)))
 	}
 	content := &record.Content

@@ -125,7 +125,7 @@ func (l *listing) addObjects(page *gateway.ObjectPage, includesOwner bool) {
 		xml.AddString("ETag", quoteETag(entry.ETag))
 		xml.AddInteger("Size", entry.Size)
 		if includesOwner {
-			l.request.addUser("Owner", entry.Owner)
+			l.request.addUser("Owner", l.request.bucket.GetEffectiveOwner(entry.Owner))
 		}
 		xml.AddString("StorageClass", storageClass)
 		xml.CloseElement()

@@ -87,6 +87,6 @@ func (l *listing) addVersion(entry *gateway.ListedObject) {
 		r.xml.AddInteger("Size", entry.Size)
 		r.xml.AddString("StorageClass", storageClass)
 	}
-	r.addUser("Owner", entry.Owner)
+	r.addUser("Owner", r.bucket.GetEffectiveOwner(entry.Owner))
 	r.xml.CloseElement()
 }

@@ -6,12 +6,16 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 func createUpload(r *request) error {
 	metadata, err := r.parseMetadata(r.Headers)
 	if err != nil {
+		return err
+	}
+	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
 		return err
 	}
 	claim, err := parseChecksumClaim(r.Headers)
@@ -39,6 +43,7 @@ func createUpload(r *request) error {
 		r.addHeader("x-amz-checksum-algorithm", checksum.Algorithm)
 		r.addHeader("x-amz-checksum-type", getChecksumType(checksum))
 	}
+	r.addAbortHeaders(r.server.options.Now().UnixMilli())
 	xml := r.startXML("InitiateMultipartUploadResult")
 	xml.AddString("Bucket", r.bucketName)
 	xml.AddString("Key", r.key)
@@ -101,6 +106,7 @@ func listParts(r *request) error {
 	if err := r.authorizeUpload(upload); err != nil {
 		return err
 	}
+	r.addAbortHeaders(upload.InitiatedAt)
 	xml := r.startXML("ListPartsResult")
 	xml.AddString("Bucket", r.bucketName)
 	xml.AddString("Key", r.key)
@@ -197,12 +203,18 @@ func (r *request) readUploadForWrite() (gateway.Upload, error) {
 	return upload, r.authorizeUpload(&upload)
 }
 
-// authorizeUpload admits the user who started an upload and the owner of the bucket.
+// authorizeUpload admits the user who started an upload and the owner of the bucket. A policy can let
+// others list or abort it, but not add to it: the conditions on its metadata were decided for its initiator.
 func (r *request) authorizeUpload(upload *gateway.Upload) error {
-	if r.identity.User != upload.Metadata.Owner && !r.isBucketOwner() {
-		return errAccessDenied
+	needed := r.makeAccess()
+	needed.isPreliminary, needed.ignoresGrants = true, r.identity.User != upload.Metadata.Owner
+	if needed.action == policy.PutObject {
+		if needed.ignoresGrants && r.identity.User != r.bucket.Owner {
+			return errAccessDenied
+		}
+		needed.grants = upload.Metadata.Grants
 	}
-	return nil
+	return r.authorizeAccess(needed)
 }
 
 func parsePartNumber(text string) (uint16, error) {

@@ -3,7 +3,9 @@ package s3
 import (
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
@@ -21,14 +23,10 @@ const (
 type accessRule uint8
 
 const (
-	needsBucketOwner    accessRule = iota
-	needsUser                      // Any authenticated user. No bucket is resolved.
-	needsBucketRead                // READ on the bucket.
-	needsBucketWrite               // WRITE on the bucket.
-	needsUserWithWrite             // WRITE on the bucket, and not anonymous.
-	needsBucketReadACL             // READ_ACP on the bucket.
-	needsBucketWriteACL            // WRITE_ACP on the bucket.
-	checkedByHandler               // The handler evaluates an object ACL, a form policy or CORS rules.
+	needsAction         accessRule = iota // The permission for the operation's action.
+	needsUserWithAction                   // The same, and not anonymous.
+	needsUser                             // Any authenticated user. No bucket is resolved.
+	checkedByHandler                      // No Deny of the action. The handler evaluates an object, a form, a list of keys or CORS rules.
 )
 
 // operation describes one S3 operation.
@@ -39,6 +37,7 @@ type operation struct {
 	// subresource is the query parameter that selects the operation, if any.
 	subresource string
 	access      accessRule
+	action      policy.Action // Zero if dispatch cannot evaluate one.
 	handle      func(*request) error
 	// parameters lists the other query parameters that the handler reads.
 	parameters []string
@@ -64,46 +63,59 @@ func listParameters(names ...string) []string {
 // operations lists everything that is served. The first match wins, so an
 // operation with a subresource precedes the one without.
 var operations = []operation{
-	{"PutObjectTagging", "PUT", onObject, "tagging", checkedByHandler, putObjectTagging, versionParameters},
-	{"PutObjectAcl", "PUT", onObject, "acl", checkedByHandler, putObjectACL, versionParameters},
-	{"UploadPartCopy", "PUT", onObject, "uploadId", needsUserWithWrite, copyPart, partParameters},
-	{"UploadPart", "PUT", onObject, "uploadId", needsUserWithWrite, uploadPart, partParameters},
-	{"CopyObject", "PUT", onObject, "", needsUserWithWrite, copyObject, nil},
-	{"PutObject", "PUT", onObject, "", needsBucketWrite, putObject, nil},
-	{"GetObjectTagging", "GET", onObject, "tagging", checkedByHandler, getObjectTagging, versionParameters},
-	{"GetObjectAcl", "GET", onObject, "acl", checkedByHandler, getObjectACL, versionParameters},
-	{"GetObjectAttributes", "GET", onObject, "attributes", checkedByHandler, getObjectAttributes, versionParameters},
-	{"ListParts", "GET", onObject, "uploadId", needsUserWithWrite, listParts, []string{"max-parts", "part-number-marker", "encoding-type"}},
-	{"GetObject", "GET", onObject, "", checkedByHandler, getObject, readParameters},
-	{"HeadObject", "HEAD", onObject, "", checkedByHandler, headObject, readParameters},
-	{"DeleteObjectTagging", "DELETE", onObject, "tagging", checkedByHandler, deleteObjectTagging, versionParameters},
-	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", needsUserWithWrite, abortUpload, nil},
-	{"PurgePrefix", "DELETE", onObject, "purge", needsUserWithWrite, purgePrefix, nil},
-	{"DeleteObject", "DELETE", onObject, "", needsBucketWrite, deleteObject, versionParameters},
-	{"CreateMultipartUpload", "POST", onObject, "uploads", needsUserWithWrite, createUpload, nil},
-	{"CompleteMultipartUpload", "POST", onObject, "uploadId", needsUserWithWrite, completeUpload, nil},
+	{"PutObjectTagging", "PUT", onObject, "tagging", checkedByHandler, policy.PutObjectTagging, putObjectTagging, versionParameters},
+	{"PutObjectAcl", "PUT", onObject, "acl", checkedByHandler, policy.PutObjectACL, putObjectACL, versionParameters},
+	{"UploadPartCopy", "PUT", onObject, "uploadId", needsUserWithAction, policy.PutObject, copyPart, partParameters},
+	{"UploadPart", "PUT", onObject, "uploadId", needsUserWithAction, policy.PutObject, uploadPart, partParameters},
+	{"CopyObject", "PUT", onObject, "", needsUserWithAction, policy.PutObject, copyObject, nil},
+	{"PutObject", "PUT", onObject, "", needsAction, policy.PutObject, putObject, nil},
+	{"GetObjectTagging", "GET", onObject, "tagging", checkedByHandler, policy.GetObjectTagging, getObjectTagging, versionParameters},
+	{"GetObjectAcl", "GET", onObject, "acl", checkedByHandler, policy.GetObjectACL, getObjectACL, versionParameters},
+	{"GetObjectAttributes", "GET", onObject, "attributes", checkedByHandler, policy.GetObjectAttributes, getObjectAttributes, versionParameters},
+	{"ListParts", "GET", onObject, "uploadId", needsUserWithAction, policy.ListMultipartUploadParts, listParts, []string{"max-parts", "part-number-marker", "encoding-type"}},
+	{"GetObject", "GET", onObject, "", checkedByHandler, policy.GetObject, getObject, readParameters},
+	{"HeadObject", "HEAD", onObject, "", checkedByHandler, policy.GetObject, headObject, readParameters},
+	{"DeleteObjectTagging", "DELETE", onObject, "tagging", checkedByHandler, policy.DeleteObjectTagging, deleteObjectTagging, versionParameters},
+	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", needsUserWithAction, policy.AbortMultipartUpload, abortUpload, nil},
+	{"PurgePrefix", "DELETE", onObject, "purge", needsUserWithAction, policy.DeleteObject, purgePrefix, nil},
+	{"DeleteObject", "DELETE", onObject, "", needsAction, policy.DeleteObject, deleteObject, versionParameters},
+	{"CreateMultipartUpload", "POST", onObject, "uploads", needsUserWithAction, policy.PutObject, createUpload, nil},
+	{"CompleteMultipartUpload", "POST", onObject, "uploadId", needsUserWithAction, policy.PutObject, completeUpload, nil},
 
-	{"ListObjectsV2", "GET", onBucket, "list-type", needsBucketRead, listObjectsV2, listParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
-	{"ListObjectVersions", "GET", onBucket, "versions", needsBucketRead, listObjectVersions, listParameters("max-keys", "key-marker", "version-id-marker")},
-	{"ListMultipartUploads", "GET", onBucket, "uploads", needsBucketRead, listUploads, listParameters("max-uploads", "key-marker", "upload-id-marker")},
-	{"GetBucketLocation", "GET", onBucket, "location", checkedByHandler, addBucketCheck(getBucketLocation), nil},
-	{"GetBucketVersioning", "GET", onBucket, "versioning", needsBucketOwner, addBucketCheck(getBucketVersioning), nil},
-	{"GetBucketPolicy", "GET", onBucket, "policy", needsBucketOwner, addBucketCheck(getBucketPolicy), nil},
-	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", needsBucketOwner, addBucketCheck(getObjectLockConfiguration), nil},
-	{"GetBucketAcl", "GET", onBucket, "acl", needsBucketReadACL, getBucketACL, nil},
-	{"GetBucketCors", "GET", onBucket, "cors", needsBucketOwner, getBucketCORS, nil},
-	{"ListObjects", "GET", onBucket, "", needsBucketRead, listObjectsV1, listParameters("max-keys", "marker")},
-	{"HeadBucket", "HEAD", onBucket, "", needsBucketRead, addBucketCheck(headBucket), nil},
-	{"PutBucketAcl", "PUT", onBucket, "acl", needsBucketWriteACL, putBucketACL, nil},
-	{"PutBucketVersioning", "PUT", onBucket, "versioning", needsBucketOwner, putBucketVersioning, nil},
-	{"PutBucketCors", "PUT", onBucket, "cors", needsBucketOwner, putBucketCORS, nil},
-	{"CreateBucket", "PUT", onBucket, "", needsUser, createBucket, nil},
-	{"DeleteBucketCors", "DELETE", onBucket, "cors", needsBucketOwner, deleteBucketCORS, nil},
-	{"DeleteBucket", "DELETE", onBucket, "", needsBucketOwner, deleteBucket, nil},
-	{"DeleteObjects", "POST", onBucket, "delete", needsBucketWrite, deleteObjects, nil},
-	{"PostObject", "POST", onBucket, "", checkedByHandler, postObject, nil},
+	{"GetBucketPolicy", "GET", onBucket, "policy", needsAction, policy.GetBucketPolicy, addBucketRefresh(getBucketPolicy), nil},
+	{"GetBucketPolicyStatus", "GET", onBucket, "policyStatus", needsAction, policy.GetBucketPolicyStatus, addBucketRefresh(getBucketPolicyStatus), nil},
+	{"PutBucketPolicy", "PUT", onBucket, "policy", needsAction, policy.PutBucketPolicy, putBucketPolicy, nil},
+	{"DeleteBucketPolicy", "DELETE", onBucket, "policy", needsAction, policy.DeleteBucketPolicy, deleteBucketPolicy, nil},
+	{"GetPublicAccessBlock", "GET", onBucket, "publicAccessBlock", needsAction, policy.GetBucketPublicAccessBlock, addBucketRefresh(getPublicAccessBlock), nil},
+	{"PutPublicAccessBlock", "PUT", onBucket, "publicAccessBlock", needsAction, policy.PutBucketPublicAccessBlock, putPublicAccessBlock, nil},
+	{"DeletePublicAccessBlock", "DELETE", onBucket, "publicAccessBlock", needsAction, policy.PutBucketPublicAccessBlock, deletePublicAccessBlock, nil},
+	{"GetBucketOwnershipControls", "GET", onBucket, "ownershipControls", needsAction, policy.GetBucketOwnershipControls, addBucketRefresh(getOwnershipControls), nil},
+	{"PutBucketOwnershipControls", "PUT", onBucket, "ownershipControls", needsAction, policy.PutBucketOwnershipControls, putOwnershipControls, nil},
+	{"DeleteBucketOwnershipControls", "DELETE", onBucket, "ownershipControls", needsAction, policy.PutBucketOwnershipControls, deleteOwnershipControls, nil},
+	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", needsAction, policy.GetLifecycleConfiguration, addBucketRefresh(getBucketLifecycle), nil},
+	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
+	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
 
-	{"ListBuckets", "GET", onService, "", needsUser, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
+	{"ListObjectsV2", "GET", onBucket, "list-type", needsAction, policy.ListBucket, listObjectsV2, listParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
+	{"ListObjectVersions", "GET", onBucket, "versions", needsAction, policy.ListBucketVersions, listObjectVersions, listParameters("max-keys", "key-marker", "version-id-marker")},
+	{"ListMultipartUploads", "GET", onBucket, "uploads", needsAction, policy.ListBucketMultipartUploads, listUploads, listParameters("max-uploads", "key-marker", "upload-id-marker")},
+	{"GetBucketLocation", "GET", onBucket, "location", checkedByHandler, policy.GetBucketLocation, addBucketCheck(getBucketLocation), nil},
+	{"GetBucketVersioning", "GET", onBucket, "versioning", needsAction, policy.GetBucketVersioning, addBucketCheck(getBucketVersioning), nil},
+	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", needsAction, policy.GetBucketObjectLockConfiguration, addBucketCheck(getObjectLockConfiguration), nil},
+	{"GetBucketAcl", "GET", onBucket, "acl", needsAction, policy.GetBucketACL, addBucketRefresh(getBucketACL), nil},
+	{"GetBucketCors", "GET", onBucket, "cors", needsAction, policy.GetBucketCORS, addBucketRefresh(getBucketCORS), nil},
+	{"ListObjects", "GET", onBucket, "", needsAction, policy.ListBucket, listObjectsV1, listParameters("max-keys", "marker")},
+	{"HeadBucket", "HEAD", onBucket, "", needsAction, policy.ListBucket, addBucketCheck(headBucket), nil},
+	{"PutBucketAcl", "PUT", onBucket, "acl", needsAction, policy.PutBucketACL, putBucketACL, nil},
+	{"PutBucketVersioning", "PUT", onBucket, "versioning", needsAction, policy.PutBucketVersioning, putBucketVersioning, nil},
+	{"PutBucketCors", "PUT", onBucket, "cors", needsAction, policy.PutBucketCORS, putBucketCORS, nil},
+	{"CreateBucket", "PUT", onBucket, "", needsUser, 0, createBucket, nil},
+	{"DeleteBucketCors", "DELETE", onBucket, "cors", needsAction, policy.PutBucketCORS, deleteBucketCORS, nil},
+	{"DeleteBucket", "DELETE", onBucket, "", needsAction, policy.DeleteBucket, deleteBucket, nil},
+	{"DeleteObjects", "POST", onBucket, "delete", checkedByHandler, 0, deleteObjects, nil},
+	{"PostObject", "POST", onBucket, "", checkedByHandler, 0, postObject, nil},
+
+	{"ListBuckets", "GET", onService, "", needsUser, 0, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
 // preflightOperation is apart from operations because it ignores the query,
@@ -115,20 +127,6 @@ func (o *operation) isWrite() bool {
 }
 
 func (o *operation) isCopy() bool { return o.name == "CopyObject" || o.name == "UploadPartCopy" }
-
-func (a accessRule) getBucketPermission() object.Permission {
-	switch a { // The other rules involve no bucket ACL.
-	case needsBucketRead:
-		return object.PermissionRead
-	case needsBucketWrite, needsUserWithWrite:
-		return object.PermissionWrite
-	case needsBucketReadACL:
-		return object.PermissionReadACL
-	case needsBucketWriteACL:
-		return object.PermissionWriteACL
-	}
-	return 0
-}
 
 // selectOperation sets r.operation, or explains why nothing serves the request.
 func (r *request) selectOperation() error {
@@ -185,7 +183,7 @@ func isSupportedHeader(name, value string) bool {
 	case "storage-class":
 		return value == storageClass
 	case "object-ownership":
-		return value == "ObjectWriter"
+		return control.ObjectOwnership(value).IsValid()
 	case "bucket-object-lock-enabled":
 		return strings.EqualFold(value, "false")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -39,8 +40,8 @@ func postObject(r *request) error {
 		return err
 	}
 	r.identity, r.bucket.AccessKeyID = auth.Identity{User: permit.User}, permit.AccessKeyID
-	if !r.hasBucketPermission(r.bucket, object.PermissionWrite) {
-		return errAccessDenied
+	if err := r.authorizeAccess(access{action: policy.PutObject, key: r.key, isPreliminary: true}); err != nil {
+		return err
 	}
 	getConnection(r.http).isBusy.Store(true)
 	headers := convertFormToHeaders(form, r.Headers)
@@ -50,6 +51,9 @@ func postObject(r *request) error {
 	}
 	metadata, err := r.parseFormMetadata(headers)
 	if err != nil {
+		return err
+	}
+	if err := r.authorizeNewObject(headers, metadata); err != nil {
 		return err
 	}
 	reader := &bodyReader{source: &formFile{part: file, permit: permit}, expectedSize: gateway.UnknownSize}

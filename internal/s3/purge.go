@@ -1,16 +1,24 @@
 package s3
 
-import "github.com/epochstore/epochstore/internal/object"
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
+)
 
 // purgePrefix serves DELETE /bucket/prefix?purge, an extension of S3. The
 // prefix takes the position of the key, so it cannot be empty.
 func purgePrefix(r *request) error {
-	if !r.mayRemoveVersions() {
-		return errAccessDenied
-	}
-	// It does the work of a listing and of deletes, so it needs the permissions of both.
-	if !r.hasBucketPermission(r.bucket, object.PermissionRead) {
-		return errAccessDenied
+	// It does the work of a listing, of deletes and of aborts.
+	for _, needed := range []access{
+		{action: policy.ListBucket},
+		{action: policy.DeleteObject},
+		{action: policy.DeleteObject, versionID: object.NullVersionID},
+		{action: policy.AbortMultipartUpload, isImplied: true},
+	} {
+		needed.key, needed.isPrefix = r.key, true
+		if err := r.authorizeAccess(needed); err != nil {
+			return err
+		}
 	}
 	results, err := r.server.gateway.PurgePrefix(r.server.ctx, r.bucket, r.key)
 	if err != nil {

@@ -25,6 +25,9 @@ func putObject(r *request) error {
 // preparePut validates the headers of PutObject without reading the body.
 func (r *request) preparePut() (gateway.Body, gateway.Metadata, error) {
 	metadata, err := r.parseMetadata(r.Headers)
+	if err == nil {
+		err = r.authorizeNewObject(r.Headers, metadata)
+	}
 	if err != nil {
 		return gateway.Body{}, metadata, err
 	}

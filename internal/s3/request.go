@@ -43,6 +43,7 @@ type request struct {
 	role       control.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
 	errorCode  s3error.Code       // Set by sendError.
 	pulls      gateway.PullRecorder
+	granted    []access // What authorizeAccess has allowed in this attempt.
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.
@@ -59,9 +60,10 @@ func (s *Server) acquireRequest(http *fasthttp.RequestCtx) *request {
 
 func (s *Server) releaseRequest(r *request) {
 	r.body.reset()
+	r.resetGranted()
 	*r = request{
 		Request: auth.Request{Query: r.Query[:0], Headers: r.Headers[:0]},
-		server:  s, body: r.body, xml: r.xml, scratch: r.scratch[:0],
+		server:  s, body: r.body, xml: r.xml, scratch: r.scratch[:0], granted: r.granted,
 	}
 	s.requests.Put(r)
 }

@@ -48,6 +48,8 @@ func TestRequestsAreRouted(t *testing.T) {
 		{"PUT /photos/a", "host", "X-Amz-Copy-Source: photos/b", "CopyObject", "photos", "a"},
 		{"PUT /photos/a?partNumber=1&uploadId=1", "host", "x-amz-copy-source: photos/b", "UploadPartCopy", "photos", "a"},
 		{"PUT /photos?versioning", "host", "", "PutBucketVersioning", "photos", ""},
+		{"DELETE /photos?policy", "host", "", "DeleteBucketPolicy", "photos", ""},
+		{"GET /photos?lifecycle", "host", "", "GetBucketLifecycleConfiguration", "photos", ""},
 		{"DELETE /photos/a?versionId=null", "host", "", "DeleteObject", "photos", "a"},
 	} {
 		r, err := routeRequest(formatHead(test.line, test.host, test.header))
@@ -78,9 +80,9 @@ func TestUnsupportedRequestsNeverReachAnotherOperation(t *testing.T) {
 		{"PUT /photos/a", "x-amz-object-lock-mode: COMPLIANCE", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-storage-class: GLACIER", s3error.NotImplemented},
 		{"PUT /photos/a", "x-amz-write-offset-bytes: 5", s3error.NotImplemented},
-		{"DELETE /photos?policy", "", s3error.NotImplemented},
+		{"DELETE /photos?encryption", "", s3error.NotImplemented},
 		{"DELETE /photos/a?acl", "", s3error.NotImplemented},
-		{"GET /photos?lifecycle", "", s3error.NotImplemented},
+		{"GET /photos?replication", "", s3error.NotImplemented},
 		{"GET /photos/a?torrent", "", s3error.NotImplemented},
 		{"POST /photos/a?restore", "", s3error.NotImplemented},
 		{"PATCH /photos/a", "", s3error.MethodNotAllowed},

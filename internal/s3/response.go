@@ -42,6 +42,9 @@ func (r *request) reportWrite(result gateway.WriteResult, err error) (gateway.Wr
 		r.addHeaderBytes("x-epochstore-version", result.Version.Append(r.scratch[:0]))
 		r.addTargetHeaders(result)
 	}
+	if result.Record != nil {
+		r.addExpirationHeader(result.Record, max(result.ModifiedAt, result.Record.GetLastModified()))
+	}
 	return result, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type Options struct {
 	// Domains enables virtual-host addressing: a Host of BUCKET.DOMAIN names a
 	// bucket. "localhost" is always included.
 	Domains []string
+	// TrustedProxies holds the peers whose X-Forwarded-For is believed. If it is nil, the addresses of clients are unknown.
+	TrustedProxies []netip.Prefix
 	// TLSConfig enables HTTPS.
 	TLSConfig *tls.Config
 	// AccessLog, if set, receives one line of JSON for each request.

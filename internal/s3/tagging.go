@@ -16,35 +16,32 @@ const (
 	maxTagCount       = 10
 	maxTagKeyLength   = 128
 	maxTagValueLength = 256
-	// tagPermission governs reading and writing tags. As in S3, a public object
-	// does not have public tags.
-	tagPermission = object.PermissionFullControl
 )
 
 var taggingSchema = s3xml.Schema{"Tagging": {"TagSet"}, "TagSet": {"Tag"}, "Tag": {"Key", "Value"}}
 
 func getObjectTagging(r *request) error {
-	record, err := r.readRecord(tagPermission)
+	record, err := r.readRecord(r.makeAccess())
 	if err != nil {
 		return err
 	}
 	r.addRecordVersionHeaders(record)
 	xml := r.startXML("Tagging")
 	xml.OpenElement("TagSet")
-	for _, tag := range auth.Fields(record.Tags.Values).Sorted() {
+	addTagElements(xml, auth.Fields(record.Tags.Values).Sorted())
+	return r.sendXML()
+}
+
+func addTagElements(xml *s3xml.Writer, tags []object.Pair) {
+	for _, tag := range tags {
 		xml.OpenElement("Tag")
 		xml.AddString("Key", tag.Name)
 		xml.AddString("Value", tag.Value)
 		xml.CloseElement()
 	}
-	return r.sendXML()
 }
 
 func putObjectTagging(r *request) error {
-	condition, err := r.authorizeEdit(tagPermission)
-	if err != nil {
-		return err
-	}
 	document, err := r.readRequiredDocument("Tagging", taggingSchema, maxSmallDocumentSize)
 	if err != nil {
 		return err
@@ -53,12 +50,18 @@ func putObjectTagging(r *request) error {
 	if err != nil {
 		return err
 	}
+	needed := r.makeAccess()
+	needed.tags = tags
+	condition, err := r.authorizeEdit(needed)
+	if err != nil {
+		return err
+	}
 	_, err = r.editObject(gateway.Edit{Registers: object.TagsRegister, Tags: tags}, condition)
 	return err
 }
 
 func deleteObjectTagging(r *request) error {
-	condition, err := r.authorizeEdit(tagPermission)
+	condition, err := r.authorizeEdit(r.makeAccess())
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func putBucketVersioning(r *request) error {
 	if err != nil {
 		return err
 	}
-	return r.server.gateway.FenceVersioning(r.server.ctx, r.bucket, configuration)
+	return r.server.gateway.FenceSettings(r.server.ctx, r.bucket, configuration)
 }
 
 // parseVersionID returns object.CurrentVersionID unless isPresent.

@@ -2303,6 +2303,121 @@ func (z Erasure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendString(o, string(z.MarkerOwner))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Expiries)))
+	for za0001 := range z.Expiries {
+		o, err = z.Expiries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiries", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExpireObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkerOwner")
+				return
+			}
+			z.MarkerOwner = object.UserID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expiries")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Expiries) >= int(zb0004) {
+			z.Expiries = (z.Expiries)[:zb0004]
+		} else {
+			z.Expiries = make([]Expiry, zb0004)
+		}
+		for za0001 := range z.Expiries {
+			bts, err = z.Expiries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExpireObjects) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.MarkerOwner)) + msgp.ArrayHeaderSize
+	for za0001 := range z.Expiries {
+		s += z.Expiries[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ExpireRetention) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2474,6 +2589,113 @@ func (z *ExpireUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExpireUpload) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.ID.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Expiry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Versioning))
+	o, err = z.Condition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Condition")
+		return
+	}
+	if z.UploadID == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.UploadID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UploadID")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Expiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
+			z.Versioning = Versioning(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Condition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UploadID = nil
+		} else {
+			if z.UploadID == nil {
+				z.UploadID = new(object.UploadID)
+			}
+			bts, err = z.UploadID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UploadID")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Expiry) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + msgp.Uint8Size + z.Condition.Msgsize()
+	if z.UploadID == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.UploadID.Msgsize()
+	}
 	return
 }
 

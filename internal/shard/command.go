@@ -62,6 +62,7 @@ const (
 	kindCountUsage
 	kindUpdateManifests
 	kindFinishErasure
+	kindExpireObjects
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -93,6 +94,7 @@ func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies 
 func (*CountUsage) getKind() commandKind            { return kindCountUsage }
 func (*UpdateManifests) getKind() commandKind       { return kindUpdateManifests }
 func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
+func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -124,6 +126,7 @@ var commandConstructors = [...]func() Command{
 	kindCountUsage:            func() Command { return new(CountUsage) },
 	kindUpdateManifests:       func() Command { return new(UpdateManifests) },
 	kindFinishErasure:         func() Command { return new(FinishErasure) },
+	kindExpireObjects:         func() Command { return new(ExpireObjects) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

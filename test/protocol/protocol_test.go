@@ -55,6 +55,17 @@ func TestProtocol(t *testing.T) {
 		{"Permissions", checkPermissions},
 		{"Grants", checkGrants},
 		{"CopyOntoItselfHidesTags", checkCopyOntoItselfHidesTags},
+		{"PolicyDocuments", checkPolicyDocuments},
+		{"PolicyActions", checkPolicyActions},
+		{"PolicyDenialOfKeys", checkPolicyDenialOfKeys},
+		{"PolicyOnTags", checkPolicyOnTags},
+		{"PolicyOnUploads", checkPolicyOnUploads},
+		{"PolicyVariables", checkPolicyVariables},
+		{"SourceAddress", checkSourceAddress},
+		{"PublicAccessBlock", checkPublicAccessBlock},
+		{"ObjectOwnership", checkObjectOwnership},
+		{"Lifecycle", checkLifecycle},
+		{"PolicyChangeDuringUpload", checkPolicyChangeDuringUpload},
 		{"KeyRotation", checkKeyRotation},
 	} {
 		t.Run(check.name, func(t *testing.T) { check.run(newClient(t, cluster)) })

@@ -34,3 +34,14 @@ func checkACLChangeDuringUpload(c client) {
 		anonymous.sendRequest(request).expectStatus(test.expectedStatus)
 	}
 }
+
+func checkPolicyChangeDuringUpload(c client) {
+	content, anonymous := generateContent(32<<20), c.withUser(user{})
+	for remainingKeys, expectedStatus := range map[string]int{"/other": 403, "/k*": 200} {
+		c.setPolicy(formatStatement("Allow", "*", "PutObject", "/*", ""))
+		changePolicy := callbackReader(func() { c.setPolicy(formatStatement("Allow", "*", "PutObject", remainingKeys, "")) })
+		request := anonymous.newRequest("PUT", "key", io.MultiReader(strings.NewReader(content), changePolicy, strings.NewReader("end")))
+		request.ContentLength = int64(len(content) + len("end"))
+		anonymous.sendRequest(request).expectStatus(expectedStatus)
+	}
+}

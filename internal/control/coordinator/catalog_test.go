@@ -79,7 +79,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 		})
 		stopWrites := d.watchWrites(a, 3)
 		for _, name := range []string{"first", "second"} {
-			requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil))
+			requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil, ""))
 		}
 		time.Sleep(control.MaxCatalogAge / 2)
 		stopWrites()
@@ -97,7 +97,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 func TestDamagedCatalogIsFetchedAgain(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		id := topology.NewNodeID(a, 3)
-		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil))
+		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
 		for _, name := range []string{"/catalog-0.jsonl", "/catalog-1.jsonl"} {
 			requireNoError(t, atomicfile.Write(d.disks[id], name, []byte("damage")))
 		}
@@ -121,7 +121,7 @@ func TestForcedFailoverKeepsALargeCatalog(t *testing.T) {
 		d.stopNodes(lagging...)
 		for index := range bucketCount {
 			name := fmt.Sprint("bucket", index)
-			requireNoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil))
+			requireNoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil, ""))
 			requireNoError(t, writer.SetBucketCORS(t.Context(), writer.GetConfiguration().GetBucket(name), []control.CORSRule{{ID: strings.Repeat("x", 60<<10)}}))
 		}
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))...)

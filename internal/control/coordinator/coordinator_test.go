@@ -229,16 +229,16 @@ func TestSingleFaultsInterruptNoWrite(t *testing.T) {
 func TestCatalogChangeReachesEveryNodeBeforeItReturns(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		owner := d.initial.FindUser(control.RootUserName).ID
-		if err := d.getNode(b, 0).CreateBucket(t.Context(), "photos", owner, nil); !errors.Is(err, control.ErrNotPrimary) {
+		if err := d.getNode(b, 0).CreateBucket(t.Context(), "photos", owner, nil, ""); !errors.Is(err, control.ErrNotPrimary) {
 			t.Errorf("CreateBucket on the standby returned %v", err)
 		}
-		requireNoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil))
+		requireNoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil, ""))
 		for id, node := range d.running {
 			if id.GetSite() != witness && node.GetConfiguration().GetBucket("photos") == nil {
 				t.Errorf("node %s lacks the bucket", id)
 			}
 		}
-		if err := d.getNode(a, 2).CreateBucket(t.Context(), "photos", owner, nil); !errors.Is(err, control.ErrBucketOwned) {
+		if err := d.getNode(a, 2).CreateBucket(t.Context(), "photos", owner, nil, ""); !errors.Is(err, control.ErrBucketOwned) {
 			t.Errorf("a second CreateBucket returned %v", err)
 		}
 		_, err := d.getNode(a, 3).BeginBucketDeletion(t.Context(), d.getNode(a, 3).GetConfiguration().GetBucket("photos"))
@@ -312,7 +312,7 @@ func TestReplaceAVoterAndTheWitness(t *testing.T) {
 func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		d.cutSites(b, a, witness)
-		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil))
+		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
 		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
 		d.stopNodes(lost...)
 		if _, err := d.Failover(t.Context(), b); !errors.Is(err, control.ErrUnavailable) {

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,6 +60,10 @@ func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature strin
 	path := request.RawPath
 	if request.HostBucket != "" {
 		path = "/" + request.HostBucket + path
+	}
+	// Clients do not sign these, so anyone could add one to a signed request for another operation.
+	if slices.ContainsFunc([]string{"ownershipControls", "policyStatus", "publicAccessBlock"}, request.Query.Has) {
+		return Identity{}, s3error.New(s3error.NotImplemented, "Signature Version 2 does not cover this operation. Use %s.", algorithmV4)
 	}
 	subresources := formatSubresourcesV2(request.Query)
 	identity, err := v.verifyMessageV2(accessKeyID, string(message)+path+subresources, signature)

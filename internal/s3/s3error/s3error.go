@@ -13,6 +13,7 @@ type Code string
 
 // The codes that the server sends.
 const (
+	ACLNotSupported                   Code = "AccessControlListNotSupported"
 	AccessDenied                      Code = "AccessDenied"
 	AccessForbidden                   Code = "AccessForbidden"
 	AuthorizationHeaderMalformed      Code = "AuthorizationHeaderMalformed"
@@ -29,6 +30,7 @@ const (
 	InternalError                     Code = "InternalError"
 	InvalidAccessKeyID                Code = "InvalidAccessKeyId"
 	InvalidArgument                   Code = "InvalidArgument"
+	InvalidBucketACLWithOwnership     Code = "InvalidBucketAclWithObjectOwnership"
 	InvalidBucketName                 Code = "InvalidBucketName"
 	InvalidDigest                     Code = "InvalidDigest"
 	InvalidPart                       Code = "InvalidPart"
@@ -42,6 +44,7 @@ const (
 	KeyTooLong                        Code = "KeyTooLongError"
 	MalformedACL                      Code = "MalformedACLError"
 	MalformedPOSTRequest              Code = "MalformedPOSTRequest"
+	MalformedPolicy                   Code = "MalformedPolicy"
 	MalformedTrailer                  Code = "MalformedTrailerError"
 	MalformedXML                      Code = "MalformedXML"
 	MaxMessageLengthExceeded          Code = "MaxMessageLengthExceeded"
@@ -52,11 +55,14 @@ const (
 	NoSuchBucketPolicy                Code = "NoSuchBucketPolicy"
 	NoSuchCORSConfiguration           Code = "NoSuchCORSConfiguration"
 	NoSuchKey                         Code = "NoSuchKey"
+	NoSuchLifecycleConfiguration      Code = "NoSuchLifecycleConfiguration"
+	NoSuchPublicAccessBlock           Code = "NoSuchPublicAccessBlockConfiguration"
 	NoSuchUpload                      Code = "NoSuchUpload"
 	NoSuchVersion                     Code = "NoSuchVersion"
 	NotImplemented                    Code = "NotImplemented"
 	ObjectLockConfigurationNotFound   Code = "ObjectLockConfigurationNotFoundError"
 	OperationAborted                  Code = "OperationAborted"
+	OwnershipControlsNotFound         Code = "OwnershipControlsNotFoundError"
 	PreconditionFailed                Code = "PreconditionFailed"
 	RequestHeaderSectionTooLarge      Code = "RequestHeaderSectionTooLarge"
 	RequestTimeTooSkewed              Code = "RequestTimeTooSkewed"
@@ -72,7 +78,8 @@ func (c Code) GetStatus() int {
 	switch c {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
-	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound:
+	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
+		NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -117,6 +118,7 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 		PackDirectories: mountPoints,
 		Domain:          "localhost",
 		HTTPS:           c.options.HTTPS,
+		TrustedProxies:  []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")},
 		ManualFailover:  c.options.ManualFailover,
 	})
 	if err != nil {

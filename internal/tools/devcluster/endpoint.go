@@ -118,6 +118,8 @@ func (e *endpoint) rewriteRequest(request *http.Request, target *backend, body *
 	outbound.RequestURI, outbound.Close = "", false
 	outbound.URL.Scheme, outbound.URL.Host = e.scheme, target.address
 	outbound.Body = body.open()
+	clientHost, _, _ := net.SplitHostPort(request.RemoteAddr) // The server has set it.
+	outbound.Header.Add("X-Forwarded-For", clientHost)
 	if _, found := outbound.Header["User-Agent"]; !found {
 		outbound.Header.Set("User-Agent", "")
 	}

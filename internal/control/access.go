@@ -1,0 +1,112 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
+)
+
+// ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is empty and acts as ObjectWriter.
+type ObjectOwnership string
+
+// The settings of ObjectOwnership.
+const (
+	ObjectWriter         ObjectOwnership = "ObjectWriter"
+	BucketOwnerPreferred ObjectOwnership = "BucketOwnerPreferred"
+	BucketOwnerEnforced  ObjectOwnership = "BucketOwnerEnforced" // Disables ACLs.
+)
+
+// IsValid reports whether o is one of the settings.
+func (o ObjectOwnership) IsValid() bool {
+	return o == ObjectWriter || o == BucketOwnerPreferred || o == BucketOwnerEnforced
+}
+
+// PublicAccessBlock limits what ACLs and the policy of a bucket can give to the public.
+type PublicAccessBlock struct {
+	IsConfigured     bool `json:"configured,omitempty"`
+	BlocksACLs       bool `json:"blocks_acls,omitempty"`
+	IgnoresACLs      bool `json:"ignores_acls,omitempty"`
+	BlocksPolicy     bool `json:"blocks_policy,omitempty"`
+	RestrictsBuckets bool `json:"restricts_buckets,omitempty"`
+}
+
+// GetEffectiveGrants returns those grants of the bucket, or of one of its objects, that are in force.
+func (b *Bucket) GetEffectiveGrants(grants []object.Grant) []object.Grant {
+	switch {
+	case b.Ownership == BucketOwnerEnforced:
+		return nil
+	case b.PublicAccessBlock.IgnoresACLs:
+		return slices.DeleteFunc(slices.Clone(grants), object.Grant.IsPublic)
+	}
+	return grants
+}
+
+// GetEffectiveOwner returns the owner of an object whose record names storedOwner.
+func (b *Bucket) GetEffectiveOwner(storedOwner object.UserID) object.UserID {
+	if b.Ownership == BucketOwnerEnforced {
+		return b.Owner
+	}
+	return storedOwner
+}
+
+// SelectOwner returns the owner of a new object that writer uploads with grants.
+func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object.UserID {
+	if b.Ownership == BucketOwnerPreferred && slices.Equal(grants, []object.Grant{{Grantee: b.Owner, Permission: object.PermissionFullControl}}) {
+		return b.Owner
+	}
+	return b.GetEffectiveOwner(writer)
+}
+
+// HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block and ownership controls.
+func (b *Bucket) HasSamePermissions(other *Bucket) bool {
+	return b == other ||
+		slices.Equal(b.Grants, other.Grants) && b.Policy.Equal(other.Policy) && b.PublicAccessBlock == other.PublicAccessBlock && b.Ownership == other.Ownership
+}
+
+// SetBucketPolicy replaces the policy of bucket. A nil replacement removes it.
+func (c *Client) SetBucketPolicy(ctx context.Context, bucket *Bucket, replacement *policy.Policy) error {
+	_, err := c.submitAsPrimary(ctx, setBucketPolicy{Bucket: bucket.GetReference(), Policy: replacement})
+	return err
+}
+
+// SetPublicAccessBlock replaces the public access block of bucket.
+func (c *Client) SetPublicAccessBlock(ctx context.Context, bucket *Bucket, block PublicAccessBlock) error {
+	_, err := c.submitAsPrimary(ctx, setPublicAccessBlock{Bucket: bucket.GetReference(), Block: block})
+	return err
+}
+
+// SetObjectOwnership replaces the ownership controls of bucket.
+func (c *Client) SetObjectOwnership(ctx context.Context, bucket *Bucket, ownership ObjectOwnership) error {
+	_, err := c.submitAsPrimary(ctx, setObjectOwnership{Bucket: bucket.GetReference(), Ownership: ownership})
+	return err
+}
+
+type setBucketPolicy struct {
+	Bucket BucketReference
+	Policy *policy.Policy
+}
+
+func (s setBucketPolicy) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Policy = s.Policy })
+}
+
+type setPublicAccessBlock struct {
+	Bucket BucketReference
+	Block  PublicAccessBlock
+}
+
+func (s setPublicAccessBlock) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.PublicAccessBlock = s.Block })
+}
+
+type setObjectOwnership struct {
+	Bucket    BucketReference
+	Ownership ObjectOwnership
+}
+
+func (s setObjectOwnership) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Ownership = s.Ownership })
+}

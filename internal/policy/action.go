@@ -1,0 +1,109 @@
+package policy
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Action is a set of the actions that a statement can name.
+type Action uint64
+
+// The actions. Those on objects come first.
+const (
+	GetObject Action = 1 << iota
+	GetObjectVersion
+	GetObjectAttributes
+	GetObjectVersionAttributes
+	GetObjectACL
+	GetObjectVersionACL
+	PutObjectACL
+	PutObjectVersionACL
+	GetObjectTagging
+	GetObjectVersionTagging
+	PutObjectTagging
+	PutObjectVersionTagging
+	DeleteObjectTagging
+	DeleteObjectVersionTagging
+	DeleteObject
+	DeleteObjectVersion
+	PutObject
+	AbortMultipartUpload
+	ListMultipartUploadParts
+
+	ListBucket
+	ListBucketVersions
+	ListBucketMultipartUploads
+	DeleteBucket
+	GetBucketLocation
+	GetBucketACL
+	PutBucketACL
+	GetBucketCORS
+	PutBucketCORS
+	GetBucketVersioning
+	PutBucketVersioning
+	GetBucketPolicy
+	PutBucketPolicy
+	DeleteBucketPolicy
+	GetBucketPolicyStatus
+	GetBucketPublicAccessBlock
+	PutBucketPublicAccessBlock
+	GetBucketOwnershipControls
+	PutBucketOwnershipControls
+	GetLifecycleConfiguration
+	PutLifecycleConfiguration
+	GetBucketObjectLockConfiguration
+
+	allActions    Action = 1<<iota - 1
+	objectActions        = ListBucket - 1
+	bucketActions        = allActions &^ objectActions
+)
+
+var actionsByName = map[string]Action{
+	"GetObject": GetObject, "GetObjectVersion": GetObjectVersion,
+	"GetObjectAttributes": GetObjectAttributes, "GetObjectVersionAttributes": GetObjectVersionAttributes,
+	"GetObjectAcl": GetObjectACL, "GetObjectVersionAcl": GetObjectVersionACL,
+	"PutObjectAcl": PutObjectACL, "PutObjectVersionAcl": PutObjectVersionACL,
+	"GetObjectTagging": GetObjectTagging, "GetObjectVersionTagging": GetObjectVersionTagging,
+	"PutObjectTagging": PutObjectTagging, "PutObjectVersionTagging": PutObjectVersionTagging,
+	"DeleteObjectTagging": DeleteObjectTagging, "DeleteObjectVersionTagging": DeleteObjectVersionTagging,
+	"DeleteObject": DeleteObject, "DeleteObjectVersion": DeleteObjectVersion,
+	"PutObject": PutObject, "AbortMultipartUpload": AbortMultipartUpload, "ListMultipartUploadParts": ListMultipartUploadParts,
+
+	"ListBucket": ListBucket, "ListBucketVersions": ListBucketVersions, "ListBucketMultipartUploads": ListBucketMultipartUploads,
+	"DeleteBucket": DeleteBucket, "GetBucketLocation": GetBucketLocation,
+	"GetBucketAcl": GetBucketACL, "PutBucketAcl": PutBucketACL,
+	"GetBucketCORS": GetBucketCORS, "PutBucketCORS": PutBucketCORS,
+	"GetBucketVersioning": GetBucketVersioning, "PutBucketVersioning": PutBucketVersioning,
+	"GetBucketPolicy": GetBucketPolicy, "PutBucketPolicy": PutBucketPolicy,
+	"DeleteBucketPolicy": DeleteBucketPolicy, "GetBucketPolicyStatus": GetBucketPolicyStatus,
+	"GetBucketPublicAccessBlock": GetBucketPublicAccessBlock, "PutBucketPublicAccessBlock": PutBucketPublicAccessBlock,
+	"GetBucketOwnershipControls": GetBucketOwnershipControls, "PutBucketOwnershipControls": PutBucketOwnershipControls,
+	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
+	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration,
+}
+
+// GetVersionAction returns the action that replaces a in a request with a version ID.
+func (a Action) GetVersionAction() Action {
+	// The constant of each version action follows that of its counterpart.
+	const replaced = GetObject | GetObjectAttributes | GetObjectACL | PutObjectACL | GetObjectTagging | PutObjectTagging | DeleteObjectTagging | DeleteObject
+	return a&^replaced | a&replaced<<1
+}
+
+// parseActions returns the actions that names select. Case is ignored.
+func parseActions(names []string) (Action, error) {
+	var actions Action
+	for _, name := range names {
+		var selected Action
+		selector := pattern(wildcardEncoder.Replace(strings.ToLower(name)))
+		for candidate, action := range actionsByName {
+			if selector.matchesText("s3:" + strings.ToLower(candidate)) {
+				selected |= action
+			}
+		}
+		if selected == 0 {
+			return 0, fmt.Errorf("action %q is not supported", name)
+		}
+		actions |= selected
+	}
+	return actions, nil
+}

@@ -1,0 +1,163 @@
+// Package policy parses and evaluates S3 bucket policies. It does no I/O and reads no clock.
+package policy
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// anonymousUserID is the aws:userid of a request without a signature.
+const anonymousUserID = "anonymous"
+
+// Policy is a parsed bucket policy. It is immutable.
+type Policy struct {
+	source     source
+	statements []statement
+	isPublic   bool
+}
+
+// Request is one action for which a user needs permission.
+type Request struct {
+	Action Action
+	Key    string
+	// IsPrefix asks for every version of every key that starts with Key. A Deny
+	// applies if it matches any of them, and an Allow only if it matches all.
+	IsPrefix bool
+	// IsPreliminary resolves the conditions on Record, Tags and WriteHeaders in the
+	// user's favor. The caller must evaluate those in another Request.
+	IsPreliminary bool
+
+	User     object.UserID // Empty if anonymous.
+	UserName string
+	Time     time.Time
+	IsSecure bool
+	// A condition on SourceAddress while it is zero, or on Record while it is nil, is resolved against the user.
+	SourceAddress netip.Addr
+	Record        *object.Record
+
+	VersionID    string
+	CopySource   string        // BUCKET/KEY, without escapes.
+	Query        []object.Pair // Of a listing.
+	Headers      []object.Pair // Of the HTTP request, with lower-case names.
+	WriteHeaders []object.Pair // Headers, or the fields of a form upload.
+	Tags         []object.Pair // What the request stores.
+}
+
+func (r *Request) getUserID() string { return cmp.Or(string(r.User), anonymousUserID) }
+
+// Decision is the result of a policy for one Request.
+type Decision uint8
+
+// The decisions.
+const (
+	Undecided Decision = iota // No statement applies.
+	Allow
+	Deny
+)
+
+type statement struct {
+	effect     Decision
+	principals principalSet
+	actions    Action
+	resources  resourceSet
+	conditions []condition
+}
+
+type principalSet struct {
+	users       []object.UserID
+	hasEveryone bool
+	isNegated   bool
+}
+
+type resourceSet struct {
+	keys      []pattern
+	hasBucket bool
+	isNegated bool
+}
+
+// EvaluateRequest returns Deny if any Deny statement applies, and otherwise Allow if any Allow statement does.
+func (p *Policy) EvaluateRequest(request *Request) Decision {
+	decision := Undecided
+	for index := range p.statements {
+		if s := &p.statements[index]; s.effect > decision && s.appliesTo(request) {
+			decision = s.effect
+		}
+	}
+	return decision
+}
+
+// MayAllow reports whether any Allow statement names user and one of actions. p may be nil.
+func (p *Policy) MayAllow(user object.UserID, actions Action) bool {
+	return p != nil && slices.ContainsFunc(p.statements, func(s statement) bool {
+		return s.effect == Allow && s.actions&actions != 0 && s.principals.containsUser(user)
+	})
+}
+
+// GetDocument returns the text that was parsed, or "" if p is nil.
+func (p *Policy) GetDocument() string {
+	if p == nil {
+		return ""
+	}
+	return p.source.Document
+}
+
+// IsPublic reports whether an Allow statement is limited neither to fixed users nor to narrow address ranges. p may be nil.
+func (p *Policy) IsPublic() bool { return p != nil && p.isPublic }
+
+// UsesSourceAddress reports whether any condition reads Request.SourceAddress.
+func (p *Policy) UsesSourceAddress() bool {
+	return slices.ContainsFunc(p.statements, func(s statement) bool {
+		return slices.ContainsFunc(s.conditions, func(c condition) bool { return c.key.valueType == typeAddress })
+	})
+}
+
+func (s *statement) isPublic() bool {
+	return s.effect == Allow && s.principals.hasEveryone && !slices.ContainsFunc(s.conditions, func(c condition) bool { return c.excludesPublic })
+}
+
+func (s *statement) appliesTo(request *Request) bool {
+	if s.actions&request.Action == 0 || !s.principals.containsUser(request.User) || !s.resources.matchesRequest(request, s.effect) {
+		return false
+	}
+	for index := range s.conditions {
+		if !s.conditions[index].holdsFor(request, s.effect) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *principalSet) containsUser(user object.UserID) bool {
+	return (p.hasEveryone || slices.Contains(p.users, user)) != p.isNegated
+}
+
+func (r *resourceSet) matchesRequest(request *Request, effect Decision) bool {
+	if request.Action&bucketActions != 0 {
+		return r.hasBucket != r.isNegated
+	}
+	matches := pattern.matchesText
+	if request.IsPrefix {
+		if matches = pattern.coversPrefix; (effect == Deny) != r.isNegated {
+			matches = pattern.overlapsPrefix
+		}
+	}
+	return r.isNegated != slices.ContainsFunc(r.keys, func(key pattern) bool {
+		expanded, isDefined := key.expandVariables(request)
+		return isDefined && matches(expanded, request.Key)
+	})
+}
+
+// getActions returns the actions whose kind of resource the set can match.
+func (r *resourceSet) getActions() (actions Action) {
+	if r.hasBucket != r.isNegated {
+		actions |= bucketActions
+	}
+	if len(r.keys) > 0 || r.isNegated {
+		actions |= objectActions
+	}
+	return actions
+}

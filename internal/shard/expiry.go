@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple ExpireObjects Expiry
+
+// ExpireObjects applies lifecycle rules. Each of its Expiries is fenced like a Write,
+// and is skipped if its condition fails, so the command is idempotent. It has no result.
+type ExpireObjects struct {
+	// These are as in Write.
+	Epoch    object.Epoch
+	Revision uint64
+	Time     int64
+
+	MarkerOwner object.UserID
+	Expiries    []Expiry
+}
+
+// Expiry is a conditional delete, or the abort of UploadID if that is set. Its fields are as in Write.
+type Expiry struct {
+	Key        object.Key
+	Versioning Versioning
+	Condition  Condition
+	UploadID   *object.UploadID
+}
+
+func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
+	write := &Write{
+		Epoch: e.Epoch, Revision: e.Revision, Time: e.Time, Operation: OperationDelete, Record: &object.Record{Content: object.Content{Owner: e.MarkerOwner}},
+		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID,
+	}
+	if expiry.UploadID != nil {
+		write.Operation = OperationAbortUpload
+	}
+	return write
+}
+
+func (e *ExpireObjects) apply(tx *transaction) (any, error) {
+	for _, expiry := range e.Expiries {
+		if _, err := e.makeWrite(expiry).execute(tx, new(WriteResult)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (e *ExpireObjects) validate(int64) error {
+	for index, expiry := range e.Expiries {
+		if err := e.makeWrite(expiry).validate(0); err != nil {
+			return fmt.Errorf("expiry %d: %w", index, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+//go:build defects
+
+package defects_test
+
+import "testing"
+
+func TestVirtualTimeTestsCatchDefectsOfLifecycleAndPolicies(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		patch
+		packagePath, testName, expectedOutput string
+	}{
+		"expiry while an epoch is undrained": {patch{
+			"internal/maintenance/lifecycle.go", " && !configuration.HasUndrainedEpoch()", "",
+		}, "./internal/tools/simulation", "TestLifecycleWaitsForTheDrain", "the unshipped upload has status 404"},
+		"unconditional expiry": {patch{
+			"internal/shard/expiry.go", "Condition: &expiry.Condition, ", "",
+		}, "./internal/maintenance", "TestExpirySparesWhatChangedAfterTheScan", "overwritten:marker"},
+		"a purge ignores a Deny on part of its prefix": {patch{
+			"internal/policy/policy.go", "matches = pattern.overlapsPrefix", "matches = pattern.matchesText",
+		}, "./internal/policy", "TestDenyOnPartOfPrefixApplies", "expected Deny"},
+	} {
+		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
+	}
+}

@@ -21,6 +21,9 @@
 A put takes 10 µs unversioned and 49 µs versioned, because its date must follow the current version's. Half of a read is point
 lookups in the snapshot, which bypass the row cache and the key filter. Option 2 is the way to remove that cost.
 
+Through HTTP, on 2 x 3 nodes of one busy machine (medians of three runs), the key with 100,000 versions took 0.67 to 0.76 ms to read
+and 1.5 to 1.7 ms to list. A key with one version took 1.0 to 1.2 ms and 1.5 to 1.7 ms.
+
 **Edits.** Binding every edit to the version that it found is the obvious rule, but then an unshipped public upload drains in above a
 "make private". So an edit without a version ID is also stored per key. It applies to all versions between the one that it found and
 itself, not only the highest: neither cluster knows which is the highest until the drain has ended.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -46,12 +47,23 @@ func (v dateValidator) identifiesContent(record *object.Record, seconds int64) b
 	return true
 }
 
+// mayBelongToDrainedVersion reports whether seconds may be the date of a version beneath
+// record. Such a version keeps the date from the old primary's clock, which may have been ahead.
+func mayBelongToDrainedVersion(configuration *control.Configuration, record *object.Record, seconds int64) bool {
+	return seconds > record.GetLastModified()/1000 && slices.ContainsFunc(configuration.Epochs, func(epoch control.EpochRecord) bool {
+		return epoch.Epoch > 1 && epoch.Epoch == record.Content.Version.Epoch && time.Unix(seconds, 0).Sub(epoch.ActivatedAt) <= clockOffsetMargin
+	})
+}
+
 // discardAmbiguousDates removes from conditions each date that could name another content than
 // that of record. It reports whether a Range may be served.
 func (r *request) discardAmbiguousDates(conditions *readConditions, record *object.Record, etag string, configuration *control.Configuration) (allowsRange bool) {
 	modifiedAt := record.GetLastModified() / 1000
 	isAmbiguous := func(text string) bool {
 		seconds, isDate := parseSeconds(text)
+		if isDate && r.bucket.IsVersioned() && mayBelongToDrainedVersion(configuration, record, seconds) {
+			return true
+		}
 		return isDate && seconds >= modifiedAt && !dateValidator{configuration, r.server.control.GetRole()}.identifiesContent(record, seconds)
 	}
 	if isAmbiguous(conditions.ifModifiedSince) {

@@ -69,6 +69,7 @@ type admission struct {
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
 	streams, readAhead                               *semaphore.Weighted
 	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
+	chunkReads                                       *semaphore.Weighted // Of fetchBudget. A read of a pack holds further copies until it ends.
 	uploads                                          *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
 	packWrites                                       *scheduler.Backlog
 
@@ -85,6 +86,7 @@ func newAdmission() *admission {
 		readAhead:     semaphore.NewWeighted(readAheadBudget),
 		pipelines:     semaphore.NewWeighted(pipelineBudget),
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
+		chunkReads:    semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
 		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
 		packWrites:    &scheduler.Backlog{MinBytes: minPackBacklog, InitialBytes: 1 << 20, MaxBytes: maxPackBacklog, MaxDelay: maxPackDelay},
@@ -122,6 +124,16 @@ func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighte
 		return a.refuseRequest()
 	}
 	return nil
+}
+
+// beginChunkRead bounds the bytes that are being read at once. It waits at most memoryTimeout, so that stuck reads stop no others.
+func (a *admission) beginChunkRead(ctx context.Context, size int64) (end func()) {
+	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	defer cancel()
+	if a.chunkReads.Acquire(ctx, size) != nil {
+		return func() {}
+	}
+	return func() { a.chunkReads.Release(size) }
 }
 
 // buffer holds a body or a chunk.

@@ -11,6 +11,7 @@ import (
 // readChunk returns the requested range of a chunk, in buffer unless it came with the
 // leader's reply. It reads a packed chunk straight from the nodes of its fragments.
 func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest, buffer []byte, triesLocalReplica bool) ([]byte, error) {
+	defer g.admission.beginChunkRead(ctx, int64(request.Length))()
 	if triesLocalReplica {
 		data, packed, found := g.server.LocateLocalChunk(address, request, buffer)
 		if packed != nil {

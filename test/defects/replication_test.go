@@ -5,7 +5,6 @@ package defects_test
 import "testing"
 
 func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
-	t.Parallel()
 	patch{
 		"internal/replication/puller.go",
 		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -159,9 +160,10 @@ func TestPoliciesAndLifecycleAcrossFailoverAndDrain(t *testing.T) {
 		if listing := s.runRclone("lsf", "--recursive", "--files-only", s.getURL()); listing != privateKey+"\n"+replacedKey+"\n" {
 			s.t.Errorf("after the expiry, the bucket lists %q", listing)
 		}
-		anonymousURL := "s3,env_auth=false:" + s.bucket + "/" + replacedKey
-		if content := s.runRclone("cat", anonymousURL); len(content) != fileSizes[smallFile] {
-			s.t.Errorf("the unshipped upload has %d bytes, expected %d", len(content), fileSizes[smallFile])
+		path := filepath.Join(s.t.TempDir(), "download")
+		s.runRclone("copyto", "s3,env_auth=false:"+s.bucket+"/"+replacedKey, path)
+		if content, err := os.ReadFile(path); len(content) != fileSizes[smallFile] {
+			s.t.Errorf("the unshipped upload has %d bytes with error %v, expected %d", len(content), err, fileSizes[smallFile])
 		}
 		c.removeSettings(s)
 		s.expectAnonymousStatus(replacedKey, address, http.StatusForbidden)

@@ -50,3 +50,21 @@ replicas. Neither was measured.
 **Two shards per node stay, although one is cheaper.** Each doubling costs 4 to 7% more CPU, except that one and two are level in the second
 series, and latency does not change. The count is fixed when a deployment is created. With two per node, a cluster can double before a node
 has no shard to lead. That is worth 4%. `--shards` sets the count for a cluster that will not grow.
+
+## Growing to four times the size
+
+The options were more shards from the start, splitting, and letting nodes outnumber shards. `bench steady --nodes 4 --rate 6000` ran three times for each count on a
+saturated machine, whose load moved the CPU figures more than the count did. The drains of 2.5 million changes ran once each on 2 x 5 separate machines.
+
+| Shards per node | Packets per write | Server CPU per write, µs | Drain |
+|---|---|---|---|
+| 2 (kept) | 6.7, 8.0, 6.4 | 635, 945, 555 | 36.9 s |
+| 4 | 7.1, 7.9, 6.8 | 644, 917, 611 | 45.8 s, with 2.5 times the garbage collections |
+| 8 | 8.7, 7.8, 7.4 | 942, 866, 562 | not run |
+
+From the packets we first chose four. The drain reversed that: pack buffers are per shard. A listing also seeks in every shard.
+
+Splitting was not built. Both clusters would have to split at the same version while one may be down, and packs, dirty lists and retained records belong to one shard.
+
+Neither is needed for capacity any more, because packs spread over all disks whatever the shard count. At four times the size every node has one or two replicas,
+and half of the nodes lead one. The busiest node then has a third of its first share of the index and half of its share of leaders.

@@ -31,4 +31,7 @@ during the command was excused as a later change. With the link cut and one such
 ## Measured
 
 2 x 10 nodes, 20 shards, 567,045 objects per cluster, just after a drain and on a shared machine: 1.2 s, with 0.24 s
-of CPU in the command. This is one run. Four shards are compared at a time, and nothing larger was measured.
+of CPU in the command. This is one run.
+
+2 x 3 nodes, 6 shards, 61 million objects per cluster, on a saturated machine: 134 s, and about 70 s of CPU on each node. Four shards at a time would leave most of
+a large cluster idle, so the concurrency is now a quarter of the deployment's nodes.

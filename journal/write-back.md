@@ -113,3 +113,18 @@ seconds of a drain. The pause now starts at 4 ms for a flush and 16 ms for a com
 The first run then took 22.8 s to restart. Pebble creates an empty log even when its log is disabled, flushes it at the next start, and waits in
 `Open` for the compaction that this flush triggers. Every restart had been paying for that compaction, and the slower pace made it visible. The store
 now deletes those files first (`TestOpenDoesNotWaitForCompaction`).
+
+## Measured again, against plain Pebble batches
+
+Commit d22e93e has `storage/plainbatch`: the same API on Pebble's memtables and indexed batches, with the same memory, block sizes and compression. To repeat the
+comparison, import it as `writeback` in `rowstore`. The four processes of each run were side by side on one saturated machine, at 25,000 offered changes a second.
+
+| `BenchmarkApply` | Records | µs of CPU a change: write-back | Plain | p99 of a batch, ms: write-back | Plain |
+|---|---|---|---|---|---|
+| Merges of 100, three runs | 750,000 | 13.2, 12.6, 12.4 | 35.6, 35.9, 34.9 | 7.8, 10, 11 | 16, 26, 25 |
+| | 60 million | 22.8, 21.1, 20.1 | 83.1, 63.8, 68.9 | 11, 18, 16 | 75, 48, 42 |
+| Leader, batches of 4, one short run | 750,000 | 18.3 | 36.8 | 0.44 | 0.76 |
+| | 60 million | 13.7 | 59.6 | 0.41 | 1.19 |
+
+**The package stays.** Plain batches cost 2 to 4 times the CPU and at least 1.7 times the p99. They win on opening the large store, 0.07 s against 1.0, and
+took 170 MiB less memory in its merges. The leader's run is too short to compare the two sizes. Plain batches with only the key filter were not measured again, and neither were separate machines.

@@ -27,3 +27,22 @@ a further lookup in every read. A manifest inside the pack costs the index nothi
 retained rows if a pack has more references than its manifest leads to.
 
 A pack has the size of a segment, not 256 MiB. It is built in memory, and a full disk's reserve must hold the copy of one.
+
+## Space under churn
+
+2 x 10 local nodes in five failure domains held 7,000 objects and about 1.05 GB: log-normal photos, and one video in 500. To fit that size, segments
+and packs had 8 MiB and `pack_age_seconds` was 2. Overwrites chose keys uniformly. The figures are for one cluster, and each comes from one run.
+
+| Phase | Packs, per live byte | Log | All files, per live byte |
+|---|---|---|---|
+| Overwriting 10% of the objects a minute | 1.83 to 1.86 | 215 to 246 MB | 2.05 to 2.10 |
+| Overwriting 100% a minute, after two minutes | 2.19 | 344 MB | 2.53 |
+| After `compact` | 1.44 | 0 | 1.45 |
+
+Packs stayed at about 1.72 to 1.79 bytes per referenced byte. The rest does not grow with the stored data: three or four segments of log per node, and
+the minute for which a replaced video is kept for its readers. So the total should fall below 2.0 on a larger store, which was not run, and the
+20% limit on dead bytes was left alone. A first run with packs of 1 MiB reached 2.39 for packs alone, probably because small packs get narrow codes.
+
+At the higher rate each uploaded byte wrote 2.4 bytes to logs and 2.3 to pack disks, including 0.6 rewritten bytes with their parity. The index's writes were not counted.
+
+300,000 uploads of 4 KiB to 20,000 keys, at 2,700 a second, kept the ten logs between 279 and 343 MB, and none failed.

@@ -4,6 +4,7 @@ package healing
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -21,6 +22,9 @@ import (
 
 // maxRetryFactor bounds, in multiples of Options.Delay, the wait after a scan that left bodies unreadable.
 const maxRetryFactor = 32
+
+// maxCheckedHolds bounds the reservations and open packs that one scan looks up.
+const maxCheckedHolds = 4096
 
 // Options configures a Service.
 type Options struct {
@@ -94,14 +98,12 @@ func (h *packHealer) healIfDue(ctx context.Context) (err error) {
 		return nil
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
+	err = h.closeUnreadablePacks(ctx)
 	for next := (shard.BodyKey{}); next != nil && err == nil; {
 		var lost []shard.StoredBody
 		view := h.options.Packs.GetView()
 		err = h.options.Scheduler.RunSlice(ctx, func() (err error) {
-			lost, next, err = h.FindLostBodies(next, func(number uint64) bool {
-				layout, err := h.Shard.GetPackLayout(number)
-				return err != nil || layout == nil || view.CountSpareFragments(layout) >= 0
-			})
+			lost, next, err = h.FindLostBodies(next, func(number uint64) bool { return h.isPackReadable(view, number) })
 			return err
 		})
 		var missing []shard.BodyKey
@@ -113,4 +115,21 @@ func (h *packHealer) healIfDue(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// closeUnreadablePacks lets a lost pack that its writer left open end with its last body, not with its hold.
+func (h *packHealer) closeUnreadablePacks(ctx context.Context) error {
+	numbers, err := h.Shard.ListHeldPacks(maxCheckedHolds)
+	view := h.options.Packs.GetView()
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return h.isPackReadable(view, number) })
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	return h.Commit(ctx, &shard.ReleasePacks{Numbers: numbers})
+}
+
+// isPackReadable reports false only for a committed pack that has too few fragments in view.
+func (h *packHealer) isPackReadable(view *packstore.View, number uint64) bool {
+	layout, err := h.Shard.GetPackLayout(number)
+	return err != nil || layout == nil || view.CountSpareFragments(layout) >= 0
 }

@@ -211,3 +211,40 @@ caught as a regression, but in one read only over three switchovers.
 Not exercised: power loss and real fsync delays (the data was on tmpfs), peak load, backlogs of millions, separate machines, automatic and
 forced failover, multipart uploads, changes to buckets, users and members, old, corrupt and full disks, and clock rates. The changes to
 compaction, preallocation and copy permissions were checked only by reading.
+
+## Audit of packs, purges, restores and upgrades
+
+A new recorder and checker, again outside this repository and by someone who wrote none of the code. Six boto3 clients without retries send
+uploads of up to 20 MiB, multipart uploads, copies, edits, deletes, purges, listings, and whole, ranged and anonymous reads to 2 x 3 to 5
+nodes. Each key has one writer, so the checker orders writes by epoch and send time, and uses the store's versions only as a second check.
+It compares every body by SHA-256, and restores each upload that the record says was superseded. Last it deletes everything, runs `compact`,
+measures the files and searches them for plaintext. It found every error that was planted in its records.
+
+| Scenario | Faults under load |
+|---|---|
+| Failovers | Backlogs that drain through packs, a wiped sender, a second failover during the drain, clocks 30 s apart, a forced failover |
+| Versions | A versioned bucket through two failovers and a wipe |
+| Node faults | Kills, pauses, wiped, old and corrupt disks during `compact`; damaged fragments; more lost pack disks than the code tolerates |
+| Upgrade | 63c24dd killed with two backlogs and open uploads; then a switchover and `node remove` |
+| Restore | `shard restore` of each cluster, and `rebuild` |
+| Full disks | Both clusters fill 400 MiB disks while cut apart, and users delete their way out |
+
+No client got a wrong answer. The faults showed elsewhere, and each now has a test that failed before its fix:
+
+| Fault | How it showed | Cause |
+|---|---|---|
+| A purge could destroy another object's body on the receiving cluster | `compact` printed 18 EB of dead bytes | An overtaken offer's packed body was stored on the tombstone without a reference. Releasing it dropped the pack too early |
+| Completing a multipart upload in a versioned bucket stopped every replica, at each start | Nodes exited | The backlog's bytes were moved to the consumed dirty entry of the null version |
+| `shard restore --all` succeeded and left a shard dead | The backlog never shipped | A leader that had not yet noticed the loss of its quorum counted as healthy |
+| Deleted bodies survived `compact` | Fragments remained | Parts of ended uploads, and transfers whose object was deleted meanwhile, waited for their timers |
+| Deleted plaintext survived `compact` | One log, after a snapshot | Compaction copied the bodies of an aborted snapshot forward. A unit test showed that; the run did not repeat |
+| A failed upload kept its chunks for 15 minutes, even on a full disk | Reading | Nothing dropped them |
+| A purge missed the open uploads of 1.0.0 | Reading | The sweep did not cover their rows |
+| After healing, packs that no object needed kept a critical alert firing | The cluster did not reach full strength | Unreferenced blobs, and packs that a dead leader had left open |
+
+Only a counter exposed the worst fault, because the load soon overwrites the damaged object. So check invariants as well as answers.
+
+Open: one run left 3.4 MB of fragments that no pack table listed. They probably belong to a pack that a killed node never committed,
+whose reservation is held for ten minutes even through `compact`. Under load and faults, `compact` took up to 42 s.
+
+Not exercised: power loss, EIO, peak load, concurrent writers of one key, bound edits, dates, key revocation and rolling upgrades.

@@ -35,7 +35,7 @@ and packs had 8 MiB and `pack_age_seconds` was 2. Overwrites chose keys uniforml
 
 | Phase | Packs, per live byte | Log | All files, per live byte |
 |---|---|---|---|
-| Overwriting 10% of the objects a minute | 1.83 to 1.86 | 215 to 246 MB | 2.05 to 2.10 |
+| Overwriting 10% of the objects a minute | 1.79 to 1.86 | 215 to 260 MB | 2.01 to 2.10 |
 | Overwriting 100% a minute, after two minutes | 2.19 | 344 MB | 2.53 |
 | After `compact` | 1.44 | 0 | 1.45 |
 
@@ -43,6 +43,7 @@ Packs stayed at about 1.72 to 1.79 bytes per referenced byte. The rest does not 
 the minute for which a replaced video is kept for its readers. So the total should fall below 2.0 on a larger store, which was not run, and the
 20% limit on dead bytes was left alone. A first run with packs of 1 MiB reached 2.39 for packs alone, probably because small packs get narrow codes.
 
+At the lower rate each uploaded byte wrote about 2.5 bytes to logs and 2.8 to pack disks.
 At the higher rate each uploaded byte wrote 2.4 bytes to logs and 2.3 to pack disks, including 0.6 rewritten bytes with their parity. The index's writes were not counted.
 
 300,000 uploads of 4 KiB to 20,000 keys, at 2,700 a second, kept the ten logs between 279 and 343 MB, and none failed.

@@ -244,7 +244,7 @@ No client got a wrong answer. The faults showed elsewhere, and each now has a te
 
 Only a counter exposed the worst fault, because the load soon overwrites the damaged object. So check invariants as well as answers.
 
-Open: one run left 3.4 MB of fragments that no pack table listed. They probably belong to a pack that a killed node never committed,
-whose reservation is held for ten minutes even through `compact`. Under load and faults, `compact` took up to 42 s.
+Open: two runs left 3.5 and 18 MB of fragments that no pack table listed. They probably belong to packs that a killed node never committed,
+whose reservations are held for ten minutes even through `compact`. Under load and faults, `compact` took up to 42 s.
 
 Not exercised: power loss, EIO, peak load, concurrent writers of one key, bound edits, dates, key revocation and rolling upgrades.

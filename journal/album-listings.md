@@ -3,7 +3,7 @@
 ## Problem
 
 Keys are hashed, so a page of one album asks every leader. On 40 nodes that is 78 messages and 80 index seeks for 50 photos, and 2 x 40 machines saturated
-at about 10,000 listings a second. The goal is 30,000. The figures below are single runs on one saturated machine.
+at about 10,000 listings a second. The goal is 30,000. The figures below are from one saturated machine, and from single runs unless they list several.
 
 ## Messages
 
@@ -15,12 +15,12 @@ A gateway puts concurrent listings into one request per node. A listing never jo
 | A fixed delay | Not built. A client that pages alone would pay it for every page |
 | An interval of 250 µs per node between batches, only while listings overlap | Chosen. It adds at most 10 ms on 40 nodes |
 
-| `bench list --nodes 20 --albums 400 --list-rates 4000` | Packets a second | Busy cores, album | Busy cores, empty prefix |
+| `bench list --nodes 20 --albums 400 --list-rates 4000`, three runs | 1,000 packets a second | Busy cores | Median, ms |
 |---|---|---|---|
-| Batches of one | 185,000 | 12.2 | 13.4 |
-| Batches, of about two at this rate | 110,000 | 9.2 | 7.9 |
+| Batches of one | 185, 160, 180 | 12.2, 6.9, 9.2 | 39, 230, 70 |
+| Batches, of about two at this rate | 110, 105, 90 | 9.2, 8.4, 7.1 | 54, 68, 195 |
 
-Median latency was higher with batches, 54 and 58 ms against 39 and 8. The interval there is 5 ms, so we attribute that to the machine's load, but did not confirm it.
+The second run without batches was overloaded: it reached 2,850 listings a second and refused some. The machine's load moved the latencies too much to compare them.
 By arithmetic, 30,000 listings a second on 40 nodes make batches of 7.5, and as many messages as 4,000 did before.
 
 ## Seeks

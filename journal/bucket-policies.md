@@ -23,3 +23,7 @@ version IDs under a purge. Dispatch uses the opposite rule to refuse early what 
   upload with tags. A protocol test caught it.
 - Adding the new subresources to Signature Version 2 was dropped, because s3cmd does not sign them. Accepting them unsigned would let the
   holder of a presigned bucket request append one, so they get 501 under that signature, as before.
+
+**Cost.** On a busy 32-vCPU machine, in three runs each: authorizing an upload without a policy takes 28 to 34 ns and allocates nothing, and
+evaluating one statement with a tag condition takes 152 to 167 ns (`go test -bench 'Authorization|EvaluateRequest' ./internal/s3 ./internal/policy`).
+Wildcard matching is at worst the product of the lengths of pattern and text, and only the 20 KiB limit bounds it.

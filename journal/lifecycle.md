@@ -20,3 +20,6 @@ A delete marker is removed only if the scan found it alone. Removing it in the s
 the marker go first, and show the deleted object.
 
 The position of a scan is in memory. A new leader starts again, which costs reads but no writes.
+
+The first test of the drain passed for the wrong reason: it cut the link before the old object had replicated, so the new primary had
+nothing stale to expire. The planted defect exposed that.

@@ -57,8 +57,8 @@ func (f *lifecycleFixture) setRules(rules ...lifecycle.Rule) {
 	f.setCatalog(f.bucket.LifecycleRevision, f.bucket)
 }
 
-func (f *lifecycleFixture) advanceToDay(day time.Duration) {
-	f.clockOffset.Store(int64(day * 24 * time.Hour))
+func (f *lifecycleFixture) advanceToDay(day int) {
+	f.clockOffset.Store(int64(day) * int64(24*time.Hour))
 	time.Sleep(2 * lifecycleInterval)
 	synctest.Wait()
 }
@@ -128,7 +128,7 @@ func TestVersionsExpireInStages(t *testing.T) {
 		f.advanceToDay(1)
 		f.putObject("k", 2)
 		for index, expected := range []string{"k:2 k:1", "k:marker k:2 k:1", "k:marker k:2", "k:marker k:2", "k:marker", ""} {
-			f.advanceToDay(time.Duration(2 + index))
+			f.advanceToDay(2 + index)
 			f.requireVersions(expected)
 		}
 	})
@@ -199,11 +199,11 @@ func TestExpiryNeedsTheLeaseAndTheCurrentRules(t *testing.T) {
 }
 
 func TestRuleReplacesTheUploadTimeout(t *testing.T) {
-	for _, dayCount := range []time.Duration{1, 30} {
+	for _, dayCount := range []int{1, 30} {
 		runLifecycleTest(t, "", func(f *lifecycleFixture) {
 			f.commitWrite(shard.Write{Operation: shard.OperationCreateUpload, Record: new(object.Record)})
 			f.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &shard.UploadedPart{Part: videoPart}})
-			f.setRules(lifecycle.Rule{IsEnabled: true, UploadDays: int(dayCount)})
+			f.setRules(lifecycle.Rule{IsEnabled: true, UploadDays: dayCount})
 			f.advanceToDay(dayCount)
 			f.requireChunkAfter(cleanupTimeout, true)
 			f.advanceToDay(dayCount + 1)

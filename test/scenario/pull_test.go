@@ -42,17 +42,26 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 		keys[index] = fmt.Sprint("photo", index)
 		f.applyChanges(clusterA, keys[index], uploadObject("outdated"), setACL("public-read"))
 	}
+	taggedKeys := []string{"tagged0", "tagged1", "tagged2"}
+	for _, key := range taggedKeys {
+		f.applyChanges(clusterA, key, uploadObject("outdated"), setTag("shared"))
+	}
+	f.RequireNoError(f.clients[clusterA].SetBucketPolicy(t.Context(), bucket, `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+		"Resource": "arn:aws:s3:::`+bucket+`/*", "Condition": {"StringEquals": {"s3:ExistingObjectTag/`+tagName+`": "shared"}}}}`))
 	f.applyChanges(clusterA, "purged/photo", uploadObject("outdated"))
 	f.WaitUntilDrained()
 	f.CutLink()
 	f.uploadVideos(clusterA, expected)
-	for _, key := range slices.Concat(keys, []string{"created"}) {
+	for _, key := range slices.Concat(keys, taggedKeys, []string{"created"}) {
 		expected[key] = objectState{body: key + strings.Repeat("p", photoSize)}
 		f.applyChanges(clusterA, key, uploadObject(expected[key].body))
 	}
 	f.RunCommand("purge", bucket, "purged/", "--yes")
 	f.StopCluster(clusterA)
 	f.FailOver(clusterB)
+	if response := f.sendToClusterB(http.MethodGet, taggedKeys[0], false, nil); response.body != "outdated" {
+		t.Fatalf("before the drain, the policy gives %+v, expected the outdated photo", response)
+	}
 	f.SetLinkDelay(40 * time.Millisecond)
 	f.SetLinkRate(2 << 20)
 	f.restoreClusterA()
@@ -77,7 +86,7 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 			t.Errorf("the second read of %q has x-epochstore-pulled: %s", key, repeated.pulled)
 		}
 	}
-	for _, key := range keys[photoCount/2:] { // The new uploads are private.
+	for _, key := range slices.Concat(taggedKeys, keys[photoCount/2:]) { // The new uploads are private and have no tags.
 		response := f.sendToClusterB(http.MethodGet, key, false, nil)
 		requireCurrent(key, response, response.status == http.StatusForbidden)
 	}

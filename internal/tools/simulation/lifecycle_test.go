@@ -58,7 +58,8 @@ func TestLifecycleWaitsForTheDrain(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		f.putResource("replaced", "", "old")
 		f.putResource("expired", "", "old")
-		requireNoError(f.t, f.waitUntilReplicated())
+		time.Sleep(time.Second)
+		f.requireObjectStatus("replaced", http.StatusOK, "the replicated object")
 		heal := f.cutRoutes(isBetweenClusters)
 		f.putResource("replaced", "", "too large for the rule")
 		_, err := f.operator.Failover(f.t.Context(), topology.ClusterB)

@@ -24,7 +24,7 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 			"internal/replication/restore/bodies.go",
 			"copier.ReplaceBodies(ctx, lost)",
 			"copier.ReplaceBodies(ctx, lost[:0])",
-		}, "TestSeededShardRestore", "not known to be at full strength"},
+		}, "TestRestoredShardServesOnlyOnceItHasItsBodies", "a request for a packed body failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.requireTestFailure(t, "./internal/tools/simulation", test.testName, test.expectedOutput)

@@ -229,3 +229,31 @@ func TestRestoreIncludesShardWhoseLeaderHasYetToStepDown(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredShardServesOnlyOnceItHasItsBodies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+		p := packTest{d, d.newDriver(func(history.Value) int { return object.ChunkSize + 1 }), d.listMachines(topology.ClusterA)}
+		p.expectSuccess(history.Put, 1)
+		time.Sleep(pastLease)
+		for _, m := range p.nodes[1:] {
+			m.stop(0)
+			m.disk = vfs.NewCrashableMem()
+		}
+		for _, path := range p.nodes[0].listFragmentFiles() {
+			requireNoError(t, p.nodes[0].disk.Remove(path))
+		}
+		for _, m := range p.nodes[1:] {
+			m.start()
+		}
+		time.Sleep(pastLease)
+		_, err := d.operator.RestoreShards(newRecoveryContext(t), topology.ClusterA, nil, true)
+		requireNoError(t, err)
+		_, err = d.operator.WaitUntilRestored(newRecoveryContext(t), topology.ClusterA)
+		requireNoError(t, err)
+		d.cutRoutes(isBetweenClusters)
+		p.driver.CloseIdleConnections()
+		p.expectSuccess(history.Get, 1)
+	})
+}

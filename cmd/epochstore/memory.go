@@ -10,7 +10,7 @@ import (
 const (
 	// targetRuntimeMemory leaves room within 1 GB for the binary and for
 	// Pebble's allocations, which the Go runtime does not count.
-	targetRuntimeMemory = 768 << 20
+	targetRuntimeMemory = 704 << 20
 	// The limit stays 1/minHeadroomDivisor above the live heap, so that a node
 	// which needs more than the target does not collect continuously.
 	minHeadroomDivisor = 5

@@ -30,7 +30,7 @@ const (
 	// maxUserEntriesInFlight lets most commands enter the log at once. Each further entry costs messages and a sync.
 	maxUserEntriesInFlight = 2
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
-	backgroundSliceBytes = 16 << 10
+	backgroundSliceBytes = 6 << 10
 	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
 	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.

@@ -55,6 +55,9 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	w.mutex.Lock()
 	w.peerShipped = object.MaxVersion(w.peerShipped, received.Shipped)
 	w.mutex.Unlock()
+	if received.Class == scheduler.ClassDrain {
+		w.options.Scheduler.ObserveDrain()
+	}
 	reply, err := handler(w, scheduler.WithClass(ctx, min(received.Class, scheduler.ClassMaintenance)), &received, payload)
 	if w.Group.GetStatus().Term != w.Term {
 		// The reply may rest on entries that the next leader has not applied yet.

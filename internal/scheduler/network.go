@@ -19,15 +19,32 @@ type network struct {
 	scheduler *Scheduler
 	// roundTrip is the median over all peers, so one slow peer does not slow the others.
 	roundTrip time.Duration
+	// receivedBytes counts the elastic bytes from peers that no sent byte has been matched with yet.
+	receivedBytes int64
 }
 
 func newNetwork(s *Scheduler) *network {
 	n := &network{scheduler: s, roundTrip: SliceDuration}
 	n.hasCapacity = func() bool { return true }
-	n.begin = func(started *operation) time.Duration {
-		return time.Duration(float64(n.roundTrip) * float64(started.byteCount) / sharedWindow)
-	}
+	n.begin = n.beginTransferLocked
 	return n
+}
+
+// beginTransferLocked charges half of a transfer's interval for its own bytes, and half for as many
+// received ones. So the last nodes of a drain get the capacity that the finished ones free.
+func (n *network) beginTransferLocked(started *operation) time.Duration {
+	matchedBytes := min(n.receivedBytes, started.byteCount)
+	n.receivedBytes -= matchedBytes
+	return time.Duration(float64(n.roundTrip) * float64(started.byteCount+matchedBytes) / (2 * sharedWindow))
+}
+
+// ObserveReceivedBytes reports a transfer in class from a peer of the node's own cluster.
+func (s *Scheduler) ObserveReceivedBytes(class Class, byteCount int) {
+	if n := s.network; s.mustYield(class) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.receivedBytes = min(n.receivedBytes+int64(byteCount), maxWindow)
+	}
 }
 
 func (n *network) waitForTurn(ctx context.Context, byteCount int64) error {

@@ -20,13 +20,17 @@ const SliceDuration = time.Millisecond
 // userIdleTimeout is the time without a user's request after which background work runs at full speed.
 const userIdleTimeout = time.Second
 
+// drainIdleTimeout is the time without its traffic after which a drain counts as ended. It outlasts an election.
+const drainIdleTimeout = 3 * time.Second
+
 // Scheduler holds the resources of one node. It is safe for concurrent use.
 type Scheduler struct {
 	network    *network
 	processors *processors
 
-	startTime time.Time
-	idleAt    atomic.Int64 // The time since startTime from which the node has no users.
+	startTime  time.Time
+	idleAt     atomic.Int64 // The time since startTime from which the node has no users.
+	drainEndAt atomic.Int64 // The same for a drain.
 
 	mutex sync.Mutex
 	peers map[topology.NodeID]*Resource
@@ -43,6 +47,14 @@ func New() *Scheduler {
 func (s *Scheduler) ObserveUserRequest() {
 	s.idleAt.Store(int64(time.Since(s.startTime) + userIdleTimeout))
 }
+
+// ObserveDrain reports that the node is receiving part of a backlog.
+func (s *Scheduler) ObserveDrain() {
+	s.drainEndAt.Store(int64(time.Since(s.startTime) + drainIdleTimeout))
+}
+
+// IsDraining reports whether a backlog is moving through the node. Work that can wait for its end should not start.
+func (s *Scheduler) IsDraining() bool { return int64(time.Since(s.startTime)) < s.drainEndAt.Load() }
 
 // mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
 func (s *Scheduler) mustYield(class Class) bool {

@@ -24,6 +24,9 @@ type layoutOptimizer struct {
 
 // improveLayouts visits pages of packs until one needs no change.
 func (o *layoutOptimizer) improveLayouts(ctx context.Context) error {
+	if o.options.Scheduler.IsDraining() {
+		return nil
+	}
 	for time.Until(o.nextCycleAt) <= 0 {
 		var layouts []*pack.Layout
 		err := o.options.Scheduler.RunSlice(ctx, func() error {

@@ -50,7 +50,7 @@ func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
 	policy, class := steadyPolicy, scheduler.ClassMaintenance
 	if r.isFull() {
 		policy, class = thoroughPolicy, scheduler.ClassIngest
-	} else if time.Since(r.lastRoundAt) < r.options.PackAge/reclaimRoundsPerPackAge || !r.options.Packs.CanWriteFullStrength() {
+	} else if time.Since(r.lastRoundAt) < r.options.PackAge/reclaimRoundsPerPackAge || !r.options.Packs.CanWriteFullStrength() || r.options.Scheduler.IsDraining() {
 		return nil
 	}
 	totals, err := r.Shard.GetPackTotals()

@@ -118,7 +118,12 @@ func (s *Store) handleWrite(request *transport.Request) {
 		}
 		defer release()
 		id := d.GetID()
-		if err := d.Write(ctx, write.Fragment, write.Size, func() ([]byte, error) { return s.incoming.receivePiece(ctx, stream) }); err != nil {
+		receivePiece := func() ([]byte, error) {
+			piece, err := s.incoming.receivePiece(ctx, stream)
+			s.options.Scheduler.ObserveReceivedBytes(write.Class, len(piece))
+			return piece, err
+		}
+		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece); err != nil {
 			return translateDiskError(err)
 		}
 		request.Reply(encodeMessage(&diskReport{ID: id}))

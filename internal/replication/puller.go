@@ -184,7 +184,8 @@ func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerg
 	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 && merge.Offers[0].Record.IsVisible() {
 		offered = merge.Offers[0].Key
 	}
-	outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)
+	// A user waits for this merge, so it does not queue behind the slice of the drain that is in flight.
+	outcomes, err := p.worker.receiveOffers(scheduler.WithClass(ctx, scheduler.ClassUser), &header{UsesPacks: false}, reply)
 	return offered, err == nil && (len(outcomes) == 0 || shard.Outcome(outcomes[0]) != shard.OutcomeNeedContent), err
 }
 

@@ -24,9 +24,6 @@ func (q *Queue[T]) Push(class Class, item T) {
 	q.length++
 }
 
-// Peek returns the item that Pop would remove. The queue must not be empty.
-func (q *Queue[T]) Peek() T { return q.items[q.selectClass()][0] }
-
 // Pop removes the next item. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
 	class := q.selectClass()

@@ -54,8 +54,9 @@ func TestCreditsFillALinkWithAShortQueue(t *testing.T) {
 						if achieved < 0.95*rate {
 							t.Errorf("the link carried %.0f bytes a second, expected at least 95%% of %.0f", achieved, rate)
 						}
-						transmissionTime := time.Duration(float64(byteCount) / rate * float64(time.Second))
-						if limit := roundTrip + 2*transmissionTime + 2*SliceDuration; delay > limit {
+						// Two operations can be ahead of one, besides the smallest window.
+						transmissionTime := time.Duration(float64(2*byteCount+minWindow) / rate * float64(time.Second))
+						if limit := roundTrip + transmissionTime; delay > limit {
 							t.Errorf("an operation waited %v in the link's queue, expected at most %v", delay, limit)
 						}
 					})

@@ -99,7 +99,7 @@ func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (
 		prefix, err = s.extendChunk(small.data[:0], maxSmallBody)
 	}
 	target = a.getPooledBuffer(class, budget)
-	if chunk = append(target.data[:0], prefix...); err == nil {
+	if chunk = target.data[:copy(target.data, prefix)]; err == nil {
 		chunk, err = s.extendChunk(chunk, s.getNextSize())
 	}
 	chunk, err = s.finishChunk(chunk, start, err)
@@ -116,8 +116,10 @@ func (s *chunkSource) readChunk(target *buffer) ([]byte, error) {
 // extendChunk reads until chunk has size bytes. io.ReadFull would hide an error that comes
 // with the last bytes, and make a truncated stream look like the end of a body of UnknownSize.
 func (s *chunkSource) extendChunk(chunk []byte, size int) (_ []byte, err error) {
-	for count := 0; len(chunk) < size && err == nil; chunk = chunk[:len(chunk)+count] {
+	for len(chunk) < size && err == nil {
+		var count int
 		count, err = s.body.Reader.Read(chunk[len(chunk):size])
+		chunk = chunk[:len(chunk)+count]
 	}
 	return chunk, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -53,10 +54,14 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 	return replica
 }
 
-// run applies one command and returns its result.
+// run validates and applies one command, as a node does, and returns its result.
 func (r *testReplica) run(command Command, bodies ...[]byte) any {
 	r.t.Helper()
-	return r.runBatch(EncodeCommand(command, bodies...))[0].Result
+	encoded := EncodeCommand(command, bodies...)
+	if write, isWrite := command.(*Write); !isWrite || write.Operation != operationCreateLocalUpload { // That one is only replayed.
+		requireNoError(r.t, ValidateCommand(encoded, release.MaxClusterVersion))
+	}
+	return r.runBatch(encoded)[0].Result
 }
 
 // runBatch applies encoded commands in one batch.

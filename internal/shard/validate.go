@@ -84,7 +84,7 @@ func checkBodySize(content *object.Content, remainingSize int64) error {
 func (s *SweepPrefixes) validate(int64) error {
 	for _, step := range s.Steps {
 		for _, rowKey := range step.RowKeys {
-			isRecord := len(rowKey) >= objectKeyHeaderSize && rowKey[0] == prefixRecord
+			isRecord := len(rowKey) >= objectKeyHeaderSize && (rowKey[0] == prefixRecord || rowKey[0] == prefixLocalUpload)
 			isRetained := len(rowKey) >= objectKeyHeaderSize+retainedKeySuffixSize && rowKey[0] == prefixRetained
 			if !isRecord && !isRetained {
 				return fmt.Errorf("row key %q names no record", rowKey)

@@ -16,11 +16,8 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 )
 
-const (
-	repositoryRoot = "../.."
-	// maxSeedCount bounds the chaos runs in which a defect must be caught.
-	maxSeedCount = 3
-)
+// maxSeedCount bounds the chaos runs in which a defect must be caught.
+const maxSeedCount = 3
 
 // patch replaces the only occurrence of original in the file at path.
 type patch struct {
@@ -152,11 +149,7 @@ func TestSimulationCatchesMissingFsync(t *testing.T) {
 // runGo runs a subcommand of the go tool on the patched sources.
 func (p patch) runGo(t *testing.T, subcommand string, arguments ...string) ([]byte, error) {
 	t.Helper()
-	source, err := os.ReadFile(filepath.Join(repositoryRoot, p.path))
-	if count := strings.Count(string(source), p.original); count != 1 {
-		t.Fatalf("%s has %d occurrences of %q, expected 1 (read error: %v)", p.path, count, p.original, err)
-	}
-	patched := writeFile(t, strings.Replace(string(source), p.original, p.replacement, 1))
+	patched := writeFile(t, strings.Replace(readPatchTarget(t, p.path, p.original), p.original, p.replacement, 1))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{p.path: patched}})
 	if err != nil {
 		t.Fatal(err)

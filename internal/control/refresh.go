@@ -9,7 +9,7 @@ import (
 // refreshes, by naming an unknown bucket or access key, and they must not crowd
 // out lease renewals.
 type refreshQueue struct {
-	turn       chan struct{} // Holds an element during a read, and guards lastNumber.
+	readLock   chan struct{} // Holds an element during a read, and guards lastNumber.
 	startCount atomic.Uint64 // The number of reads that have started.
 	lastNumber uint64        // The one-based number of the last read that succeeded.
 }
@@ -22,8 +22,8 @@ func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
 	queue := &r.refreshes
 	earlierCount := queue.startCount.Load()
 	select {
-	case queue.turn <- struct{}{}:
-		defer func() { <-queue.turn }()
+	case queue.readLock <- struct{}{}:
+		defer func() { <-queue.readLock }()
 	case <-ctx.Done():
 		return nil, ErrUnavailable
 	}

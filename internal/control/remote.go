@@ -58,7 +58,7 @@ func NewRemote(t *transport.Transport, known *Configuration, now func() time.Tim
 		adoptLock:      make(chan struct{}, 1),
 		checkAdoptable: (*Configuration).checkFormat,
 		transferLock:   semaphore.NewWeighted(1),
-		refreshes:      refreshQueue{turn: make(chan struct{}, 1)},
+		refreshes:      refreshQueue{readLock: make(chan struct{}, 1)},
 		submissions:    newSubmissionWindow(),
 	}
 	remote.configuration.Store(known)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
-	"github.com/epochstore/epochstore/internal/scheduler/congestion"
 	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 )
 
@@ -62,7 +61,7 @@ type admission struct {
 	refusalCount       atomic.Uint64
 
 	overload overloadDetector
-	throttle congestion.Throttle
+	throttle scheduler.Throttle
 	// uploadTimedOutAt is when an upload last waited in vain for a large buffer.
 	uploadTimedOutAt atomic.Pointer[time.Time]
 
@@ -78,7 +77,7 @@ type admission struct {
 
 func newAdmission() *admission {
 	return &admission{
-		throttle:      congestion.NewThrottle(requestTurnsPerThread),
+		throttle:      scheduler.NewThrottle(requestSlotsPerThread),
 		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
 		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
 		downloads:     semaphore.NewWeighted(downloadBudget),

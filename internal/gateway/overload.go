@@ -17,8 +17,8 @@ const (
 	// recoveryPeriod is how long the limit must hold for a burst to end. Replies
 	// arrive in batches, so the queue dips even under overload.
 	recoveryPeriod = 500 * time.Millisecond
-	// requestTurnsPerThread is how many requests of a busy node start in one pass over the run queue.
-	requestTurnsPerThread = 16
+	// requestSlotsPerThread is how many requests of a busy node start in one pass over the run queue.
+	requestSlotsPerThread = 16
 )
 
 // overloadDetector tells a burst from sustained overload.
@@ -71,6 +71,6 @@ func (g *Gateway) AdmitRequest() error {
 	}
 	a.throttledCount.Add(1)
 	defer a.throttledCount.Add(-1)
-	a.throttle.WaitForTurn()
+	a.throttle.YieldProcessor()
 	return nil
 }

@@ -68,7 +68,7 @@ func (g *Gateway) shouldBypassLog(target *packTarget) bool {
 	return congestedCount <= max(1, g.shardCount/hotShardDivisor)
 }
 
-// writePack makes a user's pack durable, in its turn.
+// writePack makes a user's pack durable once it is admitted.
 func (g *Gateway) writePack(ctx context.Context, filled *packwriter.Pack) (*shard.CommitPack, error) {
 	release, err := g.admission.packWrites.Acquire(ctx, int64(filled.GetSize()))
 	if err != nil {

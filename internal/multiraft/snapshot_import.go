@@ -71,7 +71,7 @@ func (h *Host) fetchGroupData(ctx context.Context, group GroupID, to topology.No
 	return h.options.Transport.Call(ctx, to, lane, method, parts...)
 }
 
-// fetchSnapshotData sends one request of an import. A shard's waits for its turn on the network.
+// fetchSnapshotData sends one request of an import. That of a shard first acquires a credit for the peer.
 func (h *Host) fetchSnapshotData(ctx context.Context, group GroupID, source topology.NodeID, sessionID, request []byte) ([]byte, error) {
 	if !group.IsControl() {
 		ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)

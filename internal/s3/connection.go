@@ -14,7 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
-	"github.com/epochstore/epochstore/internal/scheduler/congestion"
+	"github.com/epochstore/epochstore/internal/scheduler"
 )
 
 const (
@@ -22,9 +22,9 @@ const (
 	progressSize = 64 << 10
 	// maxBufferedBytes exceeds the gateway's budget for downloads, which count too.
 	maxBufferedBytes = 192 << 20
-	// Large bodies are read in turns of bulkSliceSize bytes, because each is then copied and hashed.
+	// Large bodies are read in slices of bulkSliceSize bytes, because each is then copied and hashed.
 	bulkSliceSize      = 256 << 10
-	bulkTurnsPerThread = 2
+	bulkSlotsPerThread = 2
 	lingerTimeout      = 2 * time.Second
 	acceptBackoff      = 100 * time.Millisecond
 )
@@ -59,7 +59,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 type clientConnection struct {
 	net.Conn
 	set      *connectionSet
-	throttle congestion.Throttle
+	throttle scheduler.Throttle
 	timeout  time.Duration
 
 	// isBusy is set while a read or an authenticated write is being handled.
@@ -110,10 +110,10 @@ func (c *clientConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// discardInput reads for up to lingerTimeout, not counting the waits for a turn.
+// discardInput reads for up to lingerTimeout, not counting the waits for the throttle.
 func (c *clientConnection) discardInput() {
 	for remaining := lingerTimeout; remaining > 0; {
-		c.throttle.WaitForTurn()
+		c.throttle.YieldProcessor()
 		start := time.Now()
 		_ = c.SetReadDeadline(start.Add(remaining)) // If it fails, so does the read.
 		if _, err := io.CopyN(io.Discard, c.Conn, bulkSliceSize); err != nil {
@@ -198,8 +198,8 @@ type socketReader struct {
 	waited     time.Duration
 	progress   int
 
-	throttle  congestion.Throttle // Nil for a body of at most bulkSliceSize bytes.
-	allowance int                 // The bytes that remain of the current turn.
+	throttle  scheduler.Throttle // Nil for a body of at most bulkSliceSize bytes.
+	allowance int                // The bytes that remain of the current slice.
 }
 
 func (s *socketReader) Read(buffer []byte) (int, error) {
@@ -211,7 +211,7 @@ func (s *socketReader) Read(buffer []byte) (int, error) {
 	}
 	if s.throttle != nil {
 		if s.allowance <= 0 {
-			s.throttle.WaitForTurn()
+			s.throttle.YieldProcessor()
 			s.allowance = bulkSliceSize
 		}
 		buffer = buffer[:min(len(buffer), s.allowance)]

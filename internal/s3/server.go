@@ -25,7 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/accesslog"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
-	"github.com/epochstore/epochstore/internal/scheduler/congestion"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -79,7 +79,7 @@ type Server struct {
 
 	isShuttingDown atomic.Bool
 	connections    connectionSet
-	throttle       congestion.Throttle
+	throttle       scheduler.Throttle
 	requests       sync.Pool // Of *request.
 	lastRequestID  atomic.Uint64
 	counters       map[*operation]*operationCounters
@@ -94,7 +94,7 @@ func NewServer(options Options) *Server {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: congestion.NewThrottle(bulkTurnsPerThread)}
+	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: scheduler.NewThrottle(bulkSlotsPerThread)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
 	if options.AccessLog != nil {

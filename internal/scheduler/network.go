@@ -47,7 +47,7 @@ func (s *Scheduler) ObserveReceivedBytes(class Class, byteCount int) {
 	}
 }
 
-func (n *network) waitForTurn(ctx context.Context, byteCount int64) error {
+func (n *network) paceTransfer(ctx context.Context, byteCount int64) error {
 	if !n.scheduler.mustYield(GetClass(ctx)) {
 		return nil
 	}

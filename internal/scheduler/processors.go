@@ -27,7 +27,7 @@ func newProcessors() *processors {
 
 func getElasticProcessorCount() float64 { return elasticShare * float64(runtime.GOMAXPROCS(0)) }
 
-// RunSlice runs work, which should compute for about SliceDuration, in the turn of the class of ctx.
+// RunSlice runs work, which should compute for about SliceDuration, at the priority of the class of ctx.
 // work may read the index, but must not wait for the network, the log or another slice.
 func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 	if err := ctx.Err(); err != nil {

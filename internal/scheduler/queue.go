@@ -10,7 +10,7 @@ const priorityRatio = 8
 // It is not safe for concurrent use.
 type Queue[T any] struct {
 	items [ClassCount][]T
-	// overtakenCounts holds, per class, the items of higher classes served since its last turn.
+	// overtakenCounts holds, per class, the items of higher classes served since it was last served.
 	overtakenCounts [ClassCount]int
 	length          int
 }

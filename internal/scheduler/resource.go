@@ -43,7 +43,7 @@ func (s *Scheduler) NewResource() *Resource {
 	return r
 }
 
-// Acquire waits for the turn of an operation of byteCount bytes, in the class of ctx. A user's
+// Acquire waits for the admission of an operation of byteCount bytes, in the class of ctx. A user's
 // operation never waits. The caller must release the credit when the work is done.
 func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error) {
 	if GetClass(ctx) == ClassUser {
@@ -54,7 +54,7 @@ func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error)
 		return Credit{}, err
 	}
 	if r.network != nil {
-		if err := r.network.waitForTurn(ctx, byteCount); err != nil {
+		if err := r.network.paceTransfer(ctx, byteCount); err != nil {
 			credit.Cancel()
 			return Credit{}, err
 		}

@@ -71,7 +71,7 @@ func (d *Disk) getFragmentPath(id pack.FragmentID) string {
 	return d.fs.PathJoin(d.getShardDirectory(id.Pack.Shard), id.String())
 }
 
-// runOperation runs one file operation in the turn of the class of ctx.
+// runOperation runs one file operation at the priority of the class of ctx.
 func (d *Disk) runOperation(ctx context.Context, byteCount int, operation func() error) error {
 	credit, err := d.resource.Acquire(ctx, int64(byteCount))
 	if err != nil {

@@ -78,7 +78,7 @@ func (r *BodyReader) ConsumeEqual(data []byte) bool {
 
 func (p *BodyPattern) appendBody(buffer []byte, write history.Value, size int) []byte {
 	// The runtime cannot preempt a copy. One of megabytes stalls the garbage collector
-	// and with it every other request, so the buffer never grows and is filled in turns.
+	// and with it every other request, so the buffer never grows and is filled in slices.
 	if length := len(buffer) + size; length > cap(buffer) {
 		buffer = append(make([]byte, 0, length), buffer...)
 	}

@@ -15,7 +15,7 @@ while the standby is down, so each read and write must find the covering ones am
 | Rows, looked up only at the lengths that occur, and only if the key's byte there ends some prefix | Built. With 100,000 unswept tombstones a shard's read takes 8 µs against 2.3, and a write 13 against 9 (`BenchmarkPendingPrefixes`) |
 | The same, but a stored row is checked only against unswept tombstones | Added after the measurement below |
 
-A prefix tombstone is an ordinary record in a namespace of its own, so the dirty list, the lanes, rebuilds and collection needed
+A prefix tombstone is an ordinary record in a namespace of its own, so the dirty list, the pipelines, rebuilds and collection needed
 no special case.
 
 The first version made listings merge all prefix tombstones. With 33 of them between two keys and the link cut, a page of 100

@@ -34,7 +34,7 @@ Pulls made the benchmark's probe of deletes meaningless, because its reads pulle
 
 ## Faults that the scripted tests found
 
-- The content lane asked the peer before a shipment joined the queue for the link, not when it left it. With every object overwritten
+- The content pipeline asked the peer before a shipment joined the queue for the link, not when it left it. With every object overwritten
   after the first megabyte, it still sent 8.4 of 8.4 MB of photos and 18.9 of 18.9 MB of videos. For a photo it sent back the peer's own newer body.
 - While the receiver elected a leader, the router repeated each chunk in flight to every replica, without a credit: 20.0 MB for a video of 12.6.
   A request that holds a credit is now sent once, and a heartbeat finds the leader.

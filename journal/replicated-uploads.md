@@ -11,7 +11,7 @@ upload nor the object, and would drop the parts that it already holds.
 
 | Option | Result |
 |---|---|
-| One offer with both records | Every lane, the copy to a rebuilt cluster and repair would need the special case. Not built |
+| One offer with both records | Every pipeline, the copy to a rebuilt cluster and repair would need the special case. Not built |
 | The peer answers *need content* to the tombstone until the object is there | Each completion would count as a shipping failure, and its retry delay would lengthen a switchover. Not built |
 | Only the object is dirty, and the peer derives the tombstone | Wrong: if the object is superseded before it ships, the upload stays open on one cluster. Not built |
 | Both are dirty. The object's merge ends the upload, and a completion's tombstone takes effect only once the object has reached its version | Built. It needs one more lookup per read of a completed upload, and no state |

@@ -50,7 +50,7 @@ seconds with idle processors. That run has not been repeated, so its cause is no
 | Phase | Time |
 |---|---|
 | Seal the nodes | 22 ms |
-| Drain the shards: two rounds of the offer lane | 191 ms |
+| Drain the shards: two rounds of the offer pipeline | 191 ms |
 | Activate the epoch and renew the old primary's leases | 20 ms |
 | Forward a write: three round trips for a new connection, and one for the write | 170 ms |
 | A forwarded read also waits until the held writes have replicated back | 158 ms |
@@ -71,7 +71,7 @@ Three changes followed:
 - **Serve reads during the drain** (8f30a2c). The shards' own seals stop writes, so the nodes' leases are now voided after the drain. Reads are held only for the activation,
   and few are forwarded. A read in flight at that moment is labelled `fenced`.
 
-The longest request in the model, in three runs that start at different points of the offer lane's round. No request failed.
+The longest request in the model, in three runs that start at different points of the offer pipeline's round. No request failed.
 
 | Build | Longest request (ms) | Probes |
 |---|---|---|
@@ -107,7 +107,7 @@ is about 50 ms worse, which three runs cannot separate from the random election 
 
 ## A large upload during the forwarding
 
-A forwarded read waited for its shard's shipped version, which one queued body holds back. It now waits for the offer lane, and then only
+A forwarded read waited for its shard's shipped version, which one queued body holds back. It now waits for the offer pipeline, and then only
 for queued bodies of its key or its listing's prefix. On 2 x 4 nodes at 600 requests/s, the new primary got a 40 MB upload just after its
 activation, with 5 MB/s and 40 ms on the link:
 

@@ -13,7 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// A thumbnail travels with its offer, a photo is an inline body of the content lane, and a video has chunks.
+// A thumbnail travels with its offer, a photo is an inline body of the content pipeline, and a video has chunks.
 const (
 	thumbnailSize = 4 << 10
 	photoSize     = 256 << 10

@@ -31,7 +31,7 @@ type request struct {
 	payload   [][]byte
 	shipped   object.Version
 	readEpoch object.Epoch   // See header.ReadEpoch.
-	lane      transport.Lane // Zero selects the connection of the offer lane.
+	lane      transport.Lane // Zero selects the connection of the offer pipeline.
 	// credit, if not zero, is the share of the link that the request holds until it has arrived.
 	credit scheduler.Credit
 }
@@ -131,7 +131,7 @@ func (w *worker) setPeerDown(isDown bool) {
 }
 
 // waitForPeer returns once the last heartbeat has succeeded. While the peer is
-// down, the lanes therefore read nothing from the disk.
+// down, the pipelines therefore read nothing from the disk.
 func (w *worker) waitForPeer(ctx context.Context) error {
 	if err := w.waitUntilReconciled(ctx); err != nil {
 		return err

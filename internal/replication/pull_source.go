@@ -85,7 +85,7 @@ func (w *worker) offerPrefixTombstones(ctx context.Context, keys []object.Key) e
 }
 
 // servePull returns the offer of one object, with its inline body if the peer needs that. It takes no credit of
-// the link. A needed body that it cannot attach moves to the front of the content lane.
+// the link. A needed body that it cannot attach moves to the front of the content pipeline.
 func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]byte, error) {
 	query, err := w.acceptPullRequest(ctx, payload)
 	if err != nil {

@@ -23,7 +23,7 @@ func TestReadPullsTheCurrentVersion(t *testing.T) {
 		h.startSlowDrain(func() {
 			older, newer, unshipped = h.uploadVersion("overwritten"), h.uploadVersion("overwritten"), h.uploadVersion("reverted")
 		})
-		// Without dirty entries, these deletes stand for ones that the offer lane has yet to reach.
+		// Without dirty entries, these deletes stand for ones that the offer pipeline has yet to reach.
 		replica := h.getWorker(clusterA)
 		for _, id := range []object.VersionID{removed, unshipped} {
 			offer := shard.Offer{Key: makeKey("reverted").MakeVersionKey(id), Record: object.NewTombstone(newer.Epoch.GetEndVersion())}

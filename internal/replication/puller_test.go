@@ -15,7 +15,7 @@ import (
 )
 
 // startSlowDrain fails over to b, and returns when it can pull. The changes of buildBacklog
-// that need the content lane are queued behind 40 s of other bodies.
+// that need the content pipeline are queued behind 40 s of other bodies.
 func (h *harness) startSlowDrain(buildBacklog func()) {
 	const fillerSize = maxAttachedBodySize + 8
 	h.cutLink()
@@ -128,7 +128,7 @@ func TestPurgeAppliesWithTheFilter(t *testing.T) {
 		h.requireConvergence()
 		var purge, upload object.Version
 		h.startSlowDrain(func() {
-			h.uploadObjects("thumbnail", 1000, thumbnailSize) // They precede the purge in the offer lane.
+			h.uploadObjects("thumbnail", 1000, thumbnailSize) // They precede the purge in the offer pipeline.
 			purge, upload = h.applyWrite("album/", shard.Write{Operation: shard.OperationDeletePrefix}, nil), h.uploadObject("album/1", photoSize)
 		})
 		h.requireRead("album/0", purge, shardrpc.PullNone, 0)
@@ -227,7 +227,7 @@ func TestPullsContinueAfterLeaderChange(t *testing.T) {
 func TestSecondFailoverReversesPulls(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.startSlowDrain(func() { h.uploadObject("of a", photoSize) })
-		h.setDisksFull(clusterA, true) // The content lane of b then retries with a growing backoff.
+		h.setDisksFull(clusterA, true) // The content pipeline of b then retries with a growing backoff.
 		version := h.uploadObject("of b", photoSize)
 		time.Sleep(8 * time.Second)
 		h.setDisksFull(clusterA, false)

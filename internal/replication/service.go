@@ -2,9 +2,9 @@
 // cluster, and merges what that shard ships. Both directions always run,
 // whatever the roles, so a drain after a failover is ordinary replication.
 //
-// The leader of a shard runs a worker with two lanes. The offer lane goes
+// The leader of a shard runs a worker with two pipelines. The offer pipeline goes
 // through the dirty list in order and settles every object that needs no large
-// body. It defers the others to the content lane. During a drain, the primary's
+// body. It defers the others to the content pipeline. During a drain, the primary's
 // worker also pulls the objects that users ask for.
 package replication
 

@@ -12,7 +12,7 @@ import (
 // deferralCacheSize is the number of recently deferred keys that a shard recognizes.
 const deferralCacheSize = 8 << 10
 
-// shipmentTable knows which deferred entries the content lane has started to ship. A key has one
+// shipmentTable knows which deferred entries the content pipeline has started to ship. A key has one
 // shipment at a time, and its further changes coalesce into one entry that waits for the next.
 // So a key that changes faster than it ships takes two entries and one slot, like any other.
 type shipmentTable struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// laneModel runs the steps of both lanes against a shipmentTable, one at a time. A change is named by its position.
-type laneModel struct {
+// pipelineModel runs the steps of both pipelines against a shipmentTable, one at a time. A change is named by its position.
+type pipelineModel struct {
 	table             *shipmentTable
 	lastPosition      uint64
 	inheritedPosition uint64 // The last one of earlier leaders, whose entries the table does not recognize.
@@ -29,13 +29,13 @@ type modelShipment struct {
 	readChange uint64
 }
 
-func (m *laneModel) hasDeferred(priority shard.Priority, position uint64, key object.Key) bool {
+func (m *pipelineModel) hasDeferred(priority shard.Priority, position uint64, key object.Key) bool {
 	deferred, found := m.deferred[position]
 	return found && deferred.Priority == priority && deferred.Entry.Key == key
 }
 
 // deferChange adds a change, whose first acknowledgements fail if attemptCount exceeds one.
-func (m *laneModel) deferChange(key object.Key, priority shard.Priority, attemptCount int) {
+func (m *pipelineModel) deferChange(key object.Key, priority shard.Priority, attemptCount int) {
 	m.lastPosition++
 	m.latestChanges[key] = m.lastPosition
 	deferred, into := shard.DeferredEntry{Priority: priority, Entry: shard.DirtyEntry{Key: key, Position: m.lastPosition}}, uint64(0)
@@ -47,7 +47,7 @@ func (m *laneModel) deferChange(key object.Key, priority shard.Priority, attempt
 	}
 }
 
-func (m *laneModel) admitNextEntry(priority shard.Priority) {
+func (m *pipelineModel) admitNextEntry(priority shard.Priority) {
 	for _, position := range slices.Sorted(maps.Keys(m.deferred)) {
 		if deferred := m.deferred[position]; deferred.Priority == priority && position >= m.nextPositions[priority] {
 			if m.nextPositions[priority] = position + 1; m.table.admitEntry(deferred) {
@@ -58,7 +58,7 @@ func (m *laneModel) admitNextEntry(priority shard.Priority) {
 	}
 }
 
-func (m *laneModel) startShipment(key object.Key, entries ...shard.DeferredEntry) {
+func (m *pipelineModel) startShipment(key object.Key, entries ...shard.DeferredEntry) {
 	if m.shipments[key] != nil {
 		panic("the key has two shipments")
 	}
@@ -66,7 +66,7 @@ func (m *laneModel) startShipment(key object.Key, entries ...shard.DeferredEntry
 }
 
 // advanceShipment reads the record, merges it and settles the entries, or ends the shipment.
-func (m *laneModel) advanceShipment(key object.Key) {
+func (m *pipelineModel) advanceShipment(key object.Key) {
 	current := m.shipments[key]
 	if current == nil {
 		return
@@ -87,7 +87,7 @@ func (m *laneModel) advanceShipment(key object.Key) {
 	}
 }
 
-func (m *laneModel) changeLeader() {
+func (m *pipelineModel) changeLeader() {
 	m.inheritedPosition = m.lastPosition
 	m.table, m.nextPositions, m.shipments = newShipmentTable(), [shard.PriorityCount]uint64{}, map[object.Key]*modelShipment{}
 }
@@ -99,7 +99,7 @@ func TestShipmentTableClearsNoChangeUnshipped(t *testing.T) {
 		return shard.Priority(rapid.IntRange(0, shard.PriorityCount-1).Draw(t, "priority"))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		m := &laneModel{deferred: map[uint64]shard.DeferredEntry{}, latestChanges: map[object.Key]uint64{}, peerChanges: map[object.Key]uint64{}}
+		m := &pipelineModel{deferred: map[uint64]shard.DeferredEntry{}, latestChanges: map[object.Key]uint64{}, peerChanges: map[object.Key]uint64{}}
 		m.changeLeader()
 		for range 200 {
 			switch step := rapid.IntRange(0, 20).Draw(t, "step"); {
@@ -133,7 +133,7 @@ func TestShipmentTableClearsNoChangeUnshipped(t *testing.T) {
 			m.advanceShipment(keys[step%len(keys)])
 		}
 		if len(m.deferred) > 0 || len(m.table.active) > 0 {
-			t.Fatalf("idle lanes leave the entries %v and the shipments %v", m.deferred, m.table.active)
+			t.Fatalf("idle pipelines leave the entries %v and the shipments %v", m.deferred, m.table.active)
 		}
 	})
 }

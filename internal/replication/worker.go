@@ -41,7 +41,7 @@ type worker struct {
 	mutex         sync.Mutex
 	isPeerDown    bool
 	peerShipped   object.Version       // The highest that the peer has reported.
-	settledBuffer []shard.SettledEntry // Shipped by the content lane, not yet proposed.
+	settledBuffer []shard.SettledEntry // Shipped by the content pipeline, not yet proposed.
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
@@ -61,16 +61,16 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	}
 }
 
-// Run runs the lanes and the periodic tasks.
+// Run runs the pipelines and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	defer w.removePuller()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { w.runOfferLane(ctx) })
+	tasks.Go(func() { w.runOfferPipeline(ctx) })
 	tasks.Go(func() { w.runPromotions(ctx) })
 	for priority := range shard.Priority(shard.PriorityCount) {
-		tasks.Go(func() { w.runContentLane(ctx, priority) })
+		tasks.Go(func() { w.runContentPipeline(ctx, priority) })
 	}
 	for _, task := range []maintenance.Task{
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},

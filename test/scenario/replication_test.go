@@ -72,7 +72,7 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 			return len(paths) > 0
 		})
 	}
-	damaged := objectState{body: intact + strings.Repeat("d", 30<<10)} // The content lane reads it from the log.
+	damaged := objectState{body: intact + strings.Repeat("d", 30<<10)} // The content pipeline reads it from the log.
 	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
 	// The other objects follow it in the backlog. The photos also evict it from the 16 MiB that each log caches.
 	expected := map[string]objectState{}

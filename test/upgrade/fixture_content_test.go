@@ -19,7 +19,7 @@ const (
 	corsOrigin    = "https://photos.example"
 
 	smallSize      = 1 << 10   // Travels with its offer.
-	mediumSize     = 100 << 10 // Travels in the content lane.
+	mediumSize     = 100 << 10 // Travels in the content pipeline.
 	multiChunkSize = 5 << 19
 	partSize       = 5 << 20
 	seriesLength   = 40

@@ -14,7 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// The bodies are too large for the offer lane, and together take many round trips to drain.
+// The bodies are too large for the offer pipeline, and together take many round trips to drain.
 const pulledKeyCount, pulledBodySize = 150, 16 << 10
 
 // startPullingClients mostly reads the keys on both clusters, and counts the requests that pulled.

@@ -48,7 +48,7 @@ type offerBatch struct {
 	answered chan struct{} // Closed when outcomes is set.
 }
 
-func (w *worker) runOfferLane(ctx context.Context) {
+func (w *worker) runOfferPipeline(ctx context.Context) {
 	for w.waitForPeer(ctx) == nil {
 		start := time.Now()
 		isCopying, err := w.runRound(ctx)
@@ -124,7 +124,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 			close(batch.answered)
 			continue
 		}
-		// The lane carries deletes and revocations, so on the link it precedes all content.
+		// The pipeline carries deletes and revocations, so on the link it precedes all content.
 		credit, err := w.link.Acquire(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
 		if err != nil {
 			return err

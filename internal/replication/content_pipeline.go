@@ -28,8 +28,8 @@ const (
 	settleDelay = 20 * time.Millisecond
 )
 
-// runContentLane ships the deferred entries of one priority, in order and concurrently.
-func (w *worker) runContentLane(ctx context.Context, priority shard.Priority) {
+// runContentPipeline ships the deferred entries of one priority, in order and concurrently.
+func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
 	slots := make(chan struct{}, maxShipmentsInFlight)
@@ -71,7 +71,7 @@ func (w *worker) requestPromotion(key object.Key) {
 	}
 }
 
-// runPromotions ships the objects of requestPromotion. Their entries are settled when the lanes reach them.
+// runPromotions ships the objects of requestPromotion. Their entries are settled when the pipelines reach them.
 func (w *worker) runPromotions(ctx context.Context) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()

@@ -79,27 +79,27 @@ func (c *Client) SetBucketCORS(ctx context.Context, bucket *Bucket, rules []CORS
 	return err
 }
 
-// BeginBucketDeletion sets Deleting on bucket and returns the marked Bucket. It
+// BeginBucketDeletion sets Deleting on bucket and returns the updated Bucket. It
 // returns ErrUndrained while an older epoch may still hold objects. A change of
-// epoch removes the mark, so the caller must fence and inspect the shards of an
+// epoch clears Deleting, so the caller must fence and inspect the shards of an
 // epoch that it acquires after this call.
 func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *Bucket) (*Bucket, error) {
-	configuration, err := c.submitAsPrimary(ctx, markBucket{Bucket: bucket.GetReference()})
+	configuration, err := c.submitAsPrimary(ctx, beginBucketDeletion{Bucket: bucket.GetReference()})
 	if err != nil {
 		return nil, err
 	}
-	marked, err := configuration.findBucket(bucket.GetReference())
-	if err == nil && !marked.Deleting {
+	deleting, err := configuration.findBucket(bucket.GetReference())
+	if err == nil && !deleting.Deleting {
 		return nil, fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
-	return marked, err
+	return deleting, err
 }
 
 // FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
-// returns ErrConflict if the mark has been removed since. unfenced is the cluster
+// returns ErrConflict if Deleting has been cleared since. unfenced is the cluster
 // in which some shard may lack the fence, or zero.
-func (c *Client) FinishBucketDeletion(ctx context.Context, marked *Bucket, unfenced topology.Site) error {
-	_, err := c.Submit(ctx, deleteBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision, Unfenced: unfenced})
+func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *Bucket, unfenced topology.Site) error {
+	_, err := c.Submit(ctx, deleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced})
 	return err
 }
 
@@ -109,9 +109,9 @@ func (c *Client) RecordDeletionFence(ctx context.Context, cluster topology.Site,
 	return err
 }
 
-// AbortBucketDeletion removes the mark from the bucket that BeginBucketDeletion returned.
-func (c *Client) AbortBucketDeletion(ctx context.Context, marked *Bucket) error {
-	_, err := c.Submit(ctx, UnmarkBucket{Bucket: marked.GetReference(), DeletionRevision: marked.DeletionRevision})
+// AbortBucketDeletion clears Deleting on the bucket that BeginBucketDeletion returned.
+func (c *Client) AbortBucketDeletion(ctx context.Context, deleting *Bucket) error {
+	_, err := c.Submit(ctx, AbortBucketDeletion{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision})
 	return err
 }
 
@@ -230,42 +230,42 @@ func (s setBucketCORS) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS = s.Rules })
 }
 
-type markBucket struct {
+type beginBucketDeletion struct {
 	Bucket BucketReference
 }
 
-func (m markBucket) apply(c *Configuration, _ time.Time) error {
+func (b beginBucketDeletion) apply(c *Configuration, _ time.Time) error {
 	if c.HasUndrainedEpoch() || c.Pending != nil {
 		return ErrUndrained
 	}
-	return c.updateBucket(m.Bucket, func(bucket *Bucket) {
+	return c.updateBucket(b.Bucket, func(bucket *Bucket) {
 		if !bucket.Deleting {
 			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision+1
 		}
 	})
 }
 
-// UnmarkBucket ends a bucket's deletion. The raised CatalogRevision lifts the shards' fences.
-type UnmarkBucket struct {
+// AbortBucketDeletion ends a bucket's deletion. The raised CatalogRevision lifts the shards' fences.
+type AbortBucketDeletion struct {
 	Bucket           BucketReference
 	DeletionRevision uint64
 }
 
-func (u UnmarkBucket) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(u.Bucket, func(bucket *Bucket) {
-		if bucket.DeletionRevision == u.DeletionRevision {
+func (a AbortBucketDeletion) apply(c *Configuration, _ time.Time) error {
+	return c.updateBucket(a.Bucket, func(bucket *Bucket) {
+		if bucket.DeletionRevision == a.DeletionRevision {
 			bucket.Deleting, bucket.DeletionRevision = false, 0
 		}
 	})
 }
 
-// unmarkBuckets ends every deletion: its fences are on the old primary's shards only.
-func (c *Configuration) unmarkBuckets() {
+// abortBucketDeletions ends every deletion: its fences are on the old primary's shards only.
+func (c *Configuration) abortBucketDeletions() {
 	var rows []catalogRow
 	for bucket := range c.IterateDeletingBuckets() {
-		unmarked := *bucket
-		unmarked.Deleting, unmarked.DeletionRevision = false, 0
-		rows = append(rows, newBucketRow(unmarked))
+		restored := *bucket
+		restored.Deleting, restored.DeletionRevision = false, 0
+		rows = append(rows, newBucketRow(restored))
 	}
 	if len(rows) > 0 {
 		c.changeCatalog(rows...)

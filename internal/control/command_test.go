@@ -128,17 +128,17 @@ func TestEpochsDrainIndependently(t *testing.T) {
 func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s := newTestState(t)
 	bucket := s.createBucket("photos").GetReference()
-	s.expectResult(markBucket{bucket}, nil)
+	s.expectResult(beginBucketDeletion{bucket}, nil)
 	deletion := deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}
 	s.failOver(b)
 	if s.CatalogRevision <= deletion.DeletionRevision {
 		t.Fatal("the fence was not lifted")
 	}
 	s.expectResult(deletion, ErrConflict)
-	s.expectResult(markBucket{bucket}, ErrUndrained)
+	s.expectResult(beginBucketDeletion{bucket}, ErrUndrained)
 
 	s.expectResult(RecordShipped{Cluster: a, Through: 1}, nil)
-	s.expectResult(markBucket{bucket}, nil)
+	s.expectResult(beginBucketDeletion{bucket}, nil)
 	s.expectResult(deletion, ErrConflict)
 	s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}, nil)
 	if s.createBucket("photos").ID == bucket.ID {
@@ -153,7 +153,7 @@ func TestUnfencedDeletionsLastUntilTheLatestIsFenced(t *testing.T) {
 	var revisions []uint64
 	for range 2 {
 		bucket := s.createBucket("photos").GetReference()
-		s.expectResult(markBucket{bucket}, nil)
+		s.expectResult(beginBucketDeletion{bucket}, nil)
 		revisions = append(revisions, s.CatalogRevision)
 		s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.CatalogRevision, Unfenced: b}, nil)
 	}

@@ -88,7 +88,7 @@ func (c *Configuration) activate(epoch object.Epoch, reason Reason, now time.Tim
 	}
 	c.Epochs = append(c.Epochs, EpochRecord{Epoch: epoch, Reason: reason, State: EpochActive, ActivatedAt: now})
 	c.Epoch, c.Pending, c.Forwarding, c.SkipsEpochs = epoch, nil, false, false
-	c.unmarkBuckets()
+	c.abortBucketDeletions()
 	c.updateDrainedThrough()
 }
 

@@ -15,27 +15,27 @@ import (
 // logEntry is one command of the control group's log. One field is set.
 type logEntry struct {
 	// SeedPage, or Seed in format 1, starts the state of a new group, and is ignored afterwards.
-	SeedPage   *seedPage                           `json:"seed_page,omitempty"`
-	Seed       *Configuration                      `json:"seed,omitempty"`
-	Submission *submission                         `json:"submission,omitempty"`
-	Marks      map[topology.NodeID]multiraft.Marks `json:"marks,omitempty"`
-	Backlogs   *Backlogs                           `json:"backlogs,omitempty"`
+	SeedPage   *seedPage                                `json:"seed_page,omitempty"`
+	Seed       *Configuration                           `json:"seed,omitempty"`
+	Submission *submission                              `json:"submission,omitempty"`
+	Watermarks map[topology.NodeID]multiraft.Watermarks `json:"marks,omitempty"`
+	Backlogs   *Backlogs                                `json:"backlogs,omitempty"`
 }
 
 // machineState is the replicated state. It is immutable once published.
 type machineState struct {
 	configuration *Configuration // Nil until the group is seeded.
 	seedAttemptID string
-	// marks holds the log positions that each node has reported as durable.
-	marks    map[topology.NodeID]multiraft.Marks
-	backlogs Backlogs
+	// watermarks holds the log positions that each node has reported as durable.
+	watermarks map[topology.NodeID]multiraft.Watermarks
+	backlogs   Backlogs
 }
 
 // The keys of the rows that hold the fields of machineState, as JSON.
 const (
 	configurationKey = "configuration"
 	seedAttemptKey   = "seed_attempt"
-	marksKey         = "marks"
+	watermarksKey    = "marks"
 	backlogsKey      = "backlogs"
 )
 
@@ -85,7 +85,7 @@ func (m *stateMachine) setLoadedConfiguration(configuration *Configuration) {
 }
 
 func (s *machineState) getFields() map[string]any {
-	return map[string]any{configurationKey: &s.configuration, seedAttemptKey: &s.seedAttemptID, marksKey: &s.marks, backlogsKey: &s.backlogs}
+	return map[string]any{configurationKey: &s.configuration, seedAttemptKey: &s.seedAttemptID, watermarksKey: &s.watermarks, backlogsKey: &s.backlogs}
 }
 
 // Apply sets the Result of each submission to its requestOutcome.
@@ -110,9 +110,9 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 				return err
 			}
 			changedKeys[configurationKey] = true
-		case entry.Marks != nil:
-			m.state.mergeMarks(entry.Marks)
-			changedKeys[marksKey] = true
+		case entry.Watermarks != nil:
+			m.state.mergeWatermarks(entry.Watermarks)
+			changedKeys[watermarksKey] = true
 		case entry.Backlogs != nil:
 			m.state.backlogs = *entry.Backlogs
 			changedKeys[backlogsKey] = true
@@ -158,13 +158,13 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *submission) (re
 	return outcome, errors.Join(err, m.requests.addOutcome(batch, outcome))
 }
 
-func (s *machineState) mergeMarks(reported map[topology.NodeID]multiraft.Marks) {
-	merged := map[topology.NodeID]multiraft.Marks{}
-	maps.Copy(merged, s.marks)
-	for node, marks := range reported {
-		merged[node] = multiraft.Marks{}
-		merged[node].Merge(s.marks[node])
-		merged[node].Merge(marks)
+func (s *machineState) mergeWatermarks(reported map[topology.NodeID]multiraft.Watermarks) {
+	merged := map[topology.NodeID]multiraft.Watermarks{}
+	maps.Copy(merged, s.watermarks)
+	for node, watermarks := range reported {
+		merged[node] = multiraft.Watermarks{}
+		merged[node].Merge(s.watermarks[node])
+		merged[node].Merge(watermarks)
 	}
-	s.marks = merged
+	s.watermarks = merged
 }

@@ -33,14 +33,14 @@ const (
 type readRequest struct {
 	Revision uint64      `json:"revision"` // Of the sender's Configuration.
 	Report   *NodeReport `json:"report,omitempty"`
-	// Marks is nil until the sender has received its stored marks.
-	Marks multiraft.Marks `json:"marks"`
+	// Watermarks is nil until the sender has received its stored watermarks.
+	Watermarks multiraft.Watermarks `json:"marks"`
 }
 
 type readResponse struct {
-	Revision      uint64          `json:"revision"`
-	Configuration *Configuration  `json:"configuration,omitempty"` // Set if it is newer than the request's.
-	StoredMarks   multiraft.Marks `json:"stored_marks,omitempty"`  // Set if the request had no Marks.
+	Revision         uint64               `json:"revision"`
+	Configuration    *Configuration       `json:"configuration,omitempty"` // Set if it is newer than the request's.
+	StoredWatermarks multiraft.Watermarks `json:"stored_marks,omitempty"`  // Set if the request had no Watermarks.
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side
@@ -60,9 +60,9 @@ type LocalReplicas interface {
 	GetLatencies() multiraft.Latencies
 	// AdvanceEpoch logs epoch in the shards that the node leads, as far as it can.
 	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
-	GetMarks() multiraft.Marks
-	ConfirmMarks(stored multiraft.Marks)
-	SkipMarks()
+	GetWatermarks() multiraft.Watermarks
+	ConfirmWatermarks(stored multiraft.Watermarks)
+	SkipWatermarks()
 }
 
 // SealNode makes node finish its writes and void its lease. The pending epoch

@@ -30,33 +30,33 @@ func (c *Client) renewLeases(ctx context.Context) {
 
 	ticker := time.NewTicker(RenewalInterval)
 	defer ticker.Stop()
-	areMarksConfirmed := false
+	areWatermarksConfirmed := false
 	for ctx.Err() == nil {
 		request := readRequest{Report: new(c.getReport())}
-		if areMarksConfirmed {
-			request.Marks = c.replicas.GetMarks()
+		if areWatermarksConfirmed {
+			request.Watermarks = c.replicas.GetWatermarks()
 		}
 		attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
 		answer, err := c.read(attempt, request)
 		cancel()
-		if err == nil && !areMarksConfirmed { // The marks are those of the groups that this Configuration assigns.
+		if err == nil && !areWatermarksConfirmed { // The watermarks are those of the groups that this Configuration assigns.
 			err = c.adoptFrom(ctx, answer.voter, answer.response.Configuration)
 		}
 		if err != nil {
 			c.renewalFailureCount.Add(1)
 			// The voters may have changed. A silent one must not delay the next renewal.
 			c.goroutines.Go(func() {
-				// The shards wait for their marks through an election, so that old disks never serve under its leases.
+				// The shards wait for their watermarks through an election, so that old disks never serve under its leases.
 				if !c.probeVoters(ctx) || time.Since(startedAt) >= electionLapseTimeout {
-					c.replicas.SkipMarks()
+					c.replicas.SkipWatermarks()
 				}
 			})
 			continue
 		}
 		c.renewalCount.Add(1)
-		if !areMarksConfirmed {
-			c.replicas.ConfirmMarks(answer.response.StoredMarks)
-			areMarksConfirmed = true
+		if !areWatermarksConfirmed {
+			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
+			areWatermarksConfirmed = true
 		}
 		if c.extendLease(&answer); answer.response.Configuration != nil {
 			c.renewal.Store(&answer)

@@ -25,9 +25,9 @@ type Server struct {
 	broadcaster broadcaster
 	isSeeding   atomic.Bool
 
-	mutex   sync.Mutex
-	reports map[topology.NodeID]ReceivedReport
-	marks   map[topology.NodeID]multiraft.Marks // Reported and not yet proposed.
+	mutex      sync.Mutex
+	reports    map[topology.NodeID]ReceivedReport
+	watermarks map[topology.NodeID]multiraft.Watermarks // Reported and not yet proposed.
 }
 
 // ReceivedReport is the report in a node's latest renewal.
@@ -38,7 +38,7 @@ type ReceivedReport struct {
 
 // NewServer registers the handlers of the control leader.
 func NewServer(client *Client, host *multiraft.Host) *Server {
-	s := &Server{client: client, host: host, proposals: newSubmissionWindow(), reports: map[topology.NodeID]ReceivedReport{}, marks: map[topology.NodeID]multiraft.Marks{}}
+	s := &Server{client: client, host: host, proposals: newSubmissionWindow(), reports: map[topology.NodeID]ReceivedReport{}, watermarks: map[topology.NodeID]multiraft.Watermarks{}}
 	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
 	transport.HandleJSON(client.transport, methodFindUser, transport.AccessOperator, s.handleFindUser)
@@ -60,18 +60,18 @@ func (s *Server) GetReports() map[topology.NodeID]ReceivedReport {
 	return maps.Clone(s.reports)
 }
 
-// CommitMarks commits the marks reported since the last call, in one entry.
-// Nodes repeat their marks, so a failure loses nothing.
-func (s *Server) CommitMarks(ctx context.Context) error {
+// CommitWatermarks commits the watermarks reported since the last call, in one entry.
+// Nodes repeat their watermarks, so a failure loses nothing.
+func (s *Server) CommitWatermarks(ctx context.Context) error {
 	s.mutex.Lock()
-	marks := s.marks
-	s.marks = map[topology.NodeID]multiraft.Marks{}
+	watermarks := s.watermarks
+	s.watermarks = map[topology.NodeID]multiraft.Watermarks{}
 	s.mutex.Unlock()
 	group := s.GetGroup()
-	if len(marks) == 0 || group == nil {
+	if len(watermarks) == 0 || group == nil {
 		return nil
 	}
-	return propose(ctx, group, logEntry{Marks: marks})
+	return propose(ctx, group, logEntry{Watermarks: watermarks})
 }
 
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
@@ -80,7 +80,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 		return readResponse{}, err
 	}
 	if request.Report != nil && !getState(group).configuration.IsRetired(from) {
-		s.recordRenewal(from, request, getState(group).marks[from])
+		s.recordRenewal(from, request, getState(group).watermarks[from])
 	}
 	if awaitCallback(ctx, group.ReadIndex) != nil {
 		return readResponse{}, errNotLeader
@@ -93,22 +93,22 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	case response.Revision > request.Revision:
 		response.Configuration = state.configuration
 	}
-	if request.Marks == nil {
-		response.StoredMarks = state.marks[from]
+	if request.Watermarks == nil {
+		response.StoredWatermarks = state.watermarks[from]
 	}
 	return response, nil
 }
 
-func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored multiraft.Marks) {
-	// The control group's own marks would change with every entry that stores them.
-	maps.DeleteFunc(request.Marks, func(id multiraft.GroupID, mark multiraft.EntryID) bool {
-		return id.IsControl() || mark.Compare(stored[id]) <= 0
+func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored multiraft.Watermarks) {
+	// The control group's own watermarks would change with every entry that stores them.
+	maps.DeleteFunc(request.Watermarks, func(id multiraft.GroupID, watermark multiraft.EntryID) bool {
+		return id.IsControl() || watermark.Compare(stored[id]) <= 0
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reports[from] = ReceivedReport{NodeReport: *request.Report, ReceivedAt: time.Now()}
-	if len(request.Marks) > 0 {
-		s.marks[from] = request.Marks
+	if len(request.Watermarks) > 0 {
+		s.watermarks[from] = request.Watermarks
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 
 // windowedCommands are those that S3 users can cause in any number.
 var windowedCommands = []reflect.Type{
-	reflect.TypeFor[createBucket](), reflect.TypeFor[setBucketGrants](), reflect.TypeFor[setBucketCORS](), reflect.TypeFor[markBucket](),
+	reflect.TypeFor[createBucket](), reflect.TypeFor[setBucketGrants](), reflect.TypeFor[setBucketCORS](), reflect.TypeFor[beginBucketDeletion](),
 }
 
 // submissionWindow bounds the bytes of windowedCommands in flight, so that lease

@@ -100,7 +100,7 @@ func (g *Gateway) checkRevision(ctx context.Context, bucket Bucket, revision uin
 	return g.revalidateBucket(ctx, bucket, true)
 }
 
-// DeleteBucket deletes an empty bucket. It marks the bucket, fences its writes
+// DeleteBucket deletes an empty bucket. It sets Deleting, fences its writes
 // on every shard, and only then trusts a listing that finds no object.
 func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	cluster, err := g.findWritableCluster(ctx)
@@ -111,23 +111,23 @@ func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	if err := g.checkEmpty(ctx, cluster, bucket); err != nil {
 		return err
 	}
-	marked, err := g.control.BeginBucketDeletion(ctx, bucket.Bucket)
+	deleting, err := g.control.BeginBucketDeletion(ctx, bucket.Bucket)
 	if err != nil {
 		return convertError(err)
 	}
-	unfenced, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: marked, revision: marked.DeletionRevision})
+	unfenced, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: deleting, revision: deleting.DeletionRevision})
 	if err != nil {
-		// If the abort fails, the coordinator removes the mark after a timeout.
-		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), marked)
+		// If the abort fails, the coordinator clears Deleting after a timeout.
+		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), deleting)
 		return err
 	}
-	return convertError(g.control.FinishBucketDeletion(ctx, marked, unfenced))
+	return convertError(g.control.FinishBucketDeletion(ctx, deleting, unfenced))
 }
 
-// fenceEmptyBucket succeeds if the marked bucket is empty and stays empty. Every
-// epoch after the one read here starts with the mark, so it gets no write.
+// fenceEmptyBucket succeeds if the bucket is empty and stays empty. Every
+// epoch after the one read here starts with Deleting set, so it gets no write.
 // unfenced is the standby if that could not be fenced too, and otherwise zero.
-func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) (unfenced topology.Site, err error) {
+func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenced topology.Site, err error) {
 	configuration, err := g.control.Refresh(ctx)
 	if err != nil {
 		return 0, newUnavailableError(err)
@@ -136,17 +136,17 @@ func (g *Gateway) fenceEmptyBucket(ctx context.Context, marked Bucket) (unfenced
 		return 0, ErrUndrained
 	}
 	primary := configuration.GetPrimary()
-	if err := g.fenceBucket(ctx, primary, marked.ID, marked.DeletionRevision); err != nil {
-		return 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", marked.Name, err))
+	if err := g.fenceBucket(ctx, primary, deleting.ID, deleting.DeletionRevision); err != nil {
+		return 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", deleting.Name, err))
 	}
-	if err := g.checkEmpty(ctx, primary, marked); err != nil {
+	if err := g.checkEmpty(ctx, primary, deleting); err != nil {
 		return 0, err
 	}
 	// The standby takes no writes, and fenceDeletions can add its fence later, so
 	// an outage there does not block the deletion.
 	ctx, cancel := context.WithTimeout(ctx, standbyFenceTimeout)
 	defer cancel()
-	if g.fenceBucket(ctx, primary.GetPeer(), marked.ID, marked.DeletionRevision) != nil {
+	if g.fenceBucket(ctx, primary.GetPeer(), deleting.ID, deleting.DeletionRevision) != nil {
 		unfenced = primary.GetPeer()
 	}
 	return unfenced, nil

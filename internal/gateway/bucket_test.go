@@ -11,9 +11,9 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-func TestDeleteBucketSeesWriteThatRacesItsMark(t *testing.T) {
+func TestDeleteBucketSeesWriteThatRacesItsStart(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.control.afterMark = func() { requireValue(h.putData("raced", nil, Condition{})) }
+		h.control.afterDeletionBegins = func() { requireValue(h.putData("raced", nil, Condition{})) }
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
 		requireValue(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
 	})

@@ -119,7 +119,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	defer g.control.ReleaseWrite()
 
 	// The configuration is read after the lease, so it includes every deletion
-	// mark from before this epoch, for which the shard may hold no fence.
+	// flag from before this epoch, for which the shard may hold no fence.
 	configuration := g.control.GetConfiguration()
 	current := configuration.GetBucket(bucket.Name)
 	switch {

@@ -32,9 +32,9 @@ type Control interface {
 	ReleaseWrite()
 	BeginRead(ctx context.Context) (control.RoleStatus, error)
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
-	FinishBucketDeletion(ctx context.Context, marked *control.Bucket, unfenced topology.Site) error
+	FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site) error
 	RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error
-	AbortBucketDeletion(ctx context.Context, marked *control.Bucket) error
+	AbortBucketDeletion(ctx context.Context, deleting *control.Bucket) error
 }
 
 // Options configures a Gateway.

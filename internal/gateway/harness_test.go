@@ -123,7 +123,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(id), Replicas: replicas, InitialReplicas: replicas})
 	}
 	host.SetGroups(assignments)
-	host.ConfirmMarks(nil)
+	host.ConfirmWatermarks(nil)
 	h.requireError(endpoint.Listen(node.String()), nil)
 	h.t.Cleanup(func() {
 		_ = endpoint.Close()
@@ -135,9 +135,9 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 
 // scriptedControl is a control client whose state a test sets.
 type scriptedControl struct {
-	mutex         sync.Mutex
-	latest, known *control.Configuration // In the control group and on the node.
-	afterMark     func()                 // Runs within BeginBucketDeletion.
+	mutex               sync.Mutex
+	latest, known       *control.Configuration // In the control group and on the node.
+	afterDeletionBegins func()                 // Runs within BeginBucketDeletion.
 
 	isFenced       atomic.Bool
 	expiresInWrite atomic.Bool // The lease ends between AcquireWrite and ConfirmWrite.
@@ -199,16 +199,16 @@ func (c *scriptedControl) BeginRead(context.Context) (control.RoleStatus, error)
 }
 
 func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control.Bucket) (*control.Bucket, error) {
-	marked := &control.Bucket{ID: bucket.ID, Name: bucket.Name, Deleting: true}
-	if c.setBucket(marked); c.afterMark != nil {
-		c.afterMark()
+	deleting := &control.Bucket{ID: bucket.ID, Name: bucket.Name, Deleting: true}
+	if c.setBucket(deleting); c.afterDeletionBegins != nil {
+		c.afterDeletionBegins()
 	}
-	return marked, nil
+	return deleting, nil
 }
 
-func (c *scriptedControl) FinishBucketDeletion(_ context.Context, marked *control.Bucket, unfenced topology.Site) error {
+func (c *scriptedControl) FinishBucketDeletion(_ context.Context, deleting *control.Bucket, unfenced topology.Site) error {
 	if c.setBucket(nil); unfenced != 0 {
-		c.latest.Clusters[unfenced].UnfencedDeletions = control.DeletionRange{First: marked.DeletionRevision, Last: marked.DeletionRevision}
+		c.latest.Clusters[unfenced].UnfencedDeletions = control.DeletionRange{First: deleting.DeletionRevision, Last: deleting.DeletionRevision}
 	}
 	return nil
 }
@@ -217,8 +217,8 @@ func (c *scriptedControl) RecordDeletionFence(context.Context, topology.Site, ui
 	return control.ErrUnavailable
 }
 
-func (c *scriptedControl) AbortBucketDeletion(_ context.Context, marked *control.Bucket) error {
-	c.setBucket(&control.Bucket{ID: marked.ID, Name: marked.Name})
+func (c *scriptedControl) AbortBucketDeletion(_ context.Context, deleting *control.Bucket) error {
+	c.setBucket(&control.Bucket{ID: deleting.ID, Name: deleting.Name})
 	return nil
 }
 

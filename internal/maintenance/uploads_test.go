@@ -59,7 +59,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
 	host.SetGroups([]multiraft.Assignment{{Replicas: []topology.NodeID{node}, InitialReplicas: []topology.NodeID{node}}})
-	host.ConfirmMarks(nil)
+	host.ConfirmWatermarks(nil)
 
 	s := &maintainedShard{t: t}
 	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})

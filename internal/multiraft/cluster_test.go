@@ -46,7 +46,7 @@ type testNode struct {
 	isApplyStalled atomic.Bool
 	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
 	host           atomic.Pointer[Host] // Nil while the node is down.
-	marks          Marks                // What the control group would hold.
+	watermarks     Watermarks           // What the control group would hold.
 }
 
 // testCluster runs one group of listMachines. Only the test's goroutine may
@@ -56,7 +56,7 @@ type testCluster struct {
 	t          *testing.T
 	nodes      map[topology.NodeID]*testNode
 	assignment Assignment
-	// isControlReachable makes start call ConfirmMarks instead of SkipMarks.
+	// isControlReachable makes start call ConfirmWatermarks instead of SkipWatermarks.
 	isControlReachable bool
 
 	mutex        sync.Mutex
@@ -76,7 +76,7 @@ func runCluster(t *testing.T, id GroupID, voters []topology.NodeID, scenario fun
 			acknowledged: map[uint64]string{}, refused: map[string]bool{},
 		}
 		for _, node := range ids {
-			c.nodes[node] = &testNode{disk: vfs.NewCrashableMem(), marks: Marks{}}
+			c.nodes[node] = &testNode{disk: vfs.NewCrashableMem(), watermarks: Watermarks{}}
 		}
 		defer c.crash(ids...)
 		c.start(voters...)
@@ -121,9 +121,9 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		c.check(err)
 		host.SetGroups([]Assignment{c.assignment})
 		if c.isControlReachable {
-			host.ConfirmMarks(node.marks)
+			host.ConfirmWatermarks(node.watermarks)
 		} else {
-			host.SkipMarks()
+			host.SkipWatermarks()
 		}
 		c.check(endpoint.Listen(id.String()))
 		node.host.Store(host)
@@ -161,12 +161,12 @@ func (c *testCluster) isolate(id topology.NodeID) {
 	c.Partition([]topology.NodeID{id}, slices.DeleteFunc(slices.Clone(allNodes), func(other topology.NodeID) bool { return other == id }))
 }
 
-// reportMarks does what the control group's reports do.
-func (c *testCluster) reportMarks() {
+// reportWatermarks does what the control group's reports do.
+func (c *testCluster) reportWatermarks() {
 	time.Sleep(5 * tickInterval)
 	for _, node := range c.nodes {
 		if host := node.host.Load(); host != nil {
-			node.marks.Merge(host.GetMarks())
+			node.watermarks.Merge(host.GetWatermarks())
 		}
 	}
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// absentVoterTicks is how long a replica waits for enough replies before it
-	// relies on a bare quorum and its mark.
+	// relies on a bare quorum and its watermark.
 	absentVoterTicks = 5
 	// floorTimeoutTicks is how long an intact replica withholds its vote for an
 	// entry that only an absent voter has.
@@ -70,9 +70,9 @@ type confirmation struct {
 	termFloor uint64
 	voteFloor EntryID
 
-	// The mark is an applied entry whose record is known to be synced.
-	mark, nextMark EntryID
-	nextMarkSync   uint64
+	// The watermark is an applied entry whose record is known to be synced.
+	watermark, nextWatermark EntryID
+	nextWatermarkSync        uint64
 }
 
 func newConfirmation(last EntryID, term uint64) confirmation {
@@ -208,17 +208,17 @@ func (r *replica) tickConfirmation() {
 	c.ageTicks++
 	r.sendProbes()
 	r.confirmIfPossible()
-	if _, isMarkKnown := r.getStoredMark(); isMarkKnown && r.leaderlessTicks > floorTimeoutTicks && !r.state.isDamaged {
+	if _, isWatermarkKnown := r.getStoredWatermark(); isWatermarkKnown && r.leaderlessTicks > floorTimeoutTicks && !r.state.isDamaged {
 		// The voter that had the floor's entry is absent. Had it been absent at the
-		// start, a bare quorum and the mark would have confirmed this replica.
+		// start, a bare quorum and the watermark would have confirmed this replica.
 		c.voteFloor = EntryID{}
 	}
 }
 
-// getStoredMark returns the mark that the control group holds for this replica.
+// getStoredWatermark returns the watermark that the control group holds for this replica.
 // A control group cannot vouch for its own replicas, which therefore have none.
-func (r *replica) getStoredMark() (mark EntryID, isKnown bool) {
-	return r.loop.storedMarks[r.group.id], r.loop.hasStoredMarks || r.group.id.IsControl()
+func (r *replica) getStoredWatermark() (watermark EntryID, isKnown bool) {
+	return r.loop.storedWatermarks[r.group.id], r.loop.hasStoredWatermarks || r.group.id.IsControl()
 }
 
 // findLatestMembership returns the membership of the replica that has applied the most.
@@ -257,8 +257,8 @@ func (r *replica) summarizeReplies() replySummary {
 
 func (r *replica) confirmIfPossible() {
 	c := &r.confirmation
-	mark, isMarkKnown := r.getStoredMark()
-	if c.isConfirmed || !isMarkKnown && !r.loop.areMarksUnavailable {
+	watermark, isWatermarkKnown := r.getStoredWatermark()
+	if c.isConfirmed || !isWatermarkKnown && !r.loop.areWatermarksUnavailable {
 		return
 	}
 	summary := r.summarizeReplies()
@@ -266,17 +266,17 @@ func (r *replica) confirmIfPossible() {
 		_, found := c.replies[node]
 		return found || node == r.self
 	}
-	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(mark) || c.isEmpty && summary.last != initialEntry
+	hasLostEntries := c.isBehind || c.lastAtOpen.isBefore(watermark) || c.isEmpty && summary.last != initialEntry
 	// Damage explains the loss. Several replicas may be damaged at once, so they cannot wait for each other's confirmation.
 	isBehind := hasLostEntries && !r.state.isDamaged
 	knowsLastEntry := !c.isEmpty && !hasLostEntries && (!r.state.isDamaged || r.salvage.isLastKnown)
 
 	var isConfirmed bool
 	switch {
-	case summary.last.isBefore(mark):
+	case summary.last.isBefore(watermark):
 		if summary.isComplete && !c.isGroupBehind {
 			c.isGroupBehind = true
-			r.logger.Error("no voter has a committed entry: the group's disks are old", "entry", mark)
+			r.logger.Error("no voter has a committed entry: the group's disks are old", "entry", watermark)
 			r.publishStatus()
 		}
 	case isBehind:
@@ -285,7 +285,7 @@ func (r *replica) confirmIfPossible() {
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		isConfirmed = knowsLastEntry && isMarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
+		isConfirmed = knowsLastEntry && isWatermarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
 		r.confirm(summary, isBehind)
@@ -326,50 +326,50 @@ func (r *replica) finishRecoveryIfCaughtUp() {
 	}
 }
 
-func (l *loop) setStoredMarks(marks Marks) {
-	if l.hasStoredMarks {
+func (l *loop) setStoredWatermarks(watermarks Watermarks) {
+	if l.hasStoredWatermarks {
 		return
 	}
-	l.storedMarks, l.hasStoredMarks = marks, true
+	l.storedWatermarks, l.hasStoredWatermarks = watermarks, true
 	for _, replica := range l.replicas {
 		if replica.confirmation.isConfirmed {
-			replica.checkLateMark(marks[replica.group.id])
+			replica.checkLateWatermark(watermarks[replica.group.id])
 		} else {
 			replica.confirmIfPossible()
 		}
 	}
-	l.host.areMarksChecked.Store(true)
+	l.host.areWatermarksChecked.Store(true)
 }
 
-// checkLateMark handles a mark that arrives after the peers alone confirmed the replica.
-func (r *replica) checkLateMark(mark EntryID) {
+// checkLateWatermark handles a watermark that arrives after the peers alone confirmed the replica.
+func (r *replica) checkLateWatermark(watermark EntryID) {
 	c := &r.confirmation
 	switch {
-	case c.groupLast.isBefore(mark):
+	case c.groupLast.isBefore(watermark):
 		// The group may already have reused the lost indexes, so no disk can repair it.
-		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", mark)
+		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", watermark)
 		r.state.isStale = true
 		r.revokeReadLease()
 		r.saveState()
 		r.raiseTerm(r.node.BasicStatus().Term + 1)
-	case c.lastAtOpen.isBefore(mark) && !r.state.isDamaged:
+	case c.lastAtOpen.isBefore(watermark) && !r.state.isDamaged:
 		r.beginRecovery(c.groupLast)
 	}
 	r.publishStatus()
 }
 
-// advanceMark returns the latest entry that is known to be both committed and on this disk.
-func (r *replica) advanceMark() EntryID {
+// advanceWatermark returns the latest entry that is known to be both committed and on this disk.
+func (r *replica) advanceWatermark() EntryID {
 	c := &r.confirmation
-	if c.nextMarkSync <= r.loop.completedSyncs.Load() {
-		c.mark, c.nextMark, c.nextMarkSync = c.nextMark, r.applied.entry, r.lastSync
+	if c.nextWatermarkSync <= r.loop.completedSyncs.Load() {
+		c.watermark, c.nextWatermark, c.nextWatermarkSync = c.nextWatermark, r.applied.entry, r.lastSync
 	}
 	if r.group.GetStatus().IsCatchingUp {
 		r.publishStatus()
 	}
-	return c.mark
+	return c.watermark
 }
 
 func (r *replica) isCatchingUp() bool {
-	return !r.group.id.IsControl() && (r.snapshot.isRunning || r.confirmation.mark.isBefore(r.confirmation.groupLast))
+	return !r.group.id.IsControl() && (r.snapshot.isRunning || r.confirmation.watermark.isBefore(r.confirmation.groupLast))
 }

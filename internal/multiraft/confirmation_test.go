@@ -48,7 +48,7 @@ func TestReplacedDiskDoesNotElectLaggingReplica(t *testing.T) {
 					c.verify(threeNodes...)
 					disk := getDisk(c)
 					commitWithoutNode2(c)
-					c.reportMarks()
+					c.reportWatermarks()
 					c.crash(node0)
 					c.isControlReachable = isControlReachable
 					c.restartWithDisk(node1, disk)
@@ -62,7 +62,7 @@ func TestReplacedDiskDoesNotElectLaggingReplica(t *testing.T) {
 	}
 }
 
-// No mark covers the rollback here, and no leader survives to notice it.
+// No watermark covers the rollback here, and no leader survives to notice it.
 func TestUndetectedRollbackLosesNothing(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
@@ -103,16 +103,16 @@ func TestLossOfUncommittedEntryLiftsVoteFloor(t *testing.T) {
 	})
 }
 
-func TestGroupReturnsOneNodeShortOnceMarksArrive(t *testing.T) {
+func TestGroupReturnsOneNodeShortOnceWatermarksArrive(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.write(10)
-		c.reportMarks()
+		c.reportWatermarks()
 		c.crash(threeNodes...)
 		c.isControlReachable = false
 		c.start(node1, node2)
 		c.expectNoLeader()
 		for _, id := range []topology.NodeID{node1, node2} {
-			c.getHost(id).ConfirmMarks(c.nodes[id].marks)
+			c.getHost(id).ConfirmWatermarks(c.nodes[id].watermarks)
 		}
 		c.verify(node1, node2)
 	})
@@ -125,7 +125,7 @@ func TestGroupRestoredFromOldDisksIsStale(t *testing.T) {
 				c.verify(threeNodes...)
 				disks := []*vfs.MemFS{c.copyDisk(node0), c.copyDisk(node1), c.copyDisk(node2)}
 				c.write(10)
-				c.reportMarks()
+				c.reportWatermarks()
 				c.crash(threeNodes...)
 				c.isControlReachable = isControlReachable
 				for index, id := range threeNodes {
@@ -134,7 +134,7 @@ func TestGroupRestoredFromOldDisksIsStale(t *testing.T) {
 				if !isControlReachable {
 					c.waitForLeader(node0)
 					for _, id := range threeNodes {
-						c.getHost(id).ConfirmMarks(c.nodes[id].marks)
+						c.getHost(id).ConfirmWatermarks(c.nodes[id].watermarks)
 					}
 				}
 				c.expectNoLeader()

@@ -117,7 +117,7 @@ func injectTransientFault(c *testCluster, random *rand.Rand) {
 		c.Heal()
 		c.startMissingNodes()
 	case 6:
-		c.reportMarks()
+		c.reportWatermarks()
 	}
 }
 

@@ -73,9 +73,9 @@ type Host struct {
 	groupsMutex sync.Mutex
 	groups      atomic.Pointer[map[GroupID]*Group]
 
-	areMarksChecked atomic.Bool
-	marksMutex      sync.Mutex
-	marks           Marks
+	areWatermarksChecked atomic.Bool
+	watermarksMutex      sync.Mutex
+	watermarks           Watermarks
 }
 
 // Open replays the log, starts the replicas that it describes and registers the
@@ -85,7 +85,7 @@ func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), marks: Marks{}}
+	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}}
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Log, options.Store)
@@ -172,37 +172,37 @@ func (h *Host) ListGroups() []*Group {
 	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
 }
 
-// GetMarks returns the marks that the control group should store for this node.
-// They include those passed to ConfirmMarks.
-func (h *Host) GetMarks() Marks {
-	h.marksMutex.Lock()
-	defer h.marksMutex.Unlock()
-	return maps.Clone(h.marks)
+// GetWatermarks returns the watermarks that the control group should store for this node.
+// They include those passed to ConfirmWatermarks.
+func (h *Host) GetWatermarks() Watermarks {
+	h.watermarksMutex.Lock()
+	defer h.watermarksMutex.Unlock()
+	return maps.Clone(h.watermarks)
 }
 
-// ConfirmMarks supplies the marks that the control group stored for this node
+// ConfirmWatermarks supplies the watermarks that the control group stored for this node
 // before the present start; stored is empty if there are none. Only the first
 // call has an effect.
-func (h *Host) ConfirmMarks(stored Marks) {
+func (h *Host) ConfirmWatermarks(stored Watermarks) {
 	stored = maps.Clone(stored)
-	h.raiseMarks(stored)
-	h.loop.inbox.post(func() { h.loop.setStoredMarks(stored) })
+	h.raiseWatermarks(stored)
+	h.loop.inbox.post(func() { h.loop.setStoredWatermarks(stored) })
 }
 
-// SkipMarks lets the shard replicas start on the word of their peers alone. Until
-// this call or ConfirmMarks, they wait. A later ConfirmMarks stops those that are stale.
-func (h *Host) SkipMarks() {
-	h.loop.inbox.post(func() { h.loop.areMarksUnavailable = true })
+// SkipWatermarks lets the shard replicas start on the word of their peers alone. Until
+// this call or ConfirmWatermarks, they wait. A later ConfirmWatermarks stops those that are stale.
+func (h *Host) SkipWatermarks() {
+	h.loop.inbox.post(func() { h.loop.areWatermarksUnavailable = true })
 }
 
-// AreMarksChecked reports whether ConfirmMarks has taken effect. Before that, a
+// AreWatermarksChecked reports whether ConfirmWatermarks has taken effect. Before that, a
 // replica may lead a group that was restored from old disks as a whole.
-func (h *Host) AreMarksChecked() bool { return h.areMarksChecked.Load() }
+func (h *Host) AreWatermarksChecked() bool { return h.areWatermarksChecked.Load() }
 
-func (h *Host) raiseMarks(marks Marks) {
-	h.marksMutex.Lock()
-	defer h.marksMutex.Unlock()
-	h.marks.Merge(marks)
+func (h *Host) raiseWatermarks(watermarks Watermarks) {
+	h.watermarksMutex.Lock()
+	defer h.watermarksMutex.Unlock()
+	h.watermarks.Merge(watermarks)
 }
 
 // Close stops every replica and completes every outstanding callback.

@@ -14,7 +14,7 @@ import (
 // applies its whole log and becomes the only voter. The others are discarded, and join as learners.
 //
 // The incarnation is the upper half of the Raft term. So it is stored and sent wherever a term
-// is, and every entry and mark of an incarnation orders after those of the earlier ones.
+// is, and every entry and watermark of an incarnation orders after those of the earlier ones.
 const incarnationShift = 32
 
 func getIncarnation(term uint64) uint32 { return uint32(term >> incarnationShift) }

@@ -19,7 +19,7 @@ func TestNewIncarnationKeepsEntriesThatTheSeedDidNotKnowToBeCommitted(t *testing
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		leader, absent, seed := threeNodes[0], threeNodes[1], threeNodes[2]
 		c.write(20)
-		c.reportMarks()
+		c.reportWatermarks()
 		c.crash(absent)
 		c.write(5)
 		c.crash(leader) // Before a heartbeat announces the last commit index.
@@ -33,7 +33,7 @@ func TestNewIncarnationKeepsEntriesThatTheSeedDidNotKnowToBeCommitted(t *testing
 		c.assign(threeNodes...)
 		c.waitForLeader(leader)
 		c.verify(threeNodes...)
-		c.reportMarks()
+		c.reportWatermarks()
 		c.crash(threeNodes...)
 		c.start(threeNodes...)
 		c.verify(threeNodes...)

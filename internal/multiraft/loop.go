@@ -87,9 +87,9 @@ type loop struct {
 	followerCursor   int
 	nextFollowerWake time.Duration
 
-	storedMarks         Marks
-	hasStoredMarks      bool
-	areMarksUnavailable bool
+	storedWatermarks         Watermarks
+	hasStoredWatermarks      bool
+	areWatermarksUnavailable bool
 
 	frames []receivedFrame
 	tasks  []func()
@@ -212,14 +212,14 @@ func (l *loop) handleFrame(frame receivedFrame) {
 func (l *loop) handleTick() {
 	l.tick++
 	l.latencies.endTick(l.host.getUptime())
-	marks := Marks{}
+	watermarks := Watermarks{}
 	for _, replica := range l.replicas {
 		replica.handleTick()
 		if !replica.group.id.IsControl() {
-			marks[replica.group.id] = replica.advanceMark()
+			watermarks[replica.group.id] = replica.advanceWatermark()
 		}
 	}
-	l.host.raiseMarks(marks)
+	l.host.raiseWatermarks(watermarks)
 	l.host.expireExports()
 }
 

@@ -126,15 +126,15 @@ func (e EntryID) Compare(other EntryID) int {
 	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
 }
 
-// Marks holds, for each group of a node, a committed entry that is durable on
+// Watermarks holds, for each group of a node, a committed entry that is durable on
 // the node's disk. A disk that lacks such an entry is old or empty.
-type Marks map[GroupID]EntryID
+type Watermarks map[GroupID]EntryID
 
-// Merge raises each mark of m to the corresponding mark of other.
-func (m Marks) Merge(other Marks) {
-	for id, mark := range other {
-		if m[id].isBefore(mark) {
-			m[id] = mark
+// Merge raises each watermark of m to the corresponding watermark of other.
+func (m Watermarks) Merge(other Watermarks) {
+	for id, watermark := range other {
+		if m[id].isBefore(watermark) {
+			m[id] = watermark
 		}
 	}
 }

@@ -49,14 +49,14 @@ func TestEntriesAfterAnInterruptedSnapshotInstallSurviveACrash(t *testing.T) {
 		})
 		c.start(node2)
 		c.write(1)
-		c.reportMarks()
+		c.reportWatermarks()
 		c.crash(node2)
 
-		mark := c.nodes[node2].marks[c.assignment.ID]
+		watermark := c.nodes[node2].watermarks[c.assignment.ID]
 		c.inspectDisk(node2, func(_ *segmentlog.Log, stored *storedReplica, applied EntryID) {
 			stored.reconcile(applied)
-			if last := stored.log.getLast(); !applied.isBefore(mark) || last.isBefore(mark) {
-				t.Errorf("the table ends at %v and the log at %v, expected only the log to hold the acknowledged entry %v", applied, last, mark)
+			if last := stored.log.getLast(); !applied.isBefore(watermark) || last.isBefore(watermark) {
+				t.Errorf("the table ends at %v and the log at %v, expected only the log to hold the acknowledged entry %v", applied, last, watermark)
 			}
 		})
 	})

@@ -34,7 +34,7 @@ func (c *testCluster) corruptItem(id topology.NodeID, number int) {
 // crashWhenIdle lets the logs record that their last writes are durable.
 func (c *testCluster) crashWhenIdle(ids ...topology.NodeID) {
 	time.Sleep(2 * time.Second)
-	c.reportMarks()
+	c.reportWatermarks()
 	c.crash(ids...)
 }
 
@@ -81,7 +81,7 @@ func TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy(t *testing.T) {
 		c.crashWhenIdle(node2)
 		c.write(1)
 		time.Sleep(2 * time.Second)
-		c.crash(node0, node1) // No mark covers the last item.
+		c.crash(node0, node1) // No watermark covers the last item.
 		c.corruptItem(node1, c.nextItem)
 		for range 2 { // Checkpoints, the timeout of the vote floor and a restart must not make it forget the damage.
 			c.crash(node1, node2)

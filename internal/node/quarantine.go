@@ -128,7 +128,7 @@ func (n *Node) startQuarantineRemoval() error {
 
 func (n *Node) removeQuarantineIfDue(name string) bool {
 	replicas := n.host.GetStatistics()
-	hasRecovered := n.host.AreMarksChecked() && replicas.RecoveringCount == 0
+	hasRecovered := n.host.AreWatermarksChecked() && replicas.RecoveringCount == 0
 	// A directory of release 63c24dd holds whole replicas, which may be the last copies.
 	if !hasRecovered && (name != quarantineDirectory || !n.log.IsFull()) {
 		return false

@@ -127,7 +127,7 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 		IsShippingUrgent: func() bool { return false },
 	})
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
-	host.ConfirmMarks(nil)
+	host.ConfirmWatermarks(nil)
 	h.requireNoError(endpoint.Listen(id.String()))
 	h.t.Cleanup(func() {
 		node.Close()

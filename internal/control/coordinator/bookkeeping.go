@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// deletionTimeout is how long a bucket stays marked before its DeleteBucket counts as abandoned.
+// deletionTimeout is how long a bucket keeps Deleting set before its DeleteBucket counts as abandoned.
 const deletionTimeout = 30 * time.Second
 
 // planBookkeeping records what the shards' reports prove, and ends states that have timed out.
@@ -35,7 +35,7 @@ func planBookkeeping(v *view) control.Command {
 	}
 	for bucket := range c.IterateDeletingBuckets() {
 		if v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {
-			return control.UnmarkBucket{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
+			return control.AbortBucketDeletion{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
 		}
 	}
 	return planClusterVersion(v)

@@ -25,7 +25,7 @@ import (
 const (
 	// planInterval is the time between two rounds of decisions.
 	planInterval = control.RenewalInterval
-	// housekeepingInterval is the time between commits of marks, and between
+	// housekeepingInterval is the time between commits of watermarks, and between
 	// attempts to reach silent nodes.
 	housekeepingInterval = time.Second
 )
@@ -80,8 +80,8 @@ func Start(options Options) *Coordinator {
 	c.startPlanner(ctx, planBookkeeping)
 	c.startPlanner(ctx, planMembership)
 	c.startPeriodic(ctx, housekeepingInterval, func(*view) {
-		if err := c.server.CommitMarks(ctx); err != nil {
-			c.logger.Debug("marks not committed", "error", err)
+		if err := c.server.CommitWatermarks(ctx); err != nil {
+			c.logger.Debug("watermarks not committed", "error", err)
 		}
 	})
 	c.startPeriodic(ctx, backlogInterval, func(v *view) { c.commitBacklogs(ctx, v, options.Now()) })

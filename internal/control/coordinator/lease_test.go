@@ -84,7 +84,7 @@ func TestIsolatedNodeDoesNotWaitForAnElection(t *testing.T) {
 	})
 }
 
-func TestShardsWaitForTheirMarksUnlessNoControlLeaderCanBeExpected(t *testing.T) {
+func TestShardsWaitForTheirWatermarksUnlessNoControlLeaderCanBeExpected(t *testing.T) {
 	for name, test := range map[string]struct {
 		injectFault      func(*deployment)
 		minWait, maxWait time.Duration

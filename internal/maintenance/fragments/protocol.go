@@ -57,7 +57,7 @@ func (s *Service) registerHandlers() {
 // checkTable returns an error while the pack table of a shard may be older than its fragments.
 func (s *Service) checkTable(group *multiraft.Group) error {
 	cluster, id := s.getCluster(), topology.ShardID(group.GetID())
-	if cluster.IsRestoring(id) || group.GetStatus().GetIncarnation() != cluster.Restores[id].Incarnation || !s.options.Host.AreMarksChecked() {
+	if cluster.IsRestoring(id) || group.GetStatus().GetIncarnation() != cluster.Restores[id].Incarnation || !s.options.Host.AreWatermarksChecked() {
 		return fmt.Errorf("shard %d is being restored, or its disks may be outdated: %w", id, shardrpc.ErrUnavailable)
 	}
 	return nil

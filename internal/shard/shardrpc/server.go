@@ -98,10 +98,10 @@ type Request struct {
 	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
 	readTerm uint64
-	// areMarksChecked is Host.AreMarksChecked as of the request's arrival.
-	areMarksChecked bool
-	receivedAt      time.Time
-	pull            PullResult
+	// areWatermarksChecked is Host.AreWatermarksChecked as of the request's arrival.
+	areWatermarksChecked bool
+	receivedAt           time.Time
+	pull                 PullResult
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -118,7 +118,7 @@ func (r Request) ReleasePayload() { r.call.ReleasePayload() }
 
 // replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
 func (r Request) replyToWrite(result *shard.WriteResult) {
-	if !r.areMarksChecked {
+	if !r.areWatermarksChecked {
 		r.ReplyError(ErrOutcomeUnknown)
 		return
 	}
@@ -177,7 +177,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, incarnation: reference.Incarnation, areMarksChecked: s.host.AreMarksChecked(), receivedAt: time.Now(),
+			call: call, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
 		})
 	})
 }

@@ -39,7 +39,7 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	})
 	requireNoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
-	host.SkipMarks()
+	host.SkipWatermarks()
 	server := NewServer(ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
 	server.HandleRead(methodTest, handler)
 	t.Cleanup(func() {
@@ -93,7 +93,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 	})
 }
 
-func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsMark(t *testing.T) {
+func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsWatermark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode}, replicas...)...)
 		hosts := make([]*multiraft.Host, len(replicas))
@@ -103,9 +103,9 @@ func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsMark(t *testing.T) {
 		router := newTestRouter(network.StartTransport(routerNode))
 		write := &shard.Write{Epoch: 1, Operation: shard.OperationPut, Key: object.Key{Bucket: 1, Name: "photo"}, Record: &object.Record{}}
 		if _, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil); !errors.Is(err, ErrOutcomeUnknown) {
-			t.Errorf("a write before ConfirmMarks returned %v, expected ErrOutcomeUnknown", err)
+			t.Errorf("a write before ConfirmWatermarks returned %v, expected ErrOutcomeUnknown", err)
 		}
-		time.AfterFunc(time.Second, func() { hosts[0].ConfirmMarks(nil) })
+		time.AfterFunc(time.Second, func() { hosts[0].ConfirmWatermarks(nil) })
 		_, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil)
 		requireNoError(t, err)
 	})

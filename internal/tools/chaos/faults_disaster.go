@@ -62,7 +62,7 @@ func (i *injection) restoreStandbyShards() {
 	}
 	nodes := i.shuffleNodes(standby)
 	i.kill(nodes[0])
-	i.sleep(pastLease) // The others report their marks.
+	i.sleep(pastLease) // The others report their watermarks.
 	i.kill(nodes[1:]...)
 	i.logEvent("wipe %v", nodes[1:])
 	for _, node := range nodes[1:] {

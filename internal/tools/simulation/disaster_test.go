@@ -151,7 +151,7 @@ func TestSeededShardRestore(t *testing.T) {
 			i.sleepUpTo(2 * time.Second)
 			backups[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
 		}
-		time.Sleep(pastLease) // The nodes report later marks, and tombstones are collected.
+		time.Sleep(pastLease) // The nodes report later watermarks, and tombstones are collected.
 
 		isPrimary := site == topology.ClusterA
 		if isPrimary {

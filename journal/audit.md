@@ -150,7 +150,7 @@ run with segments of 1 MiB and the least index memory ("small"). In the last suc
 | Overload gets a quick `SlowDown` that has no effect | New: 6,000 more clients on one node for 8 s |
 | Old, empty and corrupt disks; automatic and forced failover; switchover | The earlier scenarios |
 | Never wrong bytes | The checker, and the body check |
-| A cluster on old disks acknowledges no write before its marks arrive | Code review and its unit test only |
+| A cluster on old disks acknowledges no write before its watermarks arrive | Code review and its unit test only |
 
 | Commit | Nodes | Requests | Acknowledged writes | While undrained | Conflicts across a failover | Unknown outcomes | Result |
 |---|---|---|---|---|---|---|---|

@@ -14,7 +14,7 @@ The rows are in copy-on-write B-trees. Applying a command took 0.19 ms with 10 b
 on a busy machine. docs/catalog.md has the figures for real processes.
 
 A node adopts a configuration and its catalog together. Letting the catalog lag would have broken DeleteBucket, which relies on every
-node of a later epoch knowing the mark. Instead, a renewal extends the lease before the adoption if the epoch is the same and no key
+node of a later epoch knowing the deletion flag. Instead, a renewal extends the lease before the adoption if the epoch is the same and no key
 has been revoked.
 
 Three other things grew with the catalog or its rate of change:

@@ -13,7 +13,7 @@ part of a run was tested by planting the defect that it should catch.
 | An acknowledgement without a lease is legal for linearizability, because the request overlaps the failover | Reasoning, before the first run | The checker bounds the delay of a reply from a node that was not paused. The `late-commit` fault pauses the other replicas so that a write commits after the failover. Seed 1 then gave 7 violations. |
 | "No tombstone for an unknown key" was caught for the wrong reason: the patch also dropped the version from the reply | Reading the first violation, not just the count | The patch now issues the version and skips only the record. Seed 1 gave 325 violations. |
 | A retry that applies twice | Not caught in 3 runs of `kill-node` and `pause-node` | A virtual-time test cuts the reply and then the leader, and catches it every time |
-| No fence before DeleteBucket | Not caught in 3 runs. Probably every node learns the deletion mark before the listing ends. | A virtual-time test holds one node's configuration back. Chaos does catch a missing final listing (60 violations). |
+| No fence before DeleteBucket | Not caught in 3 runs. Probably every node learns the deletion flag before the listing ends. | A virtual-time test holds one node's configuration back. Chaos does catch a missing final listing (60 violations). |
 
 ## The load
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The straightforward design clears each object's mark when its offer is acknowledged, unless the object changed in between. That is a read, a write
+The straightforward design clears each object's dirty flag when its offer is acknowledged, unless the object changed in between. That is a read, a write
 and a delete in the index, on three replicas, for every shipped object. An index operation cost 5 to 10 µs in the first measurements of Pebble, so
 clearing would have cost about as much as applying the write.
 

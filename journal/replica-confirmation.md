@@ -30,10 +30,10 @@ The replica keeps its Raft ID. The library cannot lower a follower's match index
   it. Removing each guard in turn found this, and a lease test with the same weakness.
 - The preferred leader's first campaign was a silent no-op, because `RawNode.Step` refuses local messages. Every test passed; each
   start merely waited for an election timeout. It was noticed in the log of an unrelated failure.
-- A shard waited a fixed 1 s for its mark, but a cluster that restarts takes the control leader with it, and that election lasts 1 to 2 s. A
+- A shard waited a fixed 1 s for its watermark, but a cluster that restarts takes the control leader with it, and that election lasts 1 to 2 s. A
   cluster restored from old disks therefore elected shard leaders, got its leases, and answered reads as the primary for the milliseconds
-  until the marks stopped it. The process test failed in both of its runs on 8-core machines. Nothing kept a write from being acknowledged
-  in that interval either. The wait now lasts as long as a quorum of control voters answers, and a leader without its mark acknowledges no write.
+  until the watermarks stopped it. The process test failed in both of its runs on 8-core machines. Nothing kept a write from being acknowledged
+  in that interval either. The wait now lasts as long as a quorum of control voters answers, and a leader without its watermark acknowledges no write.
 
 ## On real processes
 

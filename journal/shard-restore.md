@@ -8,7 +8,7 @@ rebuild the cluster. These are design arguments; no alternative was measured.
 ## The Raft group
 
 A new group ID, as a forced failover uses, would need a copy of the survivor's table and a lookup in every request. Instead the group keeps its ID,
-and the incarnation is the upper half of the term. No stored format changed, and old marks order before every new entry.
+and the incarnation is the upper half of the term. No stored format changed, and old watermarks order before every new entry.
 
 The survivor applies its whole log first: a follower often holds acknowledged entries that it does not know to be committed. One row then makes
 it the only voter. The control record names one run of its process. Otherwise a seed that is wiped during the restore would start the same

@@ -26,5 +26,5 @@ every fsync would freeze it, because Pebble syncs under mutexes, so only the log
 | A node reported "log is closed" instead of the failed fsync | The checkpoint noticed the failure first | The error carries its cause |
 | 3 seeds in 1,760 had no final read on one cluster | The final reads came within 3 s of a switchover and were forwarded | The client repeats such a read |
 
-With the log's fsync removed, 5 of 9 seeds failed, but only one of them with a lost write. In the others the durable marks showed
+With the log's fsync removed, 5 of 9 seeds failed, but only one of them with a lost write. In the others the watermarks showed
 that every disk of a shard was old, and the shard refused to serve.

@@ -119,7 +119,7 @@ func TestGroupReturnsOneNodeShortOnceWatermarksArrive(t *testing.T) {
 }
 
 func TestGroupRestoredFromOldDisksIsStale(t *testing.T) {
-	for name, isControlReachable := range map[string]bool{"marks first": true, "marks late": false} {
+	for name, isControlReachable := range map[string]bool{"watermarks first": true, "watermarks late": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 0, threeNodes, func(c *testCluster) {
 				c.verify(threeNodes...)

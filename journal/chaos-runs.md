@@ -28,3 +28,9 @@ Two choices were made by reasoning and not measured against the alternative.
 
 Seeds 205 and 215 failed because a node that `replace-node` had removed exited with status 1. That was the product's intent but
 the wrong status for a supervisor, which would restart it forever. A removed node now exits with 0.
+
+## A long series
+
+At commit a5bc6c6, seeds 20000 to 20199 all passed, with `GOMAXPROCS=2` and four runs at a time on 8-core virtual machines. The runs
+injected 956 faults, each kind at least 17 times, and checked 4,385,345 requests. Of those, 809,979 were acknowledged writes and
+1,317 were writes of unknown outcome.

@@ -7,7 +7,7 @@ a compaction cycle copied up to 128 MiB. Tag edits were never refused. ENOSPC st
 
 ## Decision
 
-The reserve is graded (docs/storage.md), and segments, checkpoints and compaction budgets are sized from it.
+The reserve is graded (docs/disk-faults.md), and segments, checkpoints and compaction budgets are sized from it.
 
 | Option for small uploads on a full disk | Result |
 |---|---|

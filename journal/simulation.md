@@ -28,3 +28,5 @@ every fsync would freeze it, because Pebble syncs under mutexes, so only the log
 
 With the log's fsync removed, 5 of 9 seeds failed, but only one of them with a lost write. In the others the watermarks showed
 that every disk of a shard was old, and the shard refused to serve.
+
+At commit a5bc6c6, the 10,000 seeds from 20000 to 29999 all passed.

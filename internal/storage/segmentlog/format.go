@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// docs/storage.md describes the layout that this file implements.
+// docs/formats.md describes the layout that this file implements.
 const (
 	segmentMagic      = "epochlog"
 	formatVersion     = 1

@@ -58,29 +58,21 @@ func (p pattern) expandVariables(request *Request) (expanded pattern, isDefined 
 	return pattern(strings.ReplaceAll(strings.ReplaceAll(string(p), userNameToken, request.UserName), userIDToken, request.getUserID())), true
 }
 
+// matchesText makes one pass over text. Each segment between two anyTextTokens takes its leftmost match.
 func (p pattern) matchesText(text string) bool {
-	// After a mismatch, the last anyTextToken consumes one more character.
-	index, offset, retryIndex, retryOffset := 0, 0, -1, 0
-	for offset < len(text) {
-		switch hasToken := index < len(p); {
-		case hasToken && p[index] == anyTextToken[0]:
-			index++
-			if index == len(p) {
-				return true
-			}
-			retryIndex, retryOffset = index, offset
-		case hasToken && p[index] == anyCharacterToken[0]:
-			index, offset = index+1, offset+getCharacterSize(text[offset:])
-		case hasToken && p[index] == text[offset]:
-			index, offset = index+1, offset+1
-		case retryIndex >= 0:
-			retryOffset += getCharacterSize(text[retryOffset:])
-			index, offset = retryIndex, retryOffset
-		default:
-			return false
-		}
+	first, rest, hasAnyText := strings.Cut(string(p), anyTextToken)
+	text, isMatch := segment(first).cutPrefix(text)
+	if !isMatch || !hasAnyText {
+		return isMatch && text == ""
 	}
-	return strings.Count(string(p[index:]), anyTextToken) == len(p)-index
+	for isMatch {
+		var next string
+		if next, rest, hasAnyText = strings.Cut(rest, anyTextToken); !hasAnyText {
+			return segment(next).matchesSuffix(text)
+		}
+		text, isMatch = segment(next).cutThroughMatch(text)
+	}
+	return false
 }
 
 // coversPrefix reports whether p is certain to match every text that starts with prefix.

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -24,6 +25,19 @@ type Control interface {
 	ReadMajorityTime(ctx context.Context) (time.Time, error)
 }
 
+// LifecycleStatistics counts what lifecycle rules have done on one node since it started.
+type LifecycleStatistics struct {
+	Expiries       uint64 // Of versions, delete markers and uploads.
+	CompletedScans uint64 // Each covers one bucket in one shard.
+}
+
+type lifecycleCounters struct{ expiries, completedScans atomic.Uint64 }
+
+// GetLifecycleStatistics returns the current counts.
+func (s *Service) GetLifecycleStatistics() LifecycleStatistics {
+	return LifecycleStatistics{Expiries: s.lifecycle.expiries.Load(), CompletedScans: s.lifecycle.completedScans.Load()}
+}
+
 // lifecycleScanner applies lifecycle rules to the versions in a shard. Ages end at
 // midnight UTC, so it scans each bucket once a day, and again when its rules change.
 type lifecycleScanner struct {
@@ -33,10 +47,14 @@ type lifecycleScanner struct {
 	completedRevision uint64                          // A catalog revision whose buckets have all been scanned on day.
 }
 
-// mayExpire reports whether the shard is the primary's and has every change of the older
-// epochs. Before that, an expiry of a stale object would supersede its unshipped replacement.
+// isDrained reports whether the shard has every change of the older epochs.
+// Before that, an expiry of a stale object or upload would supersede its unshipped changes.
+func (w *worker) isDrained(configuration *control.Configuration) bool {
+	return w.Shard.GetEpoch() == configuration.Epoch && !configuration.HasUndrainedEpoch()
+}
+
 func (w *worker) mayExpire(configuration *control.Configuration) bool {
-	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && !configuration.HasUndrainedEpoch()
+	return w.Shard.HoldsEpoch() && w.isDrained(configuration)
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
@@ -98,7 +116,9 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 		if err != nil {
 			return err
 		}
-		l.scans[id] = &scan
+		if l.scans[id] = &scan; scan.hasEnded() {
+			l.lifecycle.completedScans.Add(1)
+		}
 	}
 }
 
@@ -131,5 +151,10 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	defer cancel()
 	// A delete marker with too early a date would shorten the retention of the version beneath it.
 	now := max(majorityTime.UnixMilli(), w.options.Now().UnixMilli())
-	return w.Commit(ctx, &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now, MarkerOwner: bucket.Owner, Expiries: expiries})
+	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now, MarkerOwner: bucket.Owner, Expiries: expiries}
+	appliedCount, err := w.Propose(ctx, shard.EncodeCommand(command))
+	if err == nil {
+		w.lifecycle.expiries.Add(appliedCount.(uint64))
+	}
+	return err
 }

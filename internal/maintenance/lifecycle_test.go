@@ -211,3 +211,17 @@ func TestRuleReplacesTheUploadTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestStatisticsCountOnlyAppliedExpiries(t *testing.T) {
+	runLifecycleTest(t, "", func(f *lifecycleFixture) {
+		f.putObject("expired", 1)
+		f.putObject("replaced", 1)
+		f.advanceToDay(2)
+		f.onAcquire.Store(new(func() { f.putObject("replaced", 2) }))
+		f.setRules(lifecycle.Rule{IsEnabled: true, Days: 1})
+		f.advanceToDay(2)
+		if actual, expected := f.service.GetLifecycleStatistics(), (LifecycleStatistics{Expiries: 1, CompletedScans: 1}); actual != expected {
+			f.t.Errorf("the statistics are %+v, expected %+v", actual, expected)
+		}
+	})
+}

@@ -31,8 +31,9 @@ type Options struct {
 
 // Service is the maintenance of the shards that one node leads.
 type Service struct {
-	options Options
-	runner  *Runner[*worker]
+	options   Options
+	runner    *Runner[*worker]
+	lifecycle lifecycleCounters
 }
 
 // Start runs the tasks of each shard that the node leads.

@@ -44,7 +44,8 @@ func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) err
 		}
 	}
 	now := w.options.Now()
-	if now.Sub(time.UnixMilli(upload.CreatedAt)) <= uploadTimeout && !w.isBucketDeleted(upload.Key.Bucket) {
+	isExpired := now.Sub(time.UnixMilli(upload.CreatedAt)) > uploadTimeout && w.isDrained(configuration)
+	if !isExpired && !w.isBucketDeleted(upload.Key.Bucket) {
 		return nil
 	}
 	return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: now.UnixMilli()})

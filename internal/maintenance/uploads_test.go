@@ -112,6 +112,13 @@ func TestPartIsDroppedOnlyWhenNothingNeedsIt(t *testing.T) {
 		"bucket deleted":   {false, func(s *maintainedShard) { s.setCatalog(2) }},
 		"catalog is stale": {true, func(s *maintainedShard) { s.setCatalog(0) }},
 		"purged":           {false, func(s *maintainedShard) { s.commitWrite(shard.Write{Operation: shard.OperationDeletePrefix}) }},
+		"expired before the drain": {true, func(s *maintainedShard) {
+			configuration := *s.configuration.Load()
+			configuration.Epoch, configuration.Epochs = 3, []control.EpochRecord{{Epoch: 2, State: control.EpochUndrained}, {Epoch: 3, State: control.EpochActive}}
+			s.configuration.Store(&configuration)
+			requireValue(s.Propose(s.t.Context(), shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: configuration.Epoch})))
+			s.clockOffset.Store(int64(uploadTimeout))
+		}},
 		"completed": {true, func(s *maintainedShard) {
 			s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Upload: &videoID, Size: videoPart.Size, Parts: []object.Part{videoPart}}}})
 		}},

@@ -38,6 +38,7 @@ func (n *Node) serveAdmin() error {
 			Store:       n.store,
 			Transport:   n.transport,
 			Packs:       n.packs,
+			Maintenance: n.maintenance.Load(),
 			Packing:     n.packing,
 			Fragments:   n.fragments,
 			Disks:       n.disks,

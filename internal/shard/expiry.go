@@ -9,7 +9,7 @@ import (
 //msgp:vartuple ExpireObjects Expiry
 
 // ExpireObjects applies lifecycle rules. Each of its Expiries is fenced like a Write,
-// and is skipped if its condition fails, so the command is idempotent. It has no result.
+// and is skipped if its condition fails, so the command is idempotent. Its result is the number of applied Expiries.
 type ExpireObjects struct {
 	// These are as in Write.
 	Epoch    object.Epoch
@@ -40,12 +40,17 @@ func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 }
 
 func (e *ExpireObjects) apply(tx *transaction) (any, error) {
+	var appliedCount uint64
 	for _, expiry := range e.Expiries {
-		if _, err := e.makeWrite(expiry).execute(tx, new(WriteResult)); err != nil {
+		status, err := e.makeWrite(expiry).execute(tx, new(WriteResult))
+		if err != nil {
 			return nil, err
 		}
+		if status == StatusApplied {
+			appliedCount++
+		}
 	}
-	return nil, nil
+	return appliedCount, nil
 }
 
 func (e *ExpireObjects) validate(int64) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -42,6 +43,7 @@ type Sources struct {
 	// The remaining components are nil on a witness.
 	Disks       *disk.Set
 	Packs       *packstore.Store
+	Maintenance *maintenance.Service
 	Packing     *packing.Service
 	Fragments   *fragments.Service
 	Gateway     *gateway.Gateway
@@ -87,6 +89,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		collectPackMaintenance(out, c.sources.Fragments.GetStatistics())
 		collectPacking(out, c.sources.Packing.GetStatistics())
 		collectGateway(out, c.sources.Gateway.GetStatistics())
+		collectLifecycle(out, c.sources.Maintenance.GetLifecycleStatistics())
 		collectReplication(out, c.sources.Replication.GetStatistics())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/replication"
@@ -133,4 +134,9 @@ func collectReplication(out output, statistics replication.Statistics) {
 	out.addCounter("replication_failures_total", "Failed attempts to ship an object's content.", statistics.ShippingFailures)
 	out.addCounter("replication_pulls_total", "Objects requested from the other cluster ahead of its drain.", statistics.Pulls)
 	out.addGauge("replication_retrying_objects", "Objects whose last attempt failed.", float64(statistics.RetryingObjects))
+}
+
+func collectLifecycle(out output, statistics maintenance.LifecycleStatistics) {
+	out.addCounter("lifecycle_expiries_total", "Versions, delete markers and uploads that lifecycle rules have expired.", statistics.Expiries)
+	out.addCounter("lifecycle_scans_total", "Completed lifecycle scans, each of one bucket in one shard.", statistics.CompletedScans)
 }

@@ -90,7 +90,7 @@ type setBucketPolicy struct {
 }
 
 func (s setBucketPolicy) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Policy = s.Policy })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Policy, bucket.Revisions.Policy = s.Policy, c.getSettingRevision() })
 }
 
 type setPublicAccessBlock struct {
@@ -99,7 +99,9 @@ type setPublicAccessBlock struct {
 }
 
 func (s setPublicAccessBlock) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.PublicAccessBlock = s.Block })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
+		bucket.PublicAccessBlock, bucket.Revisions.PublicAccessBlock = s.Block, c.getSettingRevision()
+	})
 }
 
 type setObjectOwnership struct {
@@ -108,5 +110,7 @@ type setObjectOwnership struct {
 }
 
 func (s setObjectOwnership) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Ownership = s.Ownership })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
+		bucket.Ownership, bucket.Revisions.Ownership = s.Ownership, c.getSettingRevision()
+	})
 }

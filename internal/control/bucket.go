@@ -30,6 +30,8 @@ type Bucket struct {
 	Lifecycle         lifecycle.Rules   `json:"lifecycle,omitempty"`
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
 
+	Revisions SettingRevisions `json:"revisions,omitzero"`
+
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.
 	Deleting bool `json:"deleting,omitempty"`
@@ -218,7 +220,7 @@ type setBucketGrants struct {
 }
 
 func (s setBucketGrants) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Grants = s.Grants })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Grants, bucket.Revisions.Grants = s.Grants, c.getSettingRevision() })
 }
 
 type setBucketCORS struct {
@@ -227,7 +229,7 @@ type setBucketCORS struct {
 }
 
 func (s setBucketCORS) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS = s.Rules })
+	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS, bucket.Revisions.CORS = s.Rules, c.getSettingRevision() })
 }
 
 type beginBucketDeletion struct {

@@ -50,13 +50,14 @@ type Client struct {
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
 
-	listeners  []func(*Configuration) // Guarded by adoptLock.
-	applied    atomic.Pointer[Configuration]
-	onApplied  chan struct{}           // Signals a change of applied.
-	renewal    atomic.Pointer[renewal] // The latest one whose Configuration is to be adopted.
-	onRenewal  chan struct{}
-	renewNow   chan struct{}
-	recoverNow chan struct{}
+	listeners    []func(*Configuration) // Guarded by adoptLock.
+	applied      atomic.Pointer[Configuration]
+	onApplied    chan struct{}           // Signals a change of applied.
+	renewal      atomic.Pointer[renewal] // The latest one whose Configuration is to be adopted.
+	onRenewal    chan struct{}
+	renewNow     chan struct{}
+	recoverNow   chan struct{}
+	isRecovering atomic.Bool // Set while recoveryFileName exists.
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -239,7 +240,7 @@ func (c *Client) getReport() NodeReport {
 	return NodeReport{
 		IsLeased:          c.GetRole().Role == RolePrimary,
 		HoldsForwarding:   c.forwardingHoldCount.Load() > 0,
-		Shards:            c.replicas.ListLedShards(c.now()),
+		Shards:            c.listShardReports(),
 		Disk:              c.replicas.GetDiskUsage(),
 		Latencies:         c.replicas.GetLatencies(),
 		MaxClusterVersion: release.MaxClusterVersion,

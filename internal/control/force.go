@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -49,22 +48,26 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 // recoverBuckets adds buckets that only a replaced control group knew, so that
 // the objects which drain into them can be read. A bucket whose name has been
 // taken since gets a suffix. A missing owner is added without access keys.
+// It also recovers that group's changes to the settings of other buckets, and its revocations.
 type recoverBuckets struct {
-	Generation int // The first one that lacks Buckets.
-	Buckets    []*Bucket
-	Owners     map[object.UserID]*User
+	Generation    int // The first one that lacks Buckets.
+	Buckets       []*Bucket
+	Owners        map[object.UserID]*User
+	RevokedKeyIDs []string `json:",omitempty"`
 }
 
-// findLostBuckets returns the buckets of c that were created or versioned after the forced
-// failover which led to next had branched off.
+// findLostBuckets returns the buckets that c has created or changed, and the keys that it has revoked, since the forced
+// failover which led to next branched off.
 func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
 	lost := recoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
 	if len(next.Forks) <= len(c.Forks) {
 		return lost
 	}
-	for _, bucket := range slices.SortedFunc(c.IterateBuckets(), func(x, y *Bucket) int { return cmp.Compare(x.ID, y.ID) }) {
-		if max(uint64(bucket.ID), bucket.VersioningRevision) > next.Forks[len(c.Forks)] {
+	for row := range c.iterateChanges(rowPosition{Revision: next.Forks[len(c.Forks)] + 1}) {
+		if bucket := row.Bucket; bucket != nil {
 			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
+		} else if row.Kind == kindAccessKey && row.isTombstone() {
+			lost.RevokedKeyIDs = append(lost.RevokedKeyIDs, row.Name)
 		}
 	}
 	return lost
@@ -74,12 +77,11 @@ func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
 	if len(c.Forks) < r.Generation {
 		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, r.Generation)
 	}
+	c.recoverRevocations(r.RevokedKeyIDs)
 	for _, bucket := range r.Buckets {
-		if slices.Contains(c.RecoveredBuckets, bucket.ID) {
-			continue // Every returning node submits it.
-		}
-		if uint64(bucket.ID) <= c.Forks[r.Generation-1] {
-			c.recoverVersioning(bucket)
+		// Every returning node submits the bucket.
+		if slices.Contains(c.RecoveredBuckets, bucket.ID) || uint64(bucket.ID) <= c.Forks[r.Generation-1] {
+			c.recoverSettings(bucket)
 			continue
 		}
 		addSuffix := func(name string) string { return fmt.Sprintf("%.30s-recovered-%d", name, bucket.ID) }
@@ -108,9 +110,10 @@ func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
 // saveLostBuckets records what the node would forget by adopting next.
 func (c *Client) saveLostBuckets(next *Configuration) error {
 	lost := c.GetConfiguration().findLostBuckets(next)
-	if len(lost.Buckets) == 0 {
+	if len(lost.Buckets) == 0 && len(lost.RevokedKeyIDs) == 0 {
 		return nil
 	}
+	c.isRecovering.Store(true)
 	defer wait.Notify(c.recoverNow)
 	return c.files.save(recoveryFileName, lost)
 }
@@ -118,6 +121,11 @@ func (c *Client) saveLostBuckets(next *Configuration) error {
 // submitLostBuckets splits lost into commands that fit a log entry even if every bucket has the largest settings.
 func (c *Client) submitLostBuckets(ctx context.Context, lost recoverBuckets) error {
 	const batchSize = 4
+	if len(lost.RevokedKeyIDs) > 0 {
+		if _, err := c.Submit(ctx, recoverBuckets{Generation: lost.Generation, RevokedKeyIDs: lost.RevokedKeyIDs}); err != nil {
+			return err
+		}
+	}
 	for buckets := range slices.Chunk(lost.Buckets, batchSize) {
 		batch := recoverBuckets{Generation: lost.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}
 		for _, bucket := range buckets {
@@ -136,7 +144,9 @@ func (c *Client) recoverLostBuckets(ctx context.Context) {
 		var lost recoverBuckets
 		found, err := c.files.load(recoveryFileName, &lost)
 		if found {
+			c.isRecovering.Store(true)
 			if err = c.submitLostBuckets(ctx, lost); err == nil {
+				c.isRecovering.Store(false)
 				err = c.files.remove(recoveryFileName)
 			}
 		}
@@ -150,4 +160,16 @@ func (c *Client) recoverLostBuckets(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// listShardReports reports nothing as shipped during a recovery. Otherwise the drain
+// could end first, and lifecycle rules that the replaced control group had removed would resume.
+func (c *Client) listShardReports() []ShardReport {
+	reports := c.replicas.ListLedShards(c.now())
+	if c.isRecovering.Load() {
+		for index := range reports {
+			reports[index].Shipped = object.Version{}
+		}
+	}
+	return reports
 }

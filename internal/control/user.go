@@ -134,9 +134,13 @@ func (r RevokeAccessKey) apply(c *Configuration, _ time.Time) error {
 	if c.GetAccessKey(r.ID) == nil {
 		return newInvalidError("access key %q does not exist", r.ID)
 	}
-	c.changeCatalog(newTombstone(kindAccessKey, r.ID))
-	c.RevocationRevision = c.CatalogRevision
+	c.removeAccessKey(r.ID)
 	return nil
+}
+
+func (c *Configuration) removeAccessKey(id string) {
+	c.changeCatalog(newTombstone(kindAccessKey, id))
+	c.RevocationRevision = c.CatalogRevision
 }
 
 // DeleteUser removes a user who owns no bucket, with all access keys.

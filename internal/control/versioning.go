@@ -33,13 +33,3 @@ func (s setBucketVersioning) apply(c *Configuration, _ time.Time) error {
 	}
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Versioning, bucket.VersioningRevision = s.Status, c.CatalogRevision+1 })
 }
-
-// recoverVersioning gives an unversioned bucket the state that it had in a replaced
-// control group. Otherwise reads would not see the versions that drain into it.
-func (c *Configuration) recoverVersioning(lost *Bucket) {
-	if bucket := c.FindBucketByID(lost.ID); bucket != nil && !bucket.IsVersioned() {
-		updated := *bucket
-		updated.Versioning, updated.VersioningRevision = lost.Versioning, c.CatalogRevision+1
-		c.changeCatalog(newBucketRow(updated))
-	}
-}

@@ -32,15 +32,17 @@ func (r *Record) AdvanceLastModified(previous *Record) {
 // later second than that of a replaced content, unless one epoch wrote both that
 // date and the content of r, in which case AdvanceLastModified has ordered them.
 //
-// While content of an epoch before currentEpoch drains, an earlier merge may have raised the date of
-// the replaced content. The other cluster cannot derive the result then, and mustShip is set.
+// During a drain, an earlier merge may have raised the date of the replaced content, without its writer's
+// knowledge. The other cluster cannot derive the result then, and mustShip is set. Overwrites of currentEpoch
+// within one second are exempt, or the clusters would raise the date of a hot key in turns.
 func (r *Record) MergeLastModified(local, remote *Record, currentEpoch Epoch) (mustShip bool) {
 	var latest int64
 	for _, source := range [...]*Record{local, remote} {
 		date := source.GetLastModified()
 		if date != 0 && source.Content.Version != r.Content.Version {
 			wasRaised := source.MinModifiedAt != 0
-			if source.Headers.Version.Epoch != r.Content.Version.Epoch || wasRaised && r.Content.Version.Epoch < currentEpoch {
+			isInOtherSecond := getNextSecond(source.Headers.ModifiedAt) != getNextSecond(r.Headers.ModifiedAt)
+			if source.Headers.Version.Epoch != r.Content.Version.Epoch || wasRaised && (r.Content.Version.Epoch < currentEpoch || isInOtherSecond) {
 				date, mustShip = getNextSecond(date), wasRaised
 			}
 		}

@@ -47,11 +47,16 @@ func (v dateValidator) identifiesContent(record *object.Record, seconds int64) b
 	return true
 }
 
-// mayBelongToDrainedVersion reports whether seconds may be the date of a version beneath
-// record. Such a version keeps the date from the old primary's clock, which may have been ahead.
-func mayBelongToDrainedVersion(configuration *control.Configuration, record *object.Record, seconds int64) bool {
-	return seconds > record.GetLastModified()/1000 && slices.ContainsFunc(configuration.Epochs, func(epoch control.EpochRecord) bool {
-		return epoch.Epoch > 1 && epoch.Epoch == record.Content.Version.Epoch && time.Unix(seconds, 0).Sub(epoch.ActivatedAt) <= clockOffsetMargin
+// mayBelongToOtherVersion reports whether seconds may be the date of another version than record, although it is not earlier.
+// A deleted version above record had a later date. One that drained in beneath it keeps its date from the old primary's clock.
+func mayBelongToOtherVersion(configuration *control.Configuration, record *object.Record, seconds int64, now time.Time) bool {
+	date := time.Unix(seconds, 0)
+	if modifiedAt := record.GetLastModified() / 1000; seconds != modifiedAt {
+		return seconds > modifiedAt && date.Sub(now) <= clockOffsetMargin
+	}
+	return slices.ContainsFunc(configuration.Epochs, func(epoch control.EpochRecord) bool {
+		return epoch.Epoch > 1 && epoch.Reason != control.ReasonSwitchover && date.Sub(epoch.ActivatedAt).Abs() <= clockOffsetMargin &&
+			epoch.Epoch == record.Content.Version.Epoch
 	})
 }
 
@@ -59,9 +64,10 @@ func mayBelongToDrainedVersion(configuration *control.Configuration, record *obj
 // that of record. It reports whether a Range may be served.
 func (r *request) discardAmbiguousDates(conditions *readConditions, record *object.Record, etag string, configuration *control.Configuration) (allowsRange bool) {
 	modifiedAt := record.GetLastModified() / 1000
+	selectsAmongVersions := r.bucket.IsVersioned() && r.versionID == object.CurrentVersionID
 	isAmbiguous := func(text string) bool {
 		seconds, isDate := parseSeconds(text)
-		if isDate && r.bucket.IsVersioned() && mayBelongToDrainedVersion(configuration, record, seconds) {
+		if isDate && selectsAmongVersions && mayBelongToOtherVersion(configuration, record, seconds, r.server.options.Now()) {
 			return true
 		}
 		return isDate && seconds >= modifiedAt && !dateValidator{configuration, r.server.control.GetRole()}.identifiesContent(record, seconds)

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -25,7 +26,7 @@ func makeKey(name string) object.Key { return object.Key{Bucket: 1, Name: name} 
 func (h *harness) sendWrite(name string, write shard.Write, body []byte) shardrpc.WriteReply {
 	h.t.Helper()
 	configuration, sequence := h.configuration.Load(), h.requestCount.Add(1)
-	write.Key, write.Epoch, write.Time = makeKey(name), configuration.Epoch, time.Now().UnixMilli()
+	write.Key, write.Epoch, write.Time = cmp.Or(write.Key, makeKey(name)), configuration.Epoch, time.Now().UnixMilli()
 	write.Request = shard.RequestID{Sequence: sequence, OldestPending: sequence}
 	reply, err := h.clients[configuration.GetPrimary()].Write(h.t.Context(), shardrpc.Address{Cluster: configuration.GetPrimary()}, &write, body)
 	h.requireNoError(err)

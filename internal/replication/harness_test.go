@@ -74,7 +74,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Router{}, linkRate: rate.NewLimiter(rate.Inf, packetSize)}
-		configuration := &control.Configuration{Epoch: 1, ShardCount: 1, Clusters: map[topology.Site]*control.Cluster{}}
+		configuration := &control.Configuration{Epoch: 1, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
 		var ids []topology.NodeID
 		for _, site := range topology.Clusters {
 			configuration.Clusters[site] = &control.Cluster{Placement: [][]topology.NodeID{listReplicas(site)}}

@@ -148,6 +148,10 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
 	for _, dirty := range objects {
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
+		var current *object.Version
+		if dirty.Err == nil && record != nil {
+			current, dirty.Err = w.findCurrentVersion(entry.Key, record)
+		}
 		switch {
 		case dirty.Err != nil:
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
@@ -158,7 +162,7 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		default:
 			batch.entries = append(batch.entries, entry)
-			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
+			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil, CurrentVersion: current})
 			if body != nil {
 				batch.bodies, batch.byteCount = append(batch.bodies, body), batch.byteCount+int64(len(body))
 			}

@@ -49,7 +49,9 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 		return record, outcome, err
 	}
 
-	if record.Content.IsInline() {
+	if record.Content.Deleted {
+		outcome, err = w.shipRemoval(ctx, s, record)
+	} else if record.Content.IsInline() {
 		record, outcome, err = w.shipInlineBody(ctx, s, record)
 	} else if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
 		record, outcome, err = w.offerLatestMetadata(ctx, s, record)
@@ -61,7 +63,11 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 }
 
 func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record *object.Record, body []byte) (shard.Outcome, error) {
-	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil}}}
+	current, err := w.findCurrentVersion(s.key, record)
+	if err != nil {
+		return 0, err
+	}
+	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil, CurrentVersion: current}}}
 	r.readEpoch = s.readEpoch
 	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
 	if err != nil {

@@ -3316,8 +3316,8 @@ func (z *Merge) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -3335,6 +3335,15 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Packed.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Packed")
+			return
+		}
+	}
+	if z.CurrentVersion == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.CurrentVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CurrentVersion")
 			return
 		}
 	}
@@ -3393,6 +3402,25 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.CurrentVersion = nil
+		} else {
+			if z.CurrentVersion == nil {
+				z.CurrentVersion = new(object.Version)
+			}
+			bts, err = z.CurrentVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CurrentVersion")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3412,6 +3440,11 @@ func (z *Offer) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Packed.Msgsize()
+	}
+	if z.CurrentVersion == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.CurrentVersion.Msgsize()
 	}
 	return
 }

@@ -30,6 +30,8 @@ type Offer struct {
 	HasBody bool // The inline body follows the command, in the order of the offers.
 	// Packed, in place of HasBody, locates the inline body in a pack. It counts only while that pack is open.
 	Packed *pack.Extent
+	// CurrentVersion accompanies the tombstone of a version. It is the sender's current version of the object, or zero.
+	CurrentVersion *object.Version
 }
 
 // Outcome is the answer to an offer: OutcomeNeedContent, or else the offer is
@@ -37,7 +39,7 @@ type Offer struct {
 type Outcome uint8
 
 // OutcomeNeedContent means that the offered content wins but its bytes are
-// absent. Nothing was merged.
+// absent, or that a tombstone must wait for Offer.CurrentVersion. Nothing was merged.
 const OutcomeNeedContent Outcome = 1 << object.RegisterCount
 
 // GetSuperseded returns the offered registers that the merged record does not show.
@@ -154,6 +156,11 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	effect, merged, err := m.evaluateOffer(tx.getView(), row, offer)
 	if err != nil || effect.Changed == 0 {
 		return effect.Outcome, err
+	}
+	if !m.IsLegacy && merged.Content.Deleted {
+		if wouldRegress, err := tx.wouldRegress(row, offer); wouldRegress || err != nil {
+			return OutcomeNeedContent, err
+		}
 	}
 	if effect.Changed.Has(object.ContentRegister) {
 		if _, err := tx.referenceBlobs(content.Parts); err != nil {

@@ -91,8 +91,16 @@ func (c *Condition) evaluateHistory(tx *transaction, row *recordRow) (WriteStatu
 	if c == nil || !c.IfNoncurrent && !c.IfOnlyVersion {
 		return StatusApplied, nil
 	}
+	highestOther, err := tx.findHighestOtherVersion(row)
+	if c.IfNoncurrent && !highestOther.After(row.Record.Content.Version) || c.IfOnlyVersion && highestOther != (object.Version{}) {
+		return StatusRecordChanged, err
+	}
+	return StatusApplied, err
+}
+
+// findHighestOtherVersion returns the version that would be current without the one in row, or zero.
+func (tx *transaction) findHighestOtherVersion(row *recordRow) (highestOther object.Version, err error) {
 	var null recordRow
-	var highestOther object.Version
 	key, version := row.key.GetObjectKey(), row.Record.Content.Version
 	addOther := func(record *object.Record) (isSame bool) {
 		if isSame = record.Content.Version == version; !isSame && record.IsVisible() {
@@ -101,12 +109,9 @@ func (c *Condition) evaluateHistory(tx *transaction, row *recordRow) (WriteStatu
 		return isSame
 	}
 	if err := null.load(tx.getView(), key); err != nil {
-		return 0, err
+		return highestOther, err
 	}
 	addOther(&null.Record)
-	err := tx.scanNamedVersions(tx.getCursorSource(), key, addOther)
-	if c.IfNoncurrent && !highestOther.After(version) || c.IfOnlyVersion && highestOther != (object.Version{}) {
-		return StatusRecordChanged, err
-	}
-	return StatusApplied, err
+	err = tx.scanNamedVersions(tx.getCursorSource(), key, addOther)
+	return highestOther, err
 }

@@ -43,6 +43,9 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 		"no fence after versioning is enabled": {patch{
 			"internal/gateway/versioning.go", "configuration.CatalogRevision-1", "0",
 		}, "./internal/gateway", "TestStaleNodeNeitherOverwritesNorHidesVersions", "expected"},
+		"the delete of a version overtakes its successor": {patch{
+			"internal/shard/version_removal.go", "offer.CurrentVersion == nil ||", "true ||",
+		}, "./internal/replication", "TestDeleteOfAVersionWaitsForItsSuccessor", "the standby regressed"},
 		"a pull keeps a version that the peer has deleted": {patch{
 			"internal/replication/puller.go", "isMerged && query.Key.IsCurrentVersion()", "false",
 		}, "./internal/replication", "TestReadPullsTheCurrentVersion", "expected"},

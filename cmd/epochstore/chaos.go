@@ -112,12 +112,12 @@ func (s *chaosSeries) printResult(output io.Writer, result *chaos.Result, direct
 	if s.isJSON {
 		return json.NewEncoder(output).Encode(result)
 	}
-	verdict := "passed"
+	outcome := "passed"
 	if err := result.GetError(); err != nil {
-		verdict = fmt.Sprintf("FAILED; see %s\n%v", filepath.Join(directory, "faults.txt"), err)
+		outcome = fmt.Sprintf("FAILED; see %s\n%v", filepath.Join(directory, "faults.txt"), err)
 	}
 	report := &result.Report
 	_, err := fmt.Fprintf(output, "seed %d: 2 x %d nodes, %d requests, %d acknowledged writes, %d of unknown outcome; %s: %s\n",
-		result.Seed, result.NodeCount, report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, strings.Join(result.Faults, ", "), verdict)
+		result.Seed, result.NodeCount, report.OperationCount, report.AcknowledgedWriteCount, report.UnknownWriteCount, strings.Join(result.Faults, ", "), outcome)
 	return err
 }

@@ -35,7 +35,7 @@ func (c *Client) fetchBucketNames(ctx context.Context, taken *snapshot) (names b
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
 	err = errors.New("no node is reachable")
-	for node, received := range taken.answers {
+	for node, received := range taken.responses {
 		if received.err != nil {
 			continue
 		}

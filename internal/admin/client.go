@@ -76,12 +76,12 @@ func (c *Client) Close() error {
 type snapshot struct {
 	deployment *deployment
 	takenAt    time.Time
-	answers    map[topology.NodeID]answer
+	responses  map[topology.NodeID]nodeResponse
 	// shards holds, for each cluster, the shards that have a confirmed leader.
 	shards map[topology.Site]map[topology.ShardID]shardState
 }
 
-type answer struct {
+type nodeResponse struct {
 	report *nodeReport
 	err    error
 }
@@ -94,16 +94,16 @@ type shardState struct {
 // takeSnapshot asks every node for its report. It fails only if none answers.
 func (c *Client) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	for {
-		nodes, answers := c.collectReports(ctx)
+		nodes, responses := c.collectReports(ctx)
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		current, err := c.adoptNewestDeployment(nodes, answers)
+		current, err := c.adoptNewestDeployment(nodes, responses)
 		if err != nil {
 			return nil, err
 		}
 		if !slices.ContainsFunc(current.Nodes, func(node topology.Node) bool { return !slices.Contains(nodes, node) }) {
-			taken := newSnapshot(current, answers)
+			taken := newSnapshot(current, responses)
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.latest = taken
@@ -112,7 +112,7 @@ func (c *Client) takeSnapshot(ctx context.Context) (*snapshot, error) {
 	}
 }
 
-func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topology.NodeID]answer) {
+func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topology.NodeID]nodeResponse) {
 	c.mutex.Lock()
 	nodes, previous := c.nodes, c.latest
 	if time.Since(c.fullTimeoutAt) >= fullTimeoutInterval {
@@ -124,31 +124,31 @@ func (c *Client) collectReports(ctx context.Context) ([]topology.Node, map[topol
 	}
 	c.mutex.Unlock()
 
-	answers := make([]answer, len(nodes))
+	responses := make([]nodeResponse, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		timeout := reportTimeout
-		if previous != nil && previous.answers[node.ID].err != nil {
+		if previous != nil && previous.responses[node.ID].err != nil {
 			timeout = failedNodeReportTimeout
 		}
-		calls.Go(func() { answers[index] = c.fetchReport(ctx, node.ID, request, timeout) })
+		calls.Go(func() { responses[index] = c.fetchReport(ctx, node.ID, request, timeout) })
 	}
 	calls.Wait()
-	answersByNode := make(map[topology.NodeID]answer, len(nodes))
+	responsesByNode := make(map[topology.NodeID]nodeResponse, len(nodes))
 	for index, node := range nodes {
-		answersByNode[node.ID] = answers[index]
+		responsesByNode[node.ID] = responses[index]
 	}
-	return nodes, answersByNode
+	return nodes, responsesByNode
 }
 
 // fetchReport asks a node of the other cluster on the lane that the witness relays,
 // so that a console still sees that cluster while the link is down.
-func (c *Client) fetchReport(ctx context.Context, node topology.NodeID, request reportRequest, timeout time.Duration) answer {
-	callNode := func(lane transport.Lane, timeout time.Duration) answer {
+func (c *Client) fetchReport(ctx context.Context, node topology.NodeID, request reportRequest, timeout time.Duration) nodeResponse {
+	callNode := func(lane transport.Lane, timeout time.Duration) nodeResponse {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		report, err := transport.CallJSON[nodeReport](ctx, c.transport, node, lane, methodGetReport, request)
-		return answer{report: &report, err: err}
+		return nodeResponse{report: &report, err: err}
 	}
 	if !transport.AreInOppositeClusters(c.transport.GetSelf(), node) {
 		return callNode(transport.LaneRequest, timeout)
@@ -159,12 +159,12 @@ func (c *Client) fetchReport(ctx context.Context, node topology.NodeID, request 
 	return callNode(transport.LaneControl, timeout)
 }
 
-func (c *Client) adoptNewestDeployment(nodes []topology.Node, answers map[topology.NodeID]answer) (*deployment, error) {
+func (c *Client) adoptNewestDeployment(nodes []topology.Node, responses map[topology.NodeID]nodeResponse) (*deployment, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	answerCount, lastError := 0, errors.New("the node list is empty")
 	for _, node := range nodes {
-		received := answers[node.ID]
+		received := responses[node.ID]
 		if received.err != nil {
 			lastError = received.err
 			continue
@@ -183,15 +183,15 @@ func (c *Client) adoptNewestDeployment(nodes []topology.Node, answers map[topolo
 	return c.deployment, nil
 }
 
-func newSnapshot(current *deployment, answers map[topology.NodeID]answer) *snapshot {
+func newSnapshot(current *deployment, responses map[topology.NodeID]nodeResponse) *snapshot {
 	s := &snapshot{
 		deployment: current,
 		takenAt:    time.Now(),
-		answers:    answers,
+		responses:  responses,
 		shards:     map[topology.Site]map[topology.ShardID]shardState{topology.ClusterA: {}, topology.ClusterB: {}},
 	}
 	for _, node := range current.Nodes {
-		cluster, received := node.ID.GetSite(), answers[node.ID]
+		cluster, received := node.ID.GetSite(), responses[node.ID]
 		if received.err != nil || cluster == topology.Witness {
 			continue
 		}

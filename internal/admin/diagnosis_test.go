@@ -65,14 +65,14 @@ func (s reportSet) addBacklog(progress replication.Progress, ageSeconds float64)
 }
 
 func (s reportSet) buildStatus() *Status {
-	answers := map[topology.NodeID]answer{}
+	responses := map[topology.NodeID]nodeResponse{}
 	for _, node := range s.Nodes {
-		answers[node.ID] = answer{report: &nodeReport{}, err: errors.New("timeout")}
+		responses[node.ID] = nodeResponse{report: &nodeReport{}, err: errors.New("timeout")}
 		if report, found := s.reports[node.ID.String()]; found {
-			answers[node.ID] = answer{report: report}
+			responses[node.ID] = nodeResponse{report: report}
 		}
 	}
-	return buildStatus([]*snapshot{newSnapshot(s.deployment, answers)})
+	return buildStatus([]*snapshot{newSnapshot(s.deployment, responses)})
 }
 
 func TestDiagnosis(t *testing.T) {

@@ -34,8 +34,8 @@ type versionBounds struct {
 // A missing record is the zero summary.
 type recordPair [2]recordSummary
 
-// verdict is the result of comparing a recordPair. Its zero value is agreement.
-type verdict struct {
+// pairDifference is the result of comparing a recordPair. Its zero value is agreement.
+type pairDifference struct {
 	kind      DifferenceKind
 	registers object.Registers
 	isNewer   [2]bool // Whether each cluster has a register that the other lacks.
@@ -44,8 +44,8 @@ type verdict struct {
 // classifyDifference compares two records that were read at different times while writes
 // continue. A register differs only if the higher version predates the
 // verification: a later one may simply not have existed at the earlier read.
-func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) verdict {
-	var result verdict
+func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) pairDifference {
+	var result pairDifference
 	if !p[0].IsVisible && !p[1].IsVisible {
 		return result
 	}
@@ -85,8 +85,8 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) v
 
 func (s recordSummary) isAbsent() bool { return s.Versions[0] == object.Version{} }
 
-// describe returns "absent", or the four versions as in x-epochstore-versions.
-func (s recordSummary) describe() string {
+// formatVersions returns "absent", or the four versions as in x-epochstore-versions.
+func (s recordSummary) formatVersions() string {
 	if s.isAbsent() {
 		return string(RecordAbsent)
 	}

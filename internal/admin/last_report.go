@@ -19,7 +19,7 @@ type ReportedBacklog struct {
 
 // findBacklogs returns the newest that a control voter holds.
 func (s *snapshot) findBacklogs() (newest control.Backlogs) {
-	for _, received := range s.answers {
+	for _, received := range s.responses {
 		if received.err == nil && received.report.Backlogs.Sequence > newest.Sequence {
 			newest = received.report.Backlogs
 		}

@@ -109,7 +109,7 @@ func (s *Server) listCompleteReplicas() (shards []topology.ShardID) {
 }
 
 func (s *snapshot) hasCompleteReplica(node topology.NodeID, id topology.ShardID) bool {
-	received, found := s.answers[node]
+	received, found := s.responses[node]
 	return found && received.err == nil && slices.Contains(received.report.CompleteReplicas, id)
 }
 
@@ -121,7 +121,7 @@ func buildNodeStatus(taken *snapshot, node topology.Node) NodeStatus {
 		IsControlVoter: slices.Contains(taken.deployment.Voters, node.ID),
 		IsLeaving:      slices.Contains(taken.deployment.Leaving, node.ID),
 	}
-	received := taken.answers[node.ID]
+	received := taken.responses[node.ID]
 	if status.IsReachable = received.err == nil; status.IsReachable {
 		status.LedShards, status.NodeUsage = len(received.report.Shards), received.report.Usage
 	} else {

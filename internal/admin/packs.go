@@ -59,7 +59,7 @@ func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
 		return nil
 	}
 	isSound := map[topology.DiskID]bool{}
-	for _, received := range taken.answers {
+	for _, received := range taken.responses {
 		if received.err == nil {
 			for _, d := range received.report.Usage.Disks {
 				isSound[d.ID] = d.IsInventoried && !d.State.IsLost()

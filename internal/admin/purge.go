@@ -30,7 +30,7 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string) error {
 	}
 	nodes := taken.deployment.Nodes
 	index := slices.IndexFunc(nodes, func(node topology.Node) bool {
-		received := taken.answers[node.ID]
+		received := taken.responses[node.ID]
 		return received.err == nil && received.report.Role == control.RolePrimary && node.ID.GetSite() == topology.GetOwner(taken.deployment.Epoch)
 	})
 	if index < 0 {

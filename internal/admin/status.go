@@ -166,7 +166,7 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 			continue
 		}
 		status.NodeCount++
-		if received := taken.answers[node.ID]; received.err == nil {
+		if received := taken.responses[node.ID]; received.err == nil {
 			status.ReachableNodes++
 			hasLease = hasLease || received.report.Role == control.RolePrimary
 		}

@@ -63,8 +63,8 @@ func (c *latencyCounts) addIncrease(before, after *latencyCounts) {
 func measureTraffic(earlier, current *snapshot, cluster topology.Site) *Traffic {
 	var increase trafficCounters
 	nodeCount := 0
-	for id, after := range current.answers {
-		before, found := earlier.answers[id]
+	for id, after := range current.responses {
+		before, found := earlier.responses[id]
 		if id.GetSite() != cluster || !found || before.err != nil || after.err != nil {
 			continue
 		}

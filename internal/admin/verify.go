@@ -102,7 +102,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 		v.progress.ExpectedObjectCount = c.countPrimaryObjects(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(minVerifyConcurrency, len(shipped.answers)/nodesPerComparison))
+	group.SetLimit(max(minVerifyConcurrency, len(shipped.responses)/nodesPerComparison))
 	for id := range topology.ShardID(v.result.ShardCount) {
 		comparison := &shardComparison{verification: v, id: id, bounds: map[topology.Site]versionBounds{}}
 		for _, cluster := range topology.Clusters {
@@ -329,7 +329,7 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 			VersionID:  key.DescribeVersionID(),
 			Kind:       classified.kind,
 			Registers:  listRegisterNames(classified.registers),
-			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].describe(), topology.ClusterB: pair[1].describe()},
+			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].formatVersions(), topology.ClusterB: pair[1].formatVersions()},
 			IsRepaired: isRepaired,
 		})
 	}

@@ -88,7 +88,7 @@ func (v *verification) checkBodies(ctx context.Context, address shardAddress, re
 }
 
 func (v *verification) checkVoters(ctx context.Context, address shardAddress, voters []topology.NodeID, reports *snapshot) error {
-	reachable := slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return reports.answers[node].report == nil })
+	reachable := slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return reports.responses[node].report == nil })
 	if len(reachable) == 0 {
 		return fmt.Errorf("no replica of shard %d of cluster %s is reachable", address.id, address.cluster)
 	}

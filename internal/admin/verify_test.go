@@ -40,28 +40,28 @@ func TestClassifyDifference(t *testing.T) {
 	old, tombstone := newVersion(1, 1), new(object.NewTombstone(newVersion(1, 5)))
 	for name, test := range map[string]struct {
 		records  [2]*object.Record
-		expected verdict
+		expected pairDifference
 	}{
-		"equal":               {[2]*object.Record{newRecord(old), newRecord(old)}, verdict{}},
-		"collected tombstone": {[2]*object.Record{tombstone, nil}, verdict{}},
-		"written meanwhile":   {[2]*object.Record{newRecord(old), newRecord(newVersion(2, 21))}, verdict{}},
-		"later epoch":         {[2]*object.Record{newRecord(newVersion(3, 1)), nil}, verdict{}},
-		"last unshipped":      {[2]*object.Record{nil, newRecord(newVersion(2, 20))}, verdict{kind: DifferenceUnshipped, registers: object.AllRegisters}},
-		"first unshipped":     {[2]*object.Record{newRecord(newVersion(1, 11)), nil}, verdict{kind: DifferenceUnshipped, registers: object.AllRegisters}},
-		"lost upload":         {[2]*object.Record{newRecord(newVersion(1, 10)), nil}, verdict{DifferenceMissing, object.AllRegisters, [2]bool{true, false}}},
-		"lost by its issuer":  {[2]*object.Record{nil, newRecord(old)}, verdict{DifferenceMissing, object.AllRegisters, [2]bool{false, true}}},
-		"lost delete":         {[2]*object.Record{tombstone, newRecord(old)}, verdict{DifferenceDiverged, object.AllRegisters, [2]bool{true, false}}},
+		"equal":               {[2]*object.Record{newRecord(old), newRecord(old)}, pairDifference{}},
+		"collected tombstone": {[2]*object.Record{tombstone, nil}, pairDifference{}},
+		"written meanwhile":   {[2]*object.Record{newRecord(old), newRecord(newVersion(2, 21))}, pairDifference{}},
+		"later epoch":         {[2]*object.Record{newRecord(newVersion(3, 1)), nil}, pairDifference{}},
+		"last unshipped":      {[2]*object.Record{nil, newRecord(newVersion(2, 20))}, pairDifference{kind: DifferenceUnshipped, registers: object.AllRegisters}},
+		"first unshipped":     {[2]*object.Record{newRecord(newVersion(1, 11)), nil}, pairDifference{kind: DifferenceUnshipped, registers: object.AllRegisters}},
+		"lost upload":         {[2]*object.Record{newRecord(newVersion(1, 10)), nil}, pairDifference{DifferenceMissing, object.AllRegisters, [2]bool{true, false}}},
+		"lost by its issuer":  {[2]*object.Record{nil, newRecord(old)}, pairDifference{DifferenceMissing, object.AllRegisters, [2]bool{false, true}}},
+		"lost delete":         {[2]*object.Record{tombstone, newRecord(old)}, pairDifference{DifferenceDiverged, object.AllRegisters, [2]bool{true, false}}},
 		"lost in both directions": {
 			[2]*object.Record{newRecord(newVersion(1, 2)), withTags(newRecord(old), newVersion(2, 1), "b")},
-			verdict{DifferenceDiverged, object.AllRegisters, [2]bool{true, true}},
+			pairDifference{DifferenceDiverged, object.AllRegisters, [2]bool{true, true}},
 		},
 		"bound edit awaits newer content": {
 			[2]*object.Record{newRecord(newVersion(1, 11)), new(object.BindEdit(*newRecord(old), *withTags(new(object.Record), newVersion(2, 1), "b")))},
-			verdict{kind: DifferenceUnshipped, registers: object.AllRegisters},
+			pairDifference{kind: DifferenceUnshipped, registers: object.AllRegisters},
 		},
 		"one version with two values": {
 			[2]*object.Record{withTags(newRecord(old), old, "a"), withTags(newRecord(old), old, "b")},
-			verdict{kind: DifferenceConflicting, registers: object.TagsRegister},
+			pairDifference{kind: DifferenceConflicting, registers: object.TagsRegister},
 		},
 	} {
 		var pair recordPair
@@ -71,7 +71,7 @@ func TestClassifyDifference(t *testing.T) {
 			}
 		}
 		if actual := pair.classifyDifference(bounds); actual != test.expected {
-			t.Errorf("%s: verdict is %+v, expected %+v", name, actual, test.expected)
+			t.Errorf("%s: difference is %+v, expected %+v", name, actual, test.expected)
 		}
 	}
 }

@@ -73,5 +73,5 @@ func (s *Server) CommitBacklogs(ctx context.Context, backlogs Backlogs) error {
 		return errNotLeader
 	}
 	backlogs.Peaks = backlogs.computePeaks(GetBacklogs(group).Peaks)
-	return propose(ctx, group, logEntry{Backlogs: &backlogs})
+	return proposeEntry(ctx, group, logEntry{Backlogs: &backlogs})
 }

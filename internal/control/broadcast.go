@@ -33,9 +33,9 @@ func (b *broadcaster) getRecipient(node topology.NodeID) *recipient {
 	return b.recipients[node]
 }
 
-// broadcast returns when every node of both clusters has adopted the current
+// broadcastConfiguration returns when every node of both clusters has adopted the current
 // Configuration of remote, or after exchangeTimeout.
-func (b *broadcaster) broadcast(ctx context.Context, remote *Remote) {
+func (b *broadcaster) broadcastConfiguration(ctx context.Context, remote *Remote) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	target := remote.GetConfiguration()

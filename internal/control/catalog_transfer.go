@@ -136,7 +136,7 @@ func (r *Remote) adoptFrom(ctx context.Context, source topology.NodeID, configur
 			return fmt.Errorf("%w: fetch the catalog from node %s: %s", ErrUnavailable, source, err.Error())
 		}
 	}
-	return r.adopt(source, configuration)
+	return r.adoptConfiguration(source, configuration)
 }
 
 // lacksCatalog reports whether r must fetch rows to adopt configuration, which may be nil.
@@ -183,7 +183,7 @@ func (r *Remote) fetchCatalog(ctx context.Context, source topology.NodeID, targe
 		}
 		if fetched != nil {
 			r.transfer = nil
-			return r.adopt(source, fetched)
+			return r.adoptConfiguration(source, fetched)
 		}
 	}
 	return nil

@@ -104,7 +104,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	options.Transport.SetNodes(known.Nodes)
 	options.Transport.SetRetiredNodes(known.Retired)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
-	c.checkAdoptable, c.onAdopt, c.minRevision = c.stopIfUnusable, c.install, minRevision
+	c.checkAdoptable, c.onAdopt, c.minRevision = c.stopIfUnusable, c.installConfiguration, minRevision
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
 	return c, nil
@@ -172,8 +172,8 @@ func (c *Client) stopIfUnusable(configuration *Configuration) error {
 	return err
 }
 
-// install persists a newer Configuration and then publishes it.
-func (c *Client) install(configuration *Configuration) error {
+// installConfiguration persists a newer Configuration and then publishes it.
+func (c *Client) installConfiguration(configuration *Configuration) error {
 	err := c.saveLostBuckets(configuration)
 	if err == nil {
 		err = c.files.saveConfiguration(configuration)

@@ -80,7 +80,7 @@ func (c *Configuration) getNextEpoch(cluster topology.Site) object.Epoch {
 	return epoch
 }
 
-func (c *Configuration) activate(epoch object.Epoch, reason Reason, now time.Time) {
+func (c *Configuration) activateEpoch(epoch object.Epoch, reason Reason, now time.Time) {
 	c.Epochs[len(c.Epochs)-1].State = EpochUndrained
 	if c.SkipsEpochs {
 		// The record of c.Epoch covers the skipped epochs of its own cluster.
@@ -170,7 +170,7 @@ func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
 	case c.Pending != nil:
 		// The pending epoch granted no lease, so every outstanding lease is for
 		// this cluster's shards and none has to expire.
-		c.activate(c.getNextEpoch(b.Cluster), b.Reason, now)
+		c.activateEpoch(c.getNextEpoch(b.Cluster), b.Reason, now)
 	}
 	return nil
 }
@@ -191,7 +191,7 @@ func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
 	if reason == ReasonSwitchover && !a.IsDrained {
 		reason = ReasonFailover
 	}
-	c.activate(a.Epoch, reason, now)
+	c.activateEpoch(a.Epoch, reason, now)
 	if a.IsDrained {
 		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, now)
 		c.Forwarding = true

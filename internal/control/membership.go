@@ -102,11 +102,11 @@ func (r RetireNode) apply(c *Configuration, _ time.Time) error {
 	if !slices.Contains(c.Leaving, r.ID) || !c.IsEvacuated(r.ID) {
 		return fmt.Errorf("%w: node %s is not leaving or still has replicas or fragments", ErrConflict, r.ID)
 	}
-	c.retire(r.ID)
+	c.retireNode(r.ID)
 	return nil
 }
 
-func (c *Configuration) retire(id topology.NodeID) {
+func (c *Configuration) retireNode(id topology.NodeID) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
 	c.Leaving = subtractNodes(c.Leaving, []topology.NodeID{id})
 	c.Disks = slices.DeleteFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == id })

@@ -22,7 +22,7 @@ const (
 	methodExchange transport.Method = 210 + iota
 	methodSealNode
 	methodReportShards
-	methodGetSurvey
+	methodGetInventory
 	methodFetchCatalog
 	methodAllowStaleReads
 	methodHoldUploads
@@ -72,7 +72,7 @@ func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configurati
 	return err
 }
 
-// GetSurvey describes the replicas on node.
-func (r *Remote) GetSurvey(ctx context.Context, node topology.NodeID) (multiraft.Survey, error) {
-	return transport.CallJSON[multiraft.Survey](ctx, r.transport, node, transport.LaneControl, methodGetSurvey, struct{}{})
+// GetInventory describes the replicas on node.
+func (r *Remote) GetInventory(ctx context.Context, node topology.NodeID) (multiraft.Inventory, error) {
+	return transport.CallJSON[multiraft.Inventory](ctx, r.transport, node, transport.LaneControl, methodGetInventory, struct{}{})
 }

@@ -35,7 +35,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	}
 	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, now)
 	for _, node := range c.ListNodes(r.Cluster) {
-		c.retire(node.ID)
+		c.retireNode(node.ID)
 	}
 	if err := c.addNodes(r.Nodes); err != nil {
 		return err

@@ -29,7 +29,7 @@ func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
 	}
 	if queue.lastNumber <= earlierCount {
 		number := queue.startCount.Add(1)
-		answer, err := r.read(ctx, readRequest{})
+		answer, err := r.readFromLeader(ctx, readRequest{})
 		if err == nil {
 			err = r.adoptFrom(ctx, answer.voter, answer.response.Configuration)
 		}

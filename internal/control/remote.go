@@ -76,7 +76,7 @@ func (r *Remote) lockAdoption() (unlock func()) {
 // Adopt makes configuration the latest known one, unless it is nil or not
 // newer. It must be committed, or the result of ForceFailover.
 func (r *Remote) Adopt(configuration *Configuration) error {
-	return r.adopt(r.getCatalogSource(), configuration)
+	return r.adoptConfiguration(r.getCatalogSource(), configuration)
 }
 
 // getCatalogSource returns a node that has the catalog of the latest known Configuration.
@@ -87,7 +87,7 @@ func (r *Remote) getCatalogSource() topology.NodeID {
 	return topology.NodeID(r.source.Load())
 }
 
-func (r *Remote) adopt(source topology.NodeID, configuration *Configuration) error {
+func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *Configuration) error {
 	if configuration == nil {
 		return nil
 	}
@@ -113,8 +113,8 @@ func (r *Remote) adopt(source topology.NodeID, configuration *Configuration) err
 	return nil
 }
 
-// read performs a linearizable read. The caller adopts its result.
-func (r *Remote) read(ctx context.Context, request readRequest) (leaderAnswer[readResponse], error) {
+// readFromLeader performs a linearizable read. The caller adopts its result.
+func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leaderResponse[readResponse], error) {
 	request.Revision = r.GetConfiguration().Revision
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
 	if answer.err != nil {
@@ -131,7 +131,7 @@ func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, e
 	if err != nil {
 		return nil, err
 	}
-	leaveWindow, err := r.submissions.enter(ctx, &request)
+	leaveWindow, err := r.submissions.admitSubmission(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -183,8 +183,8 @@ func CallNodes(nodes []topology.NodeID, call func(topology.NodeID) error) []topo
 	return succeeded
 }
 
-// leaderAnswer is the outcome of one attempt of callLeader.
-type leaderAnswer[Response any] struct {
+// leaderResponse is the outcome of one attempt of callLeader.
+type leaderResponse[Response any] struct {
 	voter    topology.NodeID
 	sentAt   time.Time
 	response Response
@@ -194,13 +194,13 @@ type leaderAnswer[Response any] struct {
 // callLeader sends request to the last known leader and, while that fails or is
 // silent, to all voters, so that a paused leader delays it only until the next
 // election. It ends with the leader's answer, ErrUnavailable or ErrOutcomeUnknown.
-func callLeader[Response any](ctx context.Context, r *Remote, method transport.Method, request any) leaderAnswer[Response] {
+func callLeader[Response any](ctx context.Context, r *Remote, method transport.Method, request any) leaderResponse[Response] {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	defer cancel()
 
-	answers := make(chan leaderAnswer[Response])
+	answers := make(chan leaderResponse[Response])
 	outstanding := map[topology.NodeID]bool{}
 	send := func(voter topology.NodeID) {
 		if outstanding[voter] {
@@ -208,7 +208,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 		}
 		outstanding[voter] = true
 		attempts.Go(func() {
-			answer := leaderAnswer[Response]{voter: voter, sentAt: time.Now()}
+			answer := leaderResponse[Response]{voter: voter, sentAt: time.Now()}
 			answer.response, answer.err = transport.CallJSON[Response](ctx, r.transport, voter, transport.LaneControl, method, request)
 			select {
 			case answers <- answer:
@@ -230,7 +230,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 		case answer := <-answers:
 			delete(outstanding, answer.voter)
 			switch {
-			case isFinalAnswer(answer.err):
+			case isFinalResponse(answer.err):
 				r.leader.Store(uint32(answer.voter))
 				return answer
 			case !errors.Is(answer.err, errNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
@@ -249,13 +249,13 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 			if len(outstanding) > 0 {
 				failure = ErrOutcomeUnknown
 			}
-			return leaderAnswer[Response]{err: failure}
+			return leaderResponse[Response]{err: failure}
 		}
 	}
 }
 
-// isFinalAnswer reports whether err is a success or a command's refusal.
-func isFinalAnswer(err error) bool {
+// isFinalResponse reports whether err is a success or a command's refusal.
+func isFinalResponse(err error) bool {
 	remote, isRemote := errors.AsType[*transport.Error](err)
 	return err == nil || isRemote && remote.Code >= 200 && !errors.Is(err, errNotLeader) && !errors.Is(err, ErrOutcomeUnknown)
 }

@@ -37,7 +37,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 			request.Watermarks = c.replicas.GetWatermarks()
 		}
 		attempt, cancel := context.WithTimeout(ctx, renewalTimeout)
-		answer, err := c.read(attempt, request)
+		answer, err := c.readFromLeader(attempt, request)
 		cancel()
 		if err == nil && !areWatermarksConfirmed { // The watermarks are those of the groups that this Configuration assigns.
 			err = c.adoptFrom(ctx, answer.voter, answer.response.Configuration)
@@ -89,7 +89,7 @@ func (c *Client) probeVoters(ctx context.Context) (hasQuorum bool) {
 }
 
 // renewal is a linearizable read that carried the node's report.
-type renewal = leaderAnswer[readResponse]
+type renewal = leaderResponse[readResponse]
 
 // adoptRenewals adopts what the renewals announce, so that no renewal waits for the catalog or the disk.
 func (c *Client) adoptRenewals(ctx context.Context) {

@@ -74,7 +74,7 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 	case c.GetPrimary() == r.Cluster:
 		// The shards have forgotten which versions of the active epoch they issued.
 		// A standby issues none before its next epoch.
-		c.activate(c.getNextEpoch(r.Cluster), ReasonRestore, now)
+		c.activateEpoch(c.getNextEpoch(r.Cluster), ReasonRestore, now)
 	}
 	undrained := c.ListDrainable(r.Cluster, c.Epoch)
 	peer := c.Clusters[r.Cluster.GetPeer()]

@@ -45,7 +45,7 @@ func seedGroup(ctx context.Context, group *multiraft.Group, known *Configuration
 			return errNotLeader
 		}
 		page.catalogPage = known.readCatalogPage(page.Next, catalogPageSize)
-		if err := propose(ctx, group, logEntry{SeedPage: &page}); err != nil {
+		if err := proposeEntry(ctx, group, logEntry{SeedPage: &page}); err != nil {
 			return err
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Server) raiseToMinVersion(ctx context.Context, group *multiraft.Group) 
 	if err != nil {
 		return err
 	}
-	return propose(ctx, group, logEntry{Submission: &request})
+	return proposeEntry(ctx, group, logEntry{Submission: &request})
 }
 
 // applySeedPage runs only while the group has no Configuration.

@@ -42,8 +42,8 @@ func NewServer(client *Client, host *multiraft.Host) *Server {
 	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
 	transport.HandleJSON(client.transport, methodFindUser, transport.AccessOperator, s.handleFindUser)
-	transport.HandleJSON(client.transport, methodGetSurvey, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Survey, error) {
-		return host.GetSurvey()
+	transport.HandleJSON(client.transport, methodGetInventory, transport.AccessOperator, func(context.Context, topology.NodeID, struct{}) (multiraft.Inventory, error) {
+		return host.GetInventory()
 	})
 	return s
 }
@@ -71,7 +71,7 @@ func (s *Server) CommitWatermarks(ctx context.Context) error {
 	if len(watermarks) == 0 || group == nil {
 		return nil
 	}
-	return propose(ctx, group, logEntry{Watermarks: watermarks})
+	return proposeEntry(ctx, group, logEntry{Watermarks: watermarks})
 }
 
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
@@ -131,11 +131,11 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request su
 	if err := getState(group).configuration.validateSubmission(&request); err != nil {
 		return nil, err
 	}
-	leaveWindow, err := s.proposals.enter(ctx, &request)
+	leaveWindow, err := s.proposals.admitSubmission(ctx, &request)
 	if err != nil {
 		return nil, errNotLeader // A refusal would be final, but an earlier leader may have logged the request.
 	}
-	err = propose(ctx, group, logEntry{Submission: &request})
+	err = proposeEntry(ctx, group, logEntry{Submission: &request})
 	if leaveWindow(); err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request su
 	if s.client.Adopt(configuration) != nil {
 		return nil, ErrOutcomeUnknown
 	}
-	s.broadcaster.broadcast(ctx, s.client.Remote)
+	s.broadcaster.broadcastConfiguration(ctx, s.client.Remote)
 	return configuration, nil
 }
 
@@ -151,8 +151,8 @@ func getState(group *multiraft.Group) *machineState {
 	return group.GetStateMachine().(*stateMachine).published.Load()
 }
 
-// propose commits entry and returns its refusal, errNotLeader or ErrOutcomeUnknown.
-func propose(ctx context.Context, group *multiraft.Group, entry logEntry) error {
+// proposeEntry commits entry and returns its refusal, errNotLeader or ErrOutcomeUnknown.
+func proposeEntry(ctx context.Context, group *multiraft.Group, entry logEntry) error {
 	data, err := json.Marshal(entry)
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func propose(ctx context.Context, group *multiraft.Group, entry logEntry) error 
 	switch {
 	case errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrOverloaded):
 		return errNotLeader
-	case isFinalAnswer(err):
+	case isFinalResponse(err):
 		return err
 	}
 	return ErrOutcomeUnknown

@@ -28,8 +28,8 @@ func newSubmissionWindow() submissionWindow {
 	return submissionWindow{semaphore.NewWeighted(submissionWindowSize)}
 }
 
-// enter admits request, or returns ErrUnavailable well before its submitter's callTimeout.
-func (w submissionWindow) enter(ctx context.Context, request *submission) (leave func(), err error) {
+// admitSubmission admits request, or returns ErrUnavailable well before its submitter's callTimeout.
+func (w submissionWindow) admitSubmission(ctx context.Context, request *submission) (leave func(), err error) {
 	if !slices.Contains(windowedCommands, commandTypes[request.Name]) {
 		return func() {}, nil
 	}

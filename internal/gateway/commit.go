@@ -43,9 +43,9 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 	return topology.GetOwner(epoch), nil
 }
 
-// commit applies write at most once, and checks the lease before and after.
+// commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
-func (g *Gateway) commit(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
 	if body != nil && body.size > maxSmallBody {
 		defer g.control.AdmitUpload(ctx)()
 	}

@@ -28,7 +28,7 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, 
 	binary.BigEndian.PutUint64(id[:], uint64(write.Time)<<16)
 	_, _ = rand.Read(id[6:]) // It never fails.
 	write.Record, write.UploadID = &record, &id
-	_, err := g.commit(ctx, bucket, write, nil)
+	_, err := g.commitWrite(ctx, bucket, write, nil)
 	return id, err
 }
 
@@ -50,7 +50,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
 	}
-	_, err = g.commit(ctx, bucket, write, &stored)
+	_, err = g.commitWrite(ctx, bucket, write, &stored)
 	g.discardBlob(ctx, write.Key, &stored, err)
 	return convertPart(write.Part), err
 }
@@ -76,7 +76,7 @@ func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id 
 func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) error {
 	write := g.newWrite(shard.OperationAbortUpload, bucket, name, Condition{})
 	write.UploadID = &id
-	_, err := g.commit(ctx, bucket, write, nil)
+	_, err := g.commitWrite(ctx, bucket, write, nil)
 	return err
 }
 

@@ -56,7 +56,7 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 	}
 	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2, lastLeaderRead: time.Now()}
 	r.ctx, r.cancel = context.WithCancel(ctx)
-	if err := r.fill(); err != nil {
+	if err := r.fillBuffer(); err != nil {
 		_ = r.Close()
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 
 // Read implements io.Reader.
 func (r *rangeReader) Read(target []byte) (int, error) {
-	if err := r.fill(); err != nil {
+	if err := r.fillBuffer(); err != nil {
 		return 0, err
 	}
 	count := copy(target, r.unread)
@@ -75,7 +75,7 @@ func (r *rangeReader) Read(target []byte) (int, error) {
 
 // WriteTo implements io.WriterTo. It writes each chunk without copying it.
 func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
-	for r.fill() == nil {
+	for r.fillBuffer() == nil {
 		count, err := target.Write(r.unread)
 		if total, r.unread = total+int64(count), r.unread[count:]; err != nil {
 			return total, err
@@ -105,8 +105,8 @@ func (r *rangeReader) Close() error {
 	return nil
 }
 
-// fill makes unread non-empty, or returns io.EOF or the error of a fetch.
-func (r *rangeReader) fill() error {
+// fillBuffer makes unread non-empty, or returns io.EOF or the error of a fetch.
+func (r *rangeReader) fillBuffer() error {
 	if len(r.unread) > 0 || r.err != nil {
 		return r.err
 	}

@@ -33,7 +33,7 @@ func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, rec
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
 	record.Content.Owner = bucket.SelectOwner(record.Content.Owner, record.ACL.Grants)
 	write.Record = record
-	result, err := g.commit(ctx, bucket, write, body)
+	result, err := g.commitWrite(ctx, bucket, write, body)
 	g.discardBlob(ctx, write.Key, body, err)
 	if err == nil {
 		result.describeRecord(record)

@@ -133,9 +133,9 @@ func (a *applier) takeQueue() applyTask {
 }
 
 // close fails the tasks that have not started.
-func (a *applier) close() { a.abandon(a.takeQueue()) }
+func (a *applier) close() { a.abandonTask(a.takeQueue()) }
 
-func (a *applier) abandon(task applyTask) {
+func (a *applier) abandonTask(task applyTask) {
 	for index := range task.entries {
 		a.replica.group.failProposals(task.entries[index].proposals, ErrOutcomeUnknown)
 	}
@@ -154,7 +154,7 @@ func (a *applier) run() {
 		if len(task.entries) > 0 {
 			if err := a.applyEntries(task); err != nil {
 				group.host.fail(fmt.Errorf("apply entries of group %v from index %d: %w", group.id, task.entries[0].index, err))
-				a.abandon(task)
+				a.abandonTask(task)
 				return
 			}
 		}
@@ -197,7 +197,7 @@ func (a *applier) applyBatch(task applyTask) error {
 	if last := task.entries[len(task.entries)-1].proposals; last != nil && !isUserEntry(last) {
 		a.replica.group.backgroundApplyTime.Store(int64(time.Since(start)))
 	}
-	a.report(task, changes)
+	a.reportProgress(task, changes)
 	a.completeProposals(task.entries)
 	return nil
 }
@@ -256,8 +256,8 @@ func (a *applier) commitBatch() error {
 	return nil
 }
 
-// report tells the Raft loop what was applied, and wakes it only if it may be waiting for that.
-func (a *applier) report(task applyTask, changes []raftpb.ConfChangeV2) {
+// reportProgress tells the Raft loop what was applied, and wakes it only if it may be waiting for that.
+func (a *applier) reportProgress(task applyTask, changes []raftpb.ConfChangeV2) {
 	r, applied, responses := a.replica, a.applied, task.responses
 	r.loop.inbox.enqueue(func() { r.finishApply(applied, changes, responses) })
 	if task.hasSuccessor || len(changes) > 0 || a.unreportedBytes >= applyWakeBytes {

@@ -96,7 +96,7 @@ func (b *backfiller) loadEntries(next *backfill) bool {
 			// Without the entry, the follower gets a snapshot, whose bodies can be repaired.
 			r, index := next.replica, entries[offset].Index
 			r.logger.Warn("cannot read back a Raft entry", "index", index, "error", err)
-			b.host.loop.inbox.post(func() { r.log.discardThrough(min(index, r.applied.entry.Index)) })
+			b.host.loop.inbox.postTask(func() { r.log.discardThrough(min(index, r.applied.entry.Index)) })
 			return false
 		}
 		entries[offset].Data = data

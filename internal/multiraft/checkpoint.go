@@ -55,7 +55,7 @@ func loadReplayStart(log *segmentlog.Log, store *rowstore.Store) (uint32, error)
 
 // RequestCheckpoint starts a checkpoint soon. It takes several to release a segment.
 func (h *Host) RequestCheckpoint() {
-	h.loop.inbox.post(func() { h.loop.checkpointer.isRequested = true })
+	h.loop.inbox.postTask(func() { h.loop.checkpointer.isRequested = true })
 }
 
 func (l *loop) isCheckpointDue() bool {
@@ -98,7 +98,7 @@ func (l *loop) startCheckpointIfDue() {
 			l.host.fail(fmt.Errorf("checkpoint at segment %d: %w", replayStart, err))
 			return
 		}
-		l.inbox.post(func() { l.finishCheckpoint(replayStart) })
+		l.inbox.postTask(func() { l.finishCheckpoint(replayStart) })
 	})
 }
 

@@ -182,7 +182,7 @@ func (r *replica) restartTermWithout(peer topology.NodeID) {
 	if r.applied.membership.hasQuorum(func(voter topology.NodeID) bool { return voter != peer && r.isCaughtUp(voter) }) {
 		r.logger.Warn("starting a new term because a follower lost acknowledged entries", "follower", peer)
 		r.raiseTerm(r.leader.term + 1)
-		r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow})
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow})
 	}
 }
 
@@ -288,11 +288,11 @@ func (r *replica) confirmIfPossible() {
 		isConfirmed = knowsLastEntry && isWatermarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
-		r.confirm(summary, isBehind)
+		r.completeConfirmation(summary, isBehind)
 	}
 }
 
-func (r *replica) confirm(summary replySummary, isBehind bool) {
+func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term

@@ -90,7 +90,7 @@ func FuzzRecords(f *testing.F) {
 			if stored == nil {
 				continue
 			}
-			if stored.reconcile(initialEntry); stored.hardState.Commit > stored.log.getLastIndex() {
+			if stored.reconcileWithTable(initialEntry); stored.hardState.Commit > stored.log.getLastIndex() {
 				t.Fatalf("commit index %d exceeds last index %d", stored.hardState.Commit, stored.log.getLastIndex())
 			}
 		}

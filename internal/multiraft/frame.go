@@ -132,7 +132,7 @@ func (o *outbox) getFrame(group GroupID, node topology.NodeID) *partWriter {
 	return frame
 }
 
-func (o *outbox) flush() {
+func (o *outbox) flushFrames() {
 	for _, to := range o.pending {
 		o.sendFrame(to)
 	}

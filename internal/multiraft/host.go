@@ -104,7 +104,7 @@ func Open(options Options) (*Host, error) {
 			return nil, fmt.Errorf("open group %v: %w", id, err)
 		}
 		groups[id] = replica.group
-		host.loop.inbox.post(func() { host.loop.addReplica(replica) })
+		host.loop.inbox.postTask(func() { host.loop.addReplica(replica) })
 	}
 	host.groups.Store(&groups)
 
@@ -138,7 +138,7 @@ func (h *Host) SetGroups(assignments []Assignment) {
 		}
 		groups[assignment.ID] = group
 		desired, slowNodes := slices.Clone(assignment.Replicas), slices.Clone(assignment.SlowNodes)
-		h.loop.inbox.post(func() {
+		h.loop.inbox.postTask(func() {
 			replica := h.loop.replicasByID[assignment.ID]
 			replica.desiredVoters, replica.slowNodes = desired, slowNodes
 		})
@@ -186,13 +186,13 @@ func (h *Host) GetWatermarks() Watermarks {
 func (h *Host) ConfirmWatermarks(stored Watermarks) {
 	stored = maps.Clone(stored)
 	h.raiseWatermarks(stored)
-	h.loop.inbox.post(func() { h.loop.setStoredWatermarks(stored) })
+	h.loop.inbox.postTask(func() { h.loop.setStoredWatermarks(stored) })
 }
 
 // SkipWatermarks lets the shard replicas start on the word of their peers alone. Until
 // this call or ConfirmWatermarks, they wait. A later ConfirmWatermarks stops those that are stale.
 func (h *Host) SkipWatermarks() {
-	h.loop.inbox.post(func() { h.loop.areWatermarksUnavailable = true })
+	h.loop.inbox.postTask(func() { h.loop.areWatermarksUnavailable = true })
 }
 
 // AreWatermarksChecked reports whether ConfirmWatermarks has taken effect. Before that, a

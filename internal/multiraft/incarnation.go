@@ -29,31 +29,31 @@ func (s Status) GetIncarnation() uint32 { return getIncarnation(s.Term) }
 
 func (r *replica) getIncarnation() uint32 { return getIncarnation(r.hardState.Term) }
 
-// Survey describes the replicas of one Host, for the choice of a Seed.
-type Survey struct {
+// Inventory describes the replicas of one Host, for the choice of a Seed.
+type Inventory struct {
 	StartID     uint64              `json:"start_id"`
 	LastEntries map[GroupID]EntryID `json:"last_entries"`
 	Statuses    map[GroupID]Status  `json:"statuses"`
 }
 
-// GetSurvey returns the present Survey.
-func (h *Host) GetSurvey() (Survey, error) {
-	survey := Survey{StartID: h.startID, LastEntries: map[GroupID]EntryID{}, Statuses: map[GroupID]Status{}}
+// GetInventory returns the present Inventory.
+func (h *Host) GetInventory() (Inventory, error) {
+	inventory := Inventory{StartID: h.startID, LastEntries: map[GroupID]EntryID{}, Statuses: map[GroupID]Status{}}
 	err := h.runOnLoop(func() {
 		for id, replica := range h.loop.replicasByID {
-			survey.LastEntries[id], survey.Statuses[id] = replica.log.getLast(), replica.group.GetStatus()
+			inventory.LastEntries[id], inventory.Statuses[id] = replica.log.getLast(), replica.group.GetStatus()
 		}
 	})
 	if err != nil {
-		return Survey{}, err
+		return Inventory{}, err
 	}
-	return survey, nil
+	return inventory, nil
 }
 
 // runOnLoop returns when task has run on the Raft loop, or with an error if the host stops first.
 func (h *Host) runOnLoop(task func()) error {
 	done := make(chan struct{})
-	h.loop.inbox.post(func() {
+	h.loop.inbox.postTask(func() {
 		task()
 		close(done)
 	})
@@ -86,7 +86,7 @@ func (h *Host) convergeReplica(assignment Assignment) (group *Group, err error) 
 			return nil, err
 		}
 		group = created.group
-		h.loop.inbox.post(func() { h.loop.addReplica(created) })
+		h.loop.inbox.postTask(func() { h.loop.addReplica(created) })
 	}
 	// A seed that has restarted since it was chosen keeps its state for the next attempt.
 	if isOutdated() && assignment.Seed.StartID == h.startID {

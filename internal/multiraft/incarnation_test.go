@@ -9,10 +9,10 @@ import (
 )
 
 func (c *testCluster) chooseSeed(seed topology.NodeID) {
-	survey, err := c.getHost(seed).GetSurvey()
+	inventory, err := c.getHost(seed).GetInventory()
 	c.check(err)
 	c.assignment.Incarnation++
-	c.assignment.Seed = Seed{Node: seed, StartID: survey.StartID}
+	c.assignment.Seed = Seed{Node: seed, StartID: inventory.StartID}
 }
 
 func TestNewIncarnationKeepsEntriesThatTheSeedDidNotKnowToBeCommitted(t *testing.T) {

@@ -31,13 +31,13 @@ type inbox struct {
 
 func (i *inbox) wake() { wait.Notify(i.signal) }
 
-// post runs task on the Raft loop. Tasks run in order.
-func (i *inbox) post(task func()) {
+// postTask runs task on the Raft loop. Tasks run in order.
+func (i *inbox) postTask(task func()) {
 	i.enqueue(task)
 	i.wake()
 }
 
-// enqueue is like post for a task that can wait for the next round, at most one tick.
+// enqueue is like postTask for a task that can wait for the next round, at most one tick.
 func (i *inbox) enqueue(task func()) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -51,8 +51,8 @@ func (i *inbox) receiveFrame(request *transport.Request) {
 	i.wake()
 }
 
-// swap returns the queued work and keeps the capacity of the arguments for reuse.
-func (i *inbox) swap(frames []receivedFrame, tasks []func()) ([]receivedFrame, []func()) {
+// swapQueues returns the queued work and keeps the capacity of the arguments for reuse.
+func (i *inbox) swapQueues(frames []receivedFrame, tasks []func()) ([]receivedFrame, []func()) {
 	clear(frames)
 	clear(tasks)
 	i.mutex.Lock()
@@ -126,7 +126,7 @@ func (l *loop) run() {
 
 func (l *loop) runRound(isTick bool) {
 	l.host.counters.rounds.Add(1)
-	l.frames, l.tasks = l.inbox.swap(l.frames, l.tasks)
+	l.frames, l.tasks = l.inbox.swapQueues(l.frames, l.tasks)
 	for _, task := range l.tasks {
 		task()
 	}
@@ -139,10 +139,10 @@ func (l *loop) runRound(isTick bool) {
 	completedSyncs := l.completedSyncs.Load()
 	l.latencies.endSyncs(int(l.requestedSyncs-completedSyncs), l.host.getUptime())
 	for _, replica := range l.replicas {
-		replica.advance(completedSyncs)
+		replica.runRound(completedSyncs)
 	}
 	// The frames leave first, so that a leader's sync overlaps its followers'.
-	l.outbox.flush()
+	l.outbox.flushFrames()
 	if l.needsSync {
 		l.startSync()
 	}

@@ -53,7 +53,7 @@ func TestControlReadAlwaysTakesQuorumRound(t *testing.T) {
 func TestReadLeaseExpiresWhileRaftLoopIsPaused(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		leader := waitForReadLease(c)
-		c.getHost(node0).loop.inbox.post(func() { time.Sleep(10 * time.Second) })
+		c.getHost(node0).loop.inbox.postTask(func() { time.Sleep(10 * time.Second) })
 		expectNoStaleRead(c, leader)
 	})
 }

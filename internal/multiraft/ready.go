@@ -12,8 +12,8 @@ type unsyncedResponses struct {
 	messages []raftpb.Message
 }
 
-// advance runs the replica's part of a round.
-func (r *replica) advance(completedSyncs uint64) {
+// runRound runs the replica's part of a round.
+func (r *replica) runRound(completedSyncs uint64) {
 	if r.snapshot.isInstalling {
 		return
 	}
@@ -47,7 +47,7 @@ func (r *replica) handleReady() {
 		case raft.LocalApplyThread:
 			r.handleStorageApply(message)
 		default:
-			r.send(message)
+			r.sendMessage(message)
 		}
 	}
 	if r.leader != nil {
@@ -97,7 +97,7 @@ func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
 // applies at the pace of its followers.
 func (r *replica) respondAfterSync(responses []raftpb.Message) {
 	if last := len(responses) - 1; last >= 0 && responses[last].Type == raftpb.MsgStorageAppendResp {
-		r.step(&responses[last])
+		r.stepMessage(&responses[last])
 		responses = responses[:last]
 	}
 	switch {
@@ -112,9 +112,9 @@ func (r *replica) respondAfterSync(responses []raftpb.Message) {
 func (r *replica) deliverResponses(responses []raftpb.Message) {
 	for index := range responses {
 		if response := &responses[index]; response.To == uint64(r.self) {
-			r.step(response)
+			r.stepMessage(response)
 		} else {
-			r.send(response)
+			r.sendMessage(response)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func TestEntriesAfterAnInterruptedSnapshotInstallSurviveACrash(t *testing.T) {
 
 		watermark := c.nodes[node2].watermarks[c.assignment.ID]
 		c.inspectDisk(node2, func(_ *segmentlog.Log, stored *storedReplica, applied EntryID) {
-			stored.reconcile(applied)
+			stored.reconcileWithTable(applied)
 			if last := stored.log.getLast(); !applied.isBefore(watermark) || last.isBefore(watermark) {
 				t.Errorf("the table ends at %v and the log at %v, expected only the log to hold the acknowledged entry %v", applied, last, watermark)
 			}

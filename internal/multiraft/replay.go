@@ -46,7 +46,7 @@ func (o *Options) iterateBodies(id GroupID, data []byte) iter.Seq2[int, CommandB
 type storedReplica struct {
 	hardState raftpb.HardState
 	state     persistentState
-	log       entryLog // Its base may have no term until reconcile.
+	log       entryLog // Its base may have no term until reconcileWithTable.
 	salvage   salvage
 	hasGap    bool
 	// isAfterGap means that records, possibly of this group, were lost after its last entry.
@@ -214,8 +214,8 @@ func (s *storedReplica) reattachEntries() {
 	}
 }
 
-// reconcile joins the replayed entries to the table, which reflects the entries through applied.
-func (s *storedReplica) reconcile(applied EntryID) {
+// reconcileWithTable joins the replayed entries to the table, which reflects the entries through applied.
+func (s *storedReplica) reconcileWithTable(applied EntryID) {
 	log, lastWritten := &s.log, s.log.getLast()
 	isDisconnected := log.base.Index > applied.Index || s.hardState.Commit > max(applied.Index, lastWritten.Index)
 	s.salvage.isLastKnown = len(log.entries) > 0 && !s.isAfterGap && !s.state.isDamaged

@@ -72,7 +72,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 	if !found {
 		applied = appliedState{entry: initialEntry, membership: newMembership(stored.state.initialVoters)}
 	}
-	stored.reconcile(applied.entry)
+	stored.reconcileWithTable(applied.entry)
 	group := &Group{id: id, host: host, table: table, stateMachine: host.options.NewStateMachine(id)}
 	if err := group.stateMachine.Load(table); err != nil {
 		return nil, fmt.Errorf("load the state machine: %w", err)
@@ -142,13 +142,13 @@ func (r *replica) saveState() {
 	r.lastSync = r.loop.requestSync()
 }
 
-// step passes message to Raft, whose errors only mean that it ignored the message.
-func (r *replica) step(message *raftpb.Message) { _ = r.node.Step(*message) }
+// stepMessage passes message to Raft, whose errors only mean that it ignored the message.
+func (r *replica) stepMessage(message *raftpb.Message) { _ = r.node.Step(*message) }
 
 // raiseTerm makes the replica a follower in term, if that is above its own.
 func (r *replica) raiseTerm(term uint64) {
 	if term > r.node.BasicStatus().Term {
-		r.step(&raftpb.Message{Type: raftpb.MsgForgetLeader, Term: term})
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader, Term: term})
 	}
 }
 
@@ -171,7 +171,7 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 	case message.Type == raftpb.MsgTimeoutNow:
 		r.applier.wakeIfQueued() // The follower's batch is applied during the election, not after it.
 	}
-	r.step(message)
+	r.stepMessage(message)
 }
 
 func (r *replica) handleTick() {
@@ -198,7 +198,7 @@ func (r *replica) handleTick() {
 
 func (r *replica) tickFollower() {
 	const (
-		// abandonTicks is how long a deposed leader waits to learn the fate of its entries.
+		// abandonTicks is how long a deposed leader waits to learn the outcome of its entries.
 		abandonTicks = 3
 		// startupTicks is how long after its confirmation a preferred leader campaigns on every tick.
 		startupTicks = 10
@@ -217,7 +217,7 @@ func (r *replica) tickFollower() {
 	}
 }
 
-func (r *replica) send(message *raftpb.Message) {
+func (r *replica) sendMessage(message *raftpb.Message) {
 	to := topology.NodeID(message.To)
 	switch message.Type {
 	case raftpb.MsgApp:

@@ -44,8 +44,8 @@ func (r *replica) submitRequests() {
 	r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
 	if status.LeadTransferee == raft.None {
 		users, background := r.group.takeProposals(r.countEntriesInFlight(status.Commit), r.loop.tick)
-		r.propose(users)
-		r.propose(background)
+		r.proposeCommands(users)
+		r.proposeCommands(background)
 	}
 	batches := r.leader.readBatches
 	if reads := r.group.takeReads(!isControl && len(batches) > 0 && batches[len(batches)-1].index == 0); reads != nil {
@@ -73,7 +73,7 @@ func (r *replica) countEntriesInFlight(commitIndex uint64) (counts entryCounts) 
 	return counts
 }
 
-func (r *replica) propose(proposals []proposal) {
+func (r *replica) proposeCommands(proposals []proposal) {
 	host := r.group.host
 	if len(proposals) > 0 && host.options.Log.GetPendingBytes() > maxUnsyncedBytes {
 		host.counters.overloadRefusals.Add(uint64(len(proposals)))

@@ -120,7 +120,7 @@ func (r *replica) startSalvageFetch() {
 	r.salvage.isFetching = true
 	r.group.workers.start(func() {
 		entries := r.fetchSuccessors(sources, previous)
-		r.loop.inbox.post(func() {
+		r.loop.inbox.postTask(func() {
 			r.salvage.isFetching, r.salvage.isPending = false, r.salvage.isPending && len(entries) > 0
 			r.appendSalvaged(previous, entries)
 		})
@@ -148,8 +148,8 @@ func (r *replica) appendSalvaged(previous EntryID, entries []raftpb.Entry) {
 	}
 	r.logger.Warn("extending the log with salvaged entries", "previous", previous, "count", len(entries))
 	term := max(status.Term, entries[len(entries)-1].Term)
-	r.step(&raftpb.Message{Type: raftpb.MsgApp, Term: term, LogTerm: previous.Term, Index: previous.Index, Entries: entries})
-	r.loop.inbox.post(r.startSalvageFetch) // The next round sees the longer log.
+	r.stepMessage(&raftpb.Message{Type: raftpb.MsgApp, Term: term, LogTerm: previous.Term, Index: previous.Index, Entries: entries})
+	r.loop.inbox.postTask(r.startSalvageFetch) // The next round sees the longer log.
 }
 
 // listSuccessors returns consecutive entries that follow previous, from the log or else from the detached entries.

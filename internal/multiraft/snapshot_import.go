@@ -34,8 +34,8 @@ type snapshotImport struct {
 type copiedSnapshot struct {
 	applied   appliedState
 	isOffered bool
-	// verdict receives Raft's request to store the snapshot, or nil to discard it.
-	verdict chan *raftpb.Message
+	// storeRequest receives Raft's request to store the snapshot, or nil to discard it.
+	storeRequest chan *raftpb.Message
 }
 
 func (r *replica) startSnapshotImport(source topology.NodeID) {
@@ -47,7 +47,7 @@ func (r *replica) startSnapshotImport(source topology.NodeID) {
 		if err := r.importSnapshot(source); err != nil && r.ctx.Err() == nil {
 			r.logger.Warn("snapshot import failed", "source", source, "error", err)
 		}
-		r.loop.inbox.post(func() { r.setImporting(false) })
+		r.loop.inbox.postTask(func() { r.setImporting(false) })
 	})
 }
 
@@ -97,7 +97,7 @@ func (r *replica) importSnapshot(source topology.NodeID) error {
 	if err != nil {
 		return err
 	}
-	applied, request, err := r.awaitVerdict(imported)
+	applied, request, err := r.awaitStoreRequest(imported)
 	if request == nil {
 		imported.Abort()
 		return err
@@ -108,19 +108,19 @@ func (r *replica) importSnapshot(source topology.NodeID) error {
 	}
 	r.logger.Info("installed a snapshot", "source", source, "index", applied.entry.Index, "duration", time.Since(startTime))
 	host.counters.snapshotsInstalled.Add(1)
-	r.loop.inbox.post(func() { r.finishSnapshotInstall(applied, request) })
+	r.loop.inbox.postTask(func() { r.finishSnapshotInstall(applied, request) })
 	return nil
 }
 
-func (r *replica) awaitVerdict(imported *rowstore.Import) (appliedState, *raftpb.Message, error) {
+func (r *replica) awaitStoreRequest(imported *rowstore.Import) (appliedState, *raftpb.Message, error) {
 	applied, found, err := loadAppliedState(imported)
 	if !found {
 		return applied, nil, err
 	}
-	copied := &copiedSnapshot{applied: applied, verdict: make(chan *raftpb.Message, 1)}
-	r.loop.inbox.post(func() { r.snapshot.copied = copied })
+	copied := &copiedSnapshot{applied: applied, storeRequest: make(chan *raftpb.Message, 1)}
+	r.loop.inbox.postTask(func() { r.snapshot.copied = copied })
 	select {
-	case request := <-copied.verdict:
+	case request := <-copied.storeRequest:
 		return applied, request, nil
 	case <-r.ctx.Done():
 		return applied, nil, r.ctx.Err()
@@ -138,19 +138,19 @@ func (r *replica) offerSnapshot() bool {
 	status := r.node.BasicStatus()
 	if copied.isOffered || status.RaftState == raft.StateLeader {
 		r.snapshot.copied = nil
-		copied.verdict <- nil
+		copied.storeRequest <- nil
 		return false
 	}
 	if status.Lead == raft.None || status.Term < copied.applied.entry.Term || r.applied.entry.Index != r.applyingIndex {
 		return false
 	}
 	copied.isOffered = true
-	r.step(&raftpb.Message{Type: raftpb.MsgSnap, From: status.Lead, Term: status.Term, Snapshot: new(copied.applied.toSnapshot())})
+	r.stepMessage(&raftpb.Message{Type: raftpb.MsgSnap, From: status.Lead, Term: status.Term, Snapshot: new(copied.applied.toSnapshot())})
 	return true
 }
 
 func (r *replica) beginSnapshotInstall(request *raftpb.Message) {
-	r.snapshot.copied.verdict <- request
+	r.snapshot.copied.storeRequest <- request
 	r.snapshot.copied, r.snapshot.isInstalling = nil, true
 	r.abandonProposals()
 }

@@ -136,7 +136,7 @@ func (w *worker) waitForPeer(ctx context.Context) error {
 	if err := w.waitUntilReconciled(ctx); err != nil {
 		return err
 	}
-	if err := acquire(ctx, w.peerProbe); err != nil {
+	if err := acquireSlot(ctx, w.peerProbe); err != nil {
 		return err
 	}
 	defer func() { <-w.peerProbe }()

@@ -21,9 +21,9 @@ var errDiskFull = errors.New("the receiver's disk is full")
 // requestHandler serves the payload of a request from the peer.
 type requestHandler func(w *worker, ctx context.Context, received *header, payload []byte) (reply []byte, err error)
 
-// handle serves each request of method on a goroutine of its own. The senders'
+// registerHandler serves each request of method on a goroutine of its own. The senders'
 // windows bound their number.
-func (s *Service) handle(method transport.Method, handler requestHandler) {
+func (s *Service) registerHandler(method transport.Method, handler requestHandler) {
 	s.options.Server.Handle(method, func(request shardrpc.Request) {
 		w := s.runner.GetWorker(request.ID)
 		serve := func() {

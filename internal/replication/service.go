@@ -73,11 +73,11 @@ func Start(options Options) *Service {
 		NewWorker:  s.newWorker,
 		IsOutdated: func(w *worker) bool { return w.identity != s.getIdentity(w.Leader) },
 	})
-	s.handle(methodOffer, (*worker).receiveOffers)
-	s.handle(methodFindChunks, (*worker).findChunks)
-	s.handle(methodStageChunk, (*worker).stageChunk)
-	s.handle(methodGetFilter, (*worker).serveFilter)
-	s.handle(methodPull, (*worker).servePull)
+	s.registerHandler(methodOffer, (*worker).receiveOffers)
+	s.registerHandler(methodFindChunks, (*worker).findChunks)
+	s.registerHandler(methodStageChunk, (*worker).stageChunk)
+	s.registerHandler(methodGetFilter, (*worker).serveFilter)
+	s.registerHandler(methodPull, (*worker).servePull)
 	return s
 }
 

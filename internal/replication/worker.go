@@ -103,8 +103,8 @@ func (w *worker) advanceEpoch(ctx context.Context, epoch object.Epoch) error {
 	return nil
 }
 
-// acquire takes one slot of a counting semaphore.
-func acquire(ctx context.Context, slots chan<- struct{}) error {
+// acquireSlot takes one slot of a counting semaphore.
+func acquireSlot(ctx context.Context, slots chan<- struct{}) error {
 	select {
 	case slots <- struct{}{}:
 		return nil

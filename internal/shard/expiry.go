@@ -42,7 +42,7 @@ func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 func (e *ExpireObjects) apply(tx *transaction) (any, error) {
 	var appliedCount uint64
 	for _, expiry := range e.Expiries {
-		status, err := e.makeWrite(expiry).execute(tx, new(WriteResult))
+		status, err := e.makeWrite(expiry).executeRequest(tx, new(WriteResult))
 		if err != nil {
 			return nil, err
 		}

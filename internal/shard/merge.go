@@ -117,7 +117,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 		// successor may have passed their keys, so that cluster would never get them.
 		return slices.Repeat([]Outcome{OutcomeNeedContent}, len(m.Offers)), nil
 	}
-	tx.state.observe(m.Epoch, m.Revision)
+	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	outcomes := make([]Outcome, len(m.Offers))
 	for index := range m.Offers {
 		var err error
@@ -145,7 +145,7 @@ func (m *Merge) takeOfferedBody(tx *transaction, offer *Offer) (body rowstore.Bo
 func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	// The sender reads its epoch and its records at different times, so a record
 	// can be newer than Merge.Epoch. Versions issued here must exceed it.
-	tx.state.observe(offer.Record.GetLatestVersion().Epoch, 0)
+	tx.state.observeEpochAndRevision(offer.Record.GetLatestVersion().Epoch, 0)
 
 	content := &offer.Record.Content
 	body, err := m.takeOfferedBody(tx, offer)

@@ -77,7 +77,7 @@ type FinishRestore struct {
 }
 
 func (f *FinishRestore) apply(tx *transaction) (any, error) {
-	tx.state.observe(f.Epoch, f.Revision)
+	tx.state.observeEpochAndRevision(f.Epoch, f.Revision)
 	tx.state.ReconciledIncarnation = max(tx.state.ReconciledIncarnation, f.Incarnation)
 	return nil, nil
 }

@@ -54,8 +54,8 @@ func (s *state) clone() *state {
 	return &clone
 }
 
-// observe records the epoch and catalog revision that a command carries.
-func (s *state) observe(epoch object.Epoch, revision uint64) {
+// observeEpochAndRevision records the epoch and catalog revision that a command carries.
+func (s *state) observeEpochAndRevision(epoch object.Epoch, revision uint64) {
 	if epoch > s.Version.Epoch {
 		s.Version = object.Version{Epoch: epoch}
 	}
@@ -74,6 +74,6 @@ func (s *Shard) ownsEpoch(epoch object.Epoch) bool {
 }
 
 func (c *AdvanceEpoch) apply(tx *transaction) (any, error) {
-	tx.state.observe(c.Epoch, 0)
+	tx.state.observeEpochAndRevision(c.Epoch, 0)
 	return nil, nil
 }

@@ -17,18 +17,18 @@ func (w *Write) apply(tx *transaction) (any, error) {
 		return result, nil
 	}
 	var result WriteResult
-	result.Status, err = w.execute(tx, &result)
+	result.Status, err = w.executeRequest(tx, &result)
 	session.addResult(w.Request.Sequence, result)
 	return result, err
 }
 
-// execute runs a request for the first time. It sets the other fields of result
+// executeRequest runs a request for the first time. It sets the other fields of result
 // only if the status is StatusApplied, except for Target.
-func (w *Write) execute(tx *transaction, result *WriteResult) (WriteStatus, error) {
+func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatus, error) {
 	if w.Epoch < tx.state.Version.Epoch {
 		return StatusEpochSealed, nil
 	}
-	tx.state.observe(w.Epoch, w.Revision)
+	tx.state.observeEpochAndRevision(w.Epoch, w.Revision)
 	if revision, fenced := tx.fences[w.Key.Bucket]; fenced && w.Revision <= revision {
 		return StatusBucketFenced, nil
 	}
@@ -160,7 +160,7 @@ func (c *Condition) evaluate(record *object.Record) WriteStatus {
 }
 
 func (f *FenceBucket) apply(tx *transaction) (any, error) {
-	tx.state.observe(0, f.Revision)
+	tx.state.observeEpochAndRevision(0, f.Revision)
 	if f.Revision >= tx.fences[f.Bucket] {
 		tx.fences[f.Bucket] = f.Revision
 		tx.setValue(tx.makePositionKey(prefixFence, uint64(f.Bucket)), f)

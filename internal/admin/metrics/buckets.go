@@ -11,7 +11,7 @@ import (
 func collectBuckets(out output, server *admin.Server) {
 	usages, shardCount, err := server.SumLedUsage(context.Background())
 	if err != nil {
-		out.metrics <- prometheus.NewInvalidMetric(out.describe("bucket_objects", ""), err)
+		out.metrics <- prometheus.NewInvalidMetric(out.newDescriptor("bucket_objects", ""), err)
 	}
 	out.addGauge("bucket_usage_shards", "The shards that the node's bucket_objects and bucket_bytes cover.", float64(shardCount))
 	for name, usage := range usages {

@@ -17,7 +17,7 @@ func collectDiagnosis(out output, sources Sources) {
 	}
 	status, err := sources.GetStatus(context.Background())
 	if err != nil {
-		out.metrics <- prometheus.NewInvalidMetric(out.describe("problems", ""), err)
+		out.metrics <- prometheus.NewInvalidMetric(out.newDescriptor("problems", ""), err)
 		return
 	}
 	countBySeverity := map[problem.Severity]float64{}

@@ -106,12 +106,12 @@ func (o output) withLabel(name, value string) output {
 	return output{metrics: o.metrics, labels: labels}
 }
 
-func (o output) describe(name, help string) *prometheus.Desc {
+func (o output) newDescriptor(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("epochstore_"+name, help, nil, o.labels)
 }
 
 func (o output) addGauge(name, help string, value float64) {
-	o.metrics <- prometheus.MustNewConstMetric(o.describe(name, help), prometheus.GaugeValue, value)
+	o.metrics <- prometheus.MustNewConstMetric(o.newDescriptor(name, help), prometheus.GaugeValue, value)
 }
 
 func (o output) addFlag(name, help string, isSet bool) {
@@ -127,5 +127,5 @@ func (o output) addCounter(name, help string, value uint64) {
 }
 
 func (o output) addFloatCounter(name, help string, value float64) {
-	o.metrics <- prometheus.MustNewConstMetric(o.describe(name, help), prometheus.CounterValue, value)
+	o.metrics <- prometheus.MustNewConstMetric(o.newDescriptor(name, help), prometheus.CounterValue, value)
 }

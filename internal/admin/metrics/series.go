@@ -38,7 +38,7 @@ func collectShards(out output, server *admin.Server) {
 	out.addFlag("control_leader", "Whether the node leads the control group.", usage.IsControlLeader)
 	reports, err := server.ListLedShards(context.Background())
 	if err != nil {
-		out.metrics <- prometheus.NewInvalidMetric(out.describe("shard_backlog_objects", ""), err)
+		out.metrics <- prometheus.NewInvalidMetric(out.newDescriptor("shard_backlog_objects", ""), err)
 	}
 	for _, report := range reports {
 		out, status := out.withLabel("shard", fmt.Sprint(report.ID)), report.Status
@@ -114,7 +114,7 @@ func collectS3(out output, statistics s3.Statistics) {
 				buckets[s3.LatencyBounds[index].Seconds()] = total
 			}
 		}
-		description := out.describe("s3_request_duration_seconds", "Time from the request to the start of the response.")
+		description := out.newDescriptor("s3_request_duration_seconds", "Time from the request to the start of the response.")
 		out.metrics <- prometheus.MustNewConstHistogram(description, total, operation.LatencySum.Seconds(), buckets)
 	}
 }

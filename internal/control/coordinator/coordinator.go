@@ -25,9 +25,9 @@ import (
 const (
 	// planInterval is the time between two rounds of decisions.
 	planInterval = control.RenewalInterval
-	// housekeepingInterval is the time between commits of watermarks, and between
+	// periodicTaskInterval is the time between commits of watermarks, and between
 	// attempts to reach silent nodes.
-	housekeepingInterval = time.Second
+	periodicTaskInterval = time.Second
 )
 
 // Options configures a Coordinator.
@@ -71,7 +71,7 @@ func Start(options Options) *Coordinator {
 	}
 	c.client.Subscribe(func(configuration *control.Configuration) {
 		options.Host.SetGroups(configuration.ListAssignments(options.Node))
-		c.observe(configuration)
+		c.observeConfiguration(configuration)
 	})
 	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage)})
 
@@ -79,13 +79,13 @@ func Start(options Options) *Coordinator {
 	c.startPlanner(ctx, new(failureDetector).planRound)
 	c.startPlanner(ctx, planBookkeeping)
 	c.startPlanner(ctx, planMembership)
-	c.startPeriodic(ctx, housekeepingInterval, func(*view) {
+	c.startPeriodic(ctx, periodicTaskInterval, func(*view) {
 		if err := c.server.CommitWatermarks(ctx); err != nil {
 			c.logger.Debug("watermarks not committed", "error", err)
 		}
 	})
 	c.startPeriodic(ctx, backlogInterval, func(v *view) { c.commitBacklogs(ctx, v, options.Now()) })
-	c.startPeriodic(ctx, housekeepingInterval, func(v *view) {
+	c.startPeriodic(ctx, periodicTaskInterval, func(v *view) {
 		// A new or long absent node may know none of the current voters.
 		c.client.Exchange(ctx, v.listSilentNodes(), v.configuration)
 	})
@@ -121,13 +121,13 @@ func (c *Coordinator) startPeriodic(ctx context.Context, interval time.Duration,
 func (c *Coordinator) startPlanner(ctx context.Context, plan func(*view) control.Command) {
 	c.startPeriodic(ctx, planInterval, func(v *view) {
 		if command := plan(v); command != nil {
-			c.submit(ctx, command)
+			c.submitCommand(ctx, command)
 		}
 	})
 }
 
-// submit logs the outcome of command. After a failure, the next round plans anew.
-func (c *Coordinator) submit(ctx context.Context, command control.Command) {
+// submitCommand logs the outcome of command. After a failure, the next round plans anew.
+func (c *Coordinator) submitCommand(ctx context.Context, command control.Command) {
 	description := fmt.Sprintf("%T%+v", command, command)
 	if _, err := c.client.Submit(ctx, command); err != nil {
 		c.logger.Warn("control command failed", "command", description, "error", err)
@@ -136,10 +136,10 @@ func (c *Coordinator) submit(ctx context.Context, command control.Command) {
 	c.logger.Info("control command committed", "command", description)
 }
 
-func (c *Coordinator) observe(configuration *control.Configuration) {
+func (c *Coordinator) observeConfiguration(configuration *control.Configuration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.observed = c.observed.advance(configuration, time.Now())
+	c.observed = c.observed.advanceToConfiguration(configuration, time.Now())
 	close(c.changed)
 	c.changed = make(chan struct{})
 }

@@ -109,7 +109,7 @@ func TestSlowNodesStayAMinority(t *testing.T) {
 	}
 }
 
-func TestRecoveryTakesLongerAfterEachRelapse(t *testing.T) {
+func TestRecoveryTakesLongerAfterEachRecurrence(t *testing.T) {
 	ring := newLatencyRing(10)
 	expectRecoveryAfter := func(expected time.Duration) {
 		t.Helper()

@@ -19,7 +19,7 @@ func (c *Coordinator) sampleDiskUsage(ctx context.Context, measure func() contro
 	var latest atomic.Pointer[control.DiskUsage]
 	latest.Store(new(measure()))
 	c.goroutines.Go(func() {
-		for wait.Sleep(ctx, housekeepingInterval) == nil {
+		for wait.Sleep(ctx, periodicTaskInterval) == nil {
 			latest.Store(new(measure()))
 		}
 	})

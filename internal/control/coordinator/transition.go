@@ -21,7 +21,7 @@ func (c *Coordinator) runTransitions(ctx context.Context) {
 		if observed.configuration.Pending != nil && c.server.GetGroup() != nil {
 			if c.getLeaderView() != nil {
 				if command := c.prepareTransition(ctx, observed, changed); command != nil {
-					c.submit(ctx, command)
+					c.submitCommand(ctx, command)
 				}
 			}
 			retry = time.After(leadershipPollInterval)

@@ -26,8 +26,8 @@ type observation struct {
 	deletingSince map[uint64]time.Time
 }
 
-// advance returns the observation of a newer configuration.
-func (o observation) advance(configuration *control.Configuration, now time.Time) observation {
+// advanceToConfiguration returns the observation of a newer configuration.
+func (o observation) advanceToConfiguration(configuration *control.Configuration, now time.Time) observation {
 	previous := o.configuration
 	if previous == nil || previous.Epoch != configuration.Epoch || previous.Forwarding != configuration.Forwarding {
 		o.phaseSince = now

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	surveyInterval = 200 * time.Millisecond
+	inventoryInterval = 200 * time.Millisecond
 	// stepDownDelay exceeds the two election timeouts for which a leader can outlast its quorum.
 	stepDownDelay = 2 * time.Second
 )
 
-// clusterSurvey holds the answers of the reachable nodes of one cluster.
-type clusterSurvey map[topology.NodeID]multiraft.Survey
+// clusterInventory holds the answers of the reachable nodes of one cluster.
+type clusterInventory map[topology.NodeID]multiraft.Inventory
 
 // RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
 // and returns them. Nil selects every shard. writeOff permits the loss of their unshipped writes.
@@ -45,12 +45,12 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	if err := wait.Sleep(ctx, stepDownDelay); err != nil {
 		return nil, err
 	}
-	var survey clusterSurvey
-	for survey == nil || time.Now().Before(deadline) {
-		if configuration, survey, err = o.pollSurvey(ctx, cluster); err != nil {
+	var inventory clusterInventory
+	for inventory == nil || time.Now().Before(deadline) {
+		if configuration, inventory, err = o.pollInventory(ctx, cluster); err != nil {
 			return nil, err
 		}
-		lost = slices.DeleteFunc(lost, func(shard topology.ShardID) bool { return survey.hasLeader(configuration.Clusters[cluster], shard) })
+		lost = slices.DeleteFunc(lost, func(shard topology.ShardID) bool { return inventory.hasLeader(configuration.Clusters[cluster], shard) })
 		if len(lost) == 0 {
 			return nil, nil
 		}
@@ -58,7 +58,7 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	command := control.RestoreShards{Cluster: cluster, WriteOff: writeOff}
 	planned := slices.Clone(configuration.Clusters[cluster].Placement)
 	for _, shard := range lost {
-		plan, err := survey.planRestore(configuration, cluster, planned, shard)
+		plan, err := inventory.planRestore(configuration, cluster, planned, shard)
 		if err != nil {
 			return nil, fmt.Errorf("%w; nothing was changed", err)
 		}
@@ -71,7 +71,7 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 // WaitUntilRestored returns when every restored shard of cluster serves. It fails if one has no leader for bootTimeout.
 func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
 	for ledAt := time.Now(); ; {
-		configuration, survey, err := o.pollSurvey(ctx, cluster)
+		configuration, inventory, err := o.pollInventory(ctx, cluster)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,7 @@ func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site)
 		if len(restoring) == 0 {
 			return configuration, nil
 		}
-		leaderless := slices.DeleteFunc(restoring, func(shard topology.ShardID) bool { return survey.hasLeader(configuration.Clusters[cluster], shard) })
+		leaderless := slices.DeleteFunc(restoring, func(shard topology.ShardID) bool { return inventory.hasLeader(configuration.Clusters[cluster], shard) })
 		if len(leaderless) == 0 {
 			ledAt = time.Now()
 		} else if time.Since(ledAt) > bootTimeout {
@@ -88,9 +88,9 @@ func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site)
 	}
 }
 
-// pollSurvey waits for surveyInterval and until no epoch is pending, and then asks every node of cluster.
-func (o *Operator) pollSurvey(ctx context.Context, cluster topology.Site) (*control.Configuration, clusterSurvey, error) {
-	_ = wait.Sleep(ctx, surveyInterval)
+// pollInventory waits for inventoryInterval and until no epoch is pending, and then asks every node of cluster.
+func (o *Operator) pollInventory(ctx context.Context, cluster topology.Site) (*control.Configuration, clusterInventory, error) {
+	_ = wait.Sleep(ctx, inventoryInterval)
 	configuration, err := o.WaitUntil(ctx, func(c *control.Configuration) bool { return c.Pending == nil })
 	if err != nil {
 		return nil, nil, err
@@ -98,21 +98,21 @@ func (o *Operator) pollSurvey(ctx context.Context, cluster topology.Site) (*cont
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	survey := clusterSurvey{}
+	inventory := clusterInventory{}
 	control.CallNodes(configuration.ListNodeIDs(cluster), func(node topology.NodeID) error {
-		answer, err := o.GetSurvey(ctx, node)
+		answer, err := o.GetInventory(ctx, node)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			survey[node] = answer
+			inventory[node] = answer
 		}
 		return err
 	})
-	return configuration, survey, nil
+	return configuration, inventory, nil
 }
 
 // hasLeader reports whether a node leads the present incarnation of shard.
-func (s clusterSurvey) hasLeader(cluster *control.Cluster, shard topology.ShardID) bool {
+func (s clusterInventory) hasLeader(cluster *control.Cluster, shard topology.ShardID) bool {
 	for _, answer := range s {
 		if status := answer.Statuses[multiraft.GroupID(shard)]; status.IsLeader && status.GetIncarnation() == cluster.Restores[shard].Incarnation {
 			return true
@@ -123,7 +123,7 @@ func (s clusterSurvey) hasLeader(cluster *control.Cluster, shard topology.ShardI
 
 // planRestore chooses the reachable replica with the latest entry as the seed, and replaces
 // unreachable replicas where a failure domain is free. It records the result in planned.
-func (s clusterSurvey) planRestore(c *control.Configuration, site topology.Site, planned [][]topology.NodeID, shard topology.ShardID) (control.RestorePlan, error) {
+func (s clusterInventory) planRestore(c *control.Configuration, site topology.Site, planned [][]topology.NodeID, shard topology.ShardID) (control.RestorePlan, error) {
 	cluster, nodes, group := c.Clusters[site], c.ListNodes(site), multiraft.GroupID(shard)
 	isUnreachable := func(node topology.NodeID) bool { return s[node].Statuses == nil }
 	targets := slices.DeleteFunc(c.ListStayingNodes(site), func(node topology.Node) bool {

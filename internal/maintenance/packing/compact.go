@@ -15,7 +15,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 		return multiraft.ErrNotLeader
 	}
 	// Reclaiming comes first, because it makes room on a full cluster.
-	if _, err := w.reclaimer.runRound(ctx, thoroughPolicy); err != nil {
+	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy); err != nil {
 		return err
 	}
 	if _, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0); err != nil {

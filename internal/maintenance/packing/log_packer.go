@@ -84,11 +84,11 @@ func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int
 		if body.Body.Location.GetEndPosition() > position {
 			return false
 		}
-		bodyCount, err = bodyCount+1, target.add(ctx, body)
+		bodyCount, err = bodyCount+1, target.queueBody(ctx, body)
 		return err == nil
 	})
 	if err = cmp.Or(err, walkError); err == nil && target.pendingCost >= minCost {
-		err = target.flush(ctx)
+		err = target.flushBodies(ctx)
 	}
 	return bodyCount > len(target.pending), len(target.pending) > 0, cmp.Or(err, target.readError)
 }

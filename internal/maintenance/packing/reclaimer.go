@@ -49,7 +49,7 @@ func (r *reclaimer) isFull() bool { return r.options.Log.IsFull() || r.options.P
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
 	policy, class := steadyPolicy, scheduler.ClassMaintenance
 	if r.isFull() {
-		policy, class = thoroughPolicy, scheduler.ClassIngest
+		policy, class = aggressivePolicy, scheduler.ClassIngest
 	} else if time.Since(r.lastRoundAt) < r.options.PackAge/reclaimRoundsPerPackAge || !r.options.Packs.CanWriteFullStrength() || r.options.Scheduler.IsDraining() {
 		return nil
 	}
@@ -121,7 +121,7 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 			unlisted[usage.Number] = true
 		}
 		for _, body := range bodies {
-			if err := target.add(ctx, body); err != nil {
+			if err := target.queueBody(ctx, body); err != nil {
 				return err
 			}
 		}
@@ -129,7 +129,7 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 	if err := r.addUnlistedBodies(ctx, target, unlisted, listOtherBodies); err != nil {
 		return err
 	}
-	if err := target.flush(ctx); err != nil {
+	if err := target.flushBodies(ctx); err != nil {
 		return err
 	}
 	return target.readError
@@ -167,7 +167,7 @@ func (r *reclaimer) addUnlistedBodies(ctx context.Context, target *relocator, pa
 		})
 		for index := 0; index < len(bodies) && err == nil; index++ {
 			if packs[bodies[index].Body.Packed.Pack] {
-				err = target.add(ctx, bodies[index])
+				err = target.queueBody(ctx, bodies[index])
 			}
 		}
 		if err != nil {

@@ -37,16 +37,16 @@ type relocator struct {
 	readError error
 }
 
-// add queues body, and writes a pack once there are enough.
-func (r *relocator) add(ctx context.Context, body shard.StoredBody) error {
+// queueBody queues body, and writes a pack once there are enough.
+func (r *relocator) queueBody(ctx context.Context, body shard.StoredBody) error {
 	if r.pending, r.pendingCost = append(r.pending, body), r.pendingCost+getCost(&body); r.pendingCost < r.getPackSize() {
 		return nil
 	}
-	return r.flush(ctx)
+	return r.flushBodies(ctx)
 }
 
-// flush moves the queued bodies into one pack.
-func (r *relocator) flush(ctx context.Context) error {
+// flushBodies moves the queued bodies into one pack.
+func (r *relocator) flushBodies(ctx context.Context) error {
 	bodies := r.pending
 	if r.pending, r.pendingCost = nil, 0; len(bodies) == 0 {
 		return nil

@@ -27,8 +27,8 @@ type reclaimPolicy struct {
 
 var (
 	steadyPolicy = reclaimPolicy{maxPackDeadShare: 0.5, maxShardDeadShare: 0.2, minMergeCount: smallPackDivisor}
-	// thoroughPolicy applies to a full cluster and to an operator's request.
-	thoroughPolicy = reclaimPolicy{maxPackDeadShare: 0.05, maxShardDeadShare: 0.05, minMergeCount: 2}
+	// aggressivePolicy applies to a full cluster and to an operator's request.
+	aggressivePolicy = reclaimPolicy{maxPackDeadShare: 0.05, maxShardDeadShare: 0.05, minMergeCount: 2}
 )
 
 func getDeadBytes(usage *shard.PackUsage) int64 { return usage.GetBodyBytes() - usage.LiveBytes }

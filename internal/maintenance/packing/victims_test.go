@@ -21,8 +21,8 @@ func TestVictimsFollowCounters(t *testing.T) {
 		"the emptiest until the shard fits": {steadyPolicy, []sizes{{64, 48}, {64, 40}, {64, 36}}, []uint64{2, 1}},
 		"too few small packs":               {steadyPolicy, []sizes{small, small}, nil},
 		"small packs join a rewrite":        {steadyPolicy, []sizes{small, {64, 1}}, []uint64{1, 0}},
-		"a thorough round":                  {thoroughPolicy, []sizes{{64, 63}, {64, 58}, small}, []uint64{1, 2}},
-		"a single small pack":               {thoroughPolicy, []sizes{{64, 64}, small}, nil},
+		"an aggressive round":               {aggressivePolicy, []sizes{{64, 63}, {64, 58}, small}, []uint64{1, 2}},
+		"a single small pack":               {aggressivePolicy, []sizes{{64, 64}, small}, nil},
 	} {
 		selector := victimSelector{policy: test.policy, packSize: maxPackBytes}
 		var totals shard.PackTotals

@@ -11,7 +11,7 @@ import (
 // Send queues a one-way message and reports whether it was accepted. It never
 // blocks, and an accepted message may still be lost.
 func (t *Transport) Send(to topology.NodeID, lane Lane, method Method, parts ...[]byte) bool {
-	_, err := t.submit(to, lane, method, pendingCall{}, parts)
+	_, err := t.submitRequest(to, lane, method, pendingCall{}, parts)
 	return err == nil
 }
 
@@ -24,7 +24,7 @@ func (t *Transport) Call(ctx context.Context, to topology.NodeID, lane Lane, met
 	}
 	results := make(chan callResult, 1)
 	done := func(payload []byte, err error) { results <- callResult{payload, err} }
-	handle, err := t.submit(to, lane, method, pendingCall{done: done}, parts)
+	handle, err := t.submitRequest(to, lane, method, pendingCall{done: done}, parts)
 	if err != nil {
 		return nil, err
 	}
@@ -41,14 +41,14 @@ func (t *Transport) Call(ctx context.Context, to topology.NodeID, lane Lane, met
 // reports ErrTimeout at most 100 ms after timeout has elapsed. done runs exactly once, possibly
 // before CallAsync returns, and must not block.
 func (t *Transport) CallAsync(to topology.NodeID, lane Lane, method Method, timeout time.Duration, done func(reply []byte, err error), parts ...[]byte) {
-	if _, err := t.submit(to, lane, method, pendingCall{done: done, deadline: time.Now().Add(timeout)}, parts); err != nil {
+	if _, err := t.submitRequest(to, lane, method, pendingCall{done: done, deadline: time.Now().Add(timeout)}, parts); err != nil {
 		done(nil, err)
 	}
 }
 
-// submit routes a request, which is one-way if call.done is nil. An error wraps
+// submitRequest routes a request, which is one-way if call.done is nil. An error wraps
 // ErrNotSent and means that call.done will not run.
-func (t *Transport) submit(to topology.NodeID, lane Lane, method Method, call pendingCall, parts [][]byte) (handle callHandle, err error) {
+func (t *Transport) submitRequest(to topology.NodeID, lane Lane, method Method, call pendingCall, parts [][]byte) (handle callHandle, err error) {
 	if err := checkPayloadSize(getPayloadSize(parts)); err != nil {
 		return callHandle{}, newNotSentError(err)
 	}
@@ -56,7 +56,7 @@ func (t *Transport) submit(to topology.NodeID, lane Lane, method Method, call pe
 		return t.submitLocal(method, call, parts)
 	}
 	if relay := t.findRelay(to, lane); relay != nil {
-		handle, err = relay.submit(methodRelay, call, prependRelayHeader(to, method, parts))
+		handle, err = relay.submitRequest(methodRelay, call, prependRelayHeader(to, method, parts))
 	} else {
 		handle, err = t.submitDirect(to, lane, method, call, parts)
 	}
@@ -71,7 +71,7 @@ func (t *Transport) submitDirect(to topology.NodeID, lane Lane, method Method, c
 	if target == nil {
 		return callHandle{}, fmt.Errorf("%w: node %q has no known address", ErrNotSent, to)
 	}
-	return target.links[lane].submit(method, call, parts)
+	return target.links[lane].submitRequest(method, call, parts)
 }
 
 // submitLocal runs the handler on the caller's goroutine.
@@ -85,7 +85,7 @@ func (t *Transport) submitLocal(method Method, call pendingCall, parts [][]byte)
 		return callHandle{}, newNotSentError(ErrClosed)
 	}
 	handle := callHandle{table: &t.local, id: request.callID}
-	t.dispatch(method, request)
+	t.dispatchRequest(method, request)
 	return handle, nil
 }
 

@@ -171,7 +171,7 @@ func (c *connection) serveRequest(from topology.NodeID, header frameHeader, payl
 		c.queueDrained.Wait()
 	}
 	c.mutex.Unlock()
-	c.transport.dispatch(header.method, &Request{
+	c.transport.dispatchRequest(header.method, &Request{
 		From: from, Payload: payload, transport: c.transport, connection: c, callID: header.callID,
 	})
 }
@@ -192,7 +192,7 @@ func (c *connection) close(cause error) {
 
 	c.cancel()
 	if c.link != nil {
-		c.link.detach(c, wasEstablished, cause)
+		c.link.detachConnection(c, wasEstablished, cause)
 	}
 	failCalls()
 }

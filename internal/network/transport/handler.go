@@ -65,7 +65,7 @@ func (t *Transport) HandleWithAccess(method Method, access Access, handler Handl
 	t.handlers.Store(&handlers)
 }
 
-func (t *Transport) dispatch(method Method, request *Request) {
+func (t *Transport) dispatchRequest(method Method, request *Request) {
 	registered, found := (*t.handlers.Load())[method]
 	required := AccessNodes
 	if request.From == Operator {
@@ -75,9 +75,9 @@ func (t *Transport) dispatch(method Method, request *Request) {
 	}
 	switch {
 	case !found:
-		request.refuse(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
+		request.sendRefusal(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
 	case registered.access&required == 0:
-		request.refuse(fmt.Errorf("certificate %q may not call method %d", GetCertificateName(request.From), method))
+		request.sendRefusal(fmt.Errorf("certificate %q may not call method %d", GetCertificateName(request.From), method))
 	default:
 		registered.handler(request)
 	}
@@ -87,10 +87,10 @@ func (t *Transport) dispatch(method Method, request *Request) {
 // nothing for a one-way message, and the caller ignores all but the first answer.
 func (r *Request) Reply(parts ...[]byte) {
 	if err := checkPayloadSize(getPayloadSize(parts)); err != nil {
-		r.answer(frameUnknown, []byte(err.Error()))
+		r.sendResponse(frameUnknown, []byte(err.Error()))
 		return
 	}
-	r.answer(frameReply, parts...)
+	r.sendResponse(frameReply, parts...)
 }
 
 // TryReply is Reply for a payload that the caller can ask for again. It answers
@@ -107,7 +107,7 @@ func (r *Request) TryReply(parts ...[]byte) bool {
 }
 
 // ReplyError answers a call with an error, which the caller receives as an *Error.
-func (r *Request) ReplyError(err error) { r.answer(frameError, encodeError(err)) }
+func (r *Request) ReplyError(err error) { r.sendResponse(frameError, encodeError(err)) }
 
 // GetContext returns a context that is canceled once a reply can no longer be delivered.
 func (r *Request) GetContext() context.Context {
@@ -117,10 +117,10 @@ func (r *Request) GetContext() context.Context {
 	return r.connection.context
 }
 
-// refuse tells the caller that the request had no effect.
-func (r *Request) refuse(reason error) { r.answer(frameRefusal, []byte(reason.Error())) }
+// sendRefusal tells the caller that the request had no effect.
+func (r *Request) sendRefusal(reason error) { r.sendResponse(frameRefusal, []byte(reason.Error())) }
 
-func (r *Request) answer(kind frameKind, parts ...[]byte) {
+func (r *Request) sendResponse(kind frameKind, parts ...[]byte) {
 	switch {
 	case r.callID == 0:
 	case r.connection == nil:
@@ -153,7 +153,7 @@ func HandleJSON[Input, Output any](t *Transport, method Method, access Access, h
 			}
 		})
 		if !isStarted {
-			request.refuse(ErrClosed)
+			request.sendRefusal(ErrClosed)
 		}
 	})
 }

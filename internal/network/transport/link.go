@@ -60,7 +60,7 @@ type link struct {
 	isRemoved   bool
 }
 
-func (l *link) submit(method Method, call pendingCall, parts [][]byte) (callHandle, error) {
+func (l *link) submitRequest(method Method, call pendingCall, parts [][]byte) (callHandle, error) {
 	c, err := l.getConnection()
 	if err != nil {
 		return callHandle{}, err
@@ -107,8 +107,8 @@ func (l *link) dial(c *connection) error {
 	return c.serve(s)
 }
 
-// detach records that c has ended.
-func (l *link) detach(c *connection, wasEstablished bool, cause error) {
+// detachConnection records that c has ended.
+func (l *link) detachConnection(c *connection, wasEstablished bool, cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.connection != c {

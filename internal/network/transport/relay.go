@@ -73,7 +73,7 @@ func (t *Transport) registerRelay() {
 func (t *Transport) forwardRequest(request *Request) {
 	target, method, payload := parseRelayPayload(request.Payload)
 	if !AreInOppositeClusters(request.From, target) {
-		request.refuse(errInvalidRelay)
+		request.sendRefusal(errInvalidRelay)
 		return
 	}
 	parts := prependRelayHeader(request.From, method, [][]byte{payload})
@@ -89,9 +89,9 @@ func (t *Transport) forwardRequest(request *Request) {
 		case isHandlerError:
 			request.ReplyError(err)
 		case errors.Is(err, ErrNotSent):
-			request.refuse(err)
+			request.sendRefusal(err)
 		default:
-			request.answer(frameUnknown, []byte(err.Error()))
+			request.sendResponse(frameUnknown, []byte(err.Error()))
 		}
 	}, parts...)
 }
@@ -99,9 +99,9 @@ func (t *Transport) forwardRequest(request *Request) {
 func (t *Transport) receiveRelayedRequest(request *Request) {
 	origin, method, payload := parseRelayPayload(request.Payload)
 	if request.From.GetSite() != topology.Witness || !AreInOppositeClusters(t.options.Self, origin) {
-		request.refuse(errInvalidRelay)
+		request.sendRefusal(errInvalidRelay)
 		return
 	}
 	request.From, request.Payload = origin, payload
-	t.dispatch(method, request)
+	t.dispatchRequest(method, request)
 }

@@ -97,11 +97,11 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 	if s.peer != node.ID {
 		return nil, fmt.Errorf("address %s presented certificate %q, expected %q", node.PeerAddress, GetCertificateName(s.peer), node.ID)
 	}
-	greeting := []byte{byte(lane)}
-	if err := s.write(greeting); err != nil {
+	preface := []byte{byte(lane)}
+	if err := s.write(preface); err != nil {
 		return nil, err
 	}
-	_, err = io.ReadFull(s.tls, greeting)
+	_, err = io.ReadFull(s.tls, preface)
 	return s, err
 }
 
@@ -136,14 +136,14 @@ func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 		t.options.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
 		return err
 	}
-	greeting := make([]byte, 1)
-	if _, err := io.ReadFull(s.tls, greeting); err != nil {
+	preface := make([]byte, 1)
+	if _, err := io.ReadFull(s.tls, preface); err != nil {
 		return err
 	}
-	if Lane(greeting[0]) >= laneCount {
-		return fmt.Errorf("lane %d is unknown", greeting[0])
+	if Lane(preface[0]) >= laneCount {
+		return fmt.Errorf("lane %d is unknown", preface[0])
 	}
-	if err := s.write(greeting); err != nil {
+	if err := s.write(preface); err != nil {
 		return err
 	}
 	timeout.Stop()

@@ -114,7 +114,7 @@ func (s *Server) replyOnceShipped(request Request, observed []observation, reply
 			return ErrOverloaded
 		}
 		time.AfterFunc(shippingPollInterval, func() {
-			if !s.readWorkers.submit(readTask{request: request, handler: poll}) {
+			if !s.readWorkers.submitTask(readTask{request: request, handler: poll}) {
 				request.ReplyError(ErrOverloaded)
 			}
 		})

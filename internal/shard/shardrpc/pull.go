@@ -61,7 +61,7 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 	}
 	go func(request Request) {
 		request.pull = wait()
-		if !s.readWorkers.submit(readTask{request: request, handler: s.handleReadObject}) {
+		if !s.readWorkers.submitTask(readTask{request: request, handler: s.handleReadObject}) {
 			request.ReplyError(ErrOverloaded)
 		}
 	}(request)
@@ -116,7 +116,7 @@ func (s *Server) handleDependentWrite(request Request) {
 		}()
 		return nil
 	}
-	if !s.readWorkers.submit(readTask{request: request, handler: pullAndPropose}) {
+	if !s.readWorkers.submitTask(readTask{request: request, handler: pullAndPropose}) {
 		request.ReplyError(ErrOverloaded)
 	}
 }

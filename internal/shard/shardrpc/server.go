@@ -185,7 +185,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 // HandleBlocking is Handle for a handler that reads the disk. It runs on a worker.
 func (s *Server) HandleBlocking(method transport.Method, handler func(Request) error) {
 	s.Handle(method, func(request Request) {
-		if !s.bulkWorkers.submit(readTask{request: request, handler: handler}) {
+		if !s.bulkWorkers.submitTask(readTask{request: request, handler: handler}) {
 			request.ReplyError(ErrOverloaded)
 		}
 	})
@@ -223,7 +223,7 @@ func (s *Server) handleRead(method transport.Method, workers *workerPool, handle
 				request.ReplyError(convertReadIndexError(err))
 				return
 			}
-			if !workers.submit(readTask{request: request, handler: handler}) {
+			if !workers.submitTask(readTask{request: request, handler: handler}) {
 				request.ReplyError(ErrOverloaded)
 			}
 		})

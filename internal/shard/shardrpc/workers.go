@@ -11,7 +11,7 @@ type readTask struct {
 // workerPool runs tasks on a fixed set of goroutines. Unlike a new goroutine, a
 // worker already has the deep stack that a read of the index needs.
 type workerPool struct {
-	mutex    sync.RWMutex // Excludes submit while tasks is closed.
+	mutex    sync.RWMutex // Excludes submitTask while tasks is closed.
 	isClosed bool
 	tasks    chan readTask
 	workers  sync.WaitGroup
@@ -31,8 +31,8 @@ func newWorkerPool(workerCount, queueSize int) *workerPool {
 	return pool
 }
 
-// submit queues task, unless the queue is full or the pool is closed.
-func (p *workerPool) submit(task readTask) bool {
+// submitTask queues task, unless the queue is full or the pool is closed.
+func (p *workerPool) submitTask(task readTask) bool {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.isClosed {

@@ -23,11 +23,11 @@ const (
 
 	// A segment is emptied if at most this share of it is live. Copying costs
 	// CPU and disk bandwidth, so the share rises only as free space runs out.
-	maxLiveShareWhenSpacious = 0.25
-	maxLiveShare             = 0.5
-	maxLiveShareWhenFull     = 0.9
-	// A disk is spacious while its free space is this multiple of the log's size.
-	spaciousFactor = 4
+	maxLiveShareAtLowUsage = 0.25
+	maxLiveShare           = 0.5
+	maxLiveShareWhenFull   = 0.9
+	// A disk has low usage while its free space is at least this multiple of the log's size.
+	lowUsageFreeSpaceRatio = 4
 
 	// minRelocationCost is the size that a smaller body counts as, because each costs an update of its row.
 	minRelocationCost = 1 << 10
@@ -68,7 +68,7 @@ func (c *Compactor) runCycle(ctx context.Context, floor uint32, segments []segme
 
 // SelectClass returns the class of work that frees space in log. It must keep up with users' writes once space is short.
 func SelectClass(log segmentlog.Statistics) scheduler.Class {
-	if getMaxLiveShare(log) == maxLiveShareWhenSpacious {
+	if getMaxLiveShare(log) == maxLiveShareAtLowUsage {
 		return scheduler.ClassMaintenance
 	}
 	return scheduler.ClassIngest
@@ -78,8 +78,8 @@ func getMaxLiveShare(log segmentlog.Statistics) float64 {
 	switch {
 	case log.IsFull:
 		return maxLiveShareWhenFull
-	case log.AvailableBytes >= spaciousFactor*log.SizeBytes:
-		return maxLiveShareWhenSpacious
+	case log.AvailableBytes >= lowUsageFreeSpaceRatio*log.SizeBytes:
+		return maxLiveShareAtLowUsage
 	default:
 		return maxLiveShare
 	}

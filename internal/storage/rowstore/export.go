@@ -38,7 +38,7 @@ func (t *Table) NewExport() *Export {
 	return export
 }
 
-func (e *Export) acquire() bool {
+func (e *Export) acquireReference() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.isClosed {
@@ -47,7 +47,7 @@ func (e *Export) acquire() bool {
 	return !e.isClosed
 }
 
-func (e *Export) release() {
+func (e *Export) releaseReference() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.useCount--; e.useCount == 0 {
@@ -66,25 +66,25 @@ func (e *Export) Close() {
 	e.isClosed = true
 	e.mutex.Unlock()
 	if !wasClosed {
-		e.release()
+		e.releaseReference()
 	}
 }
 
 // Get returns the exported row at key.
 func (e *Export) Get(key []byte) (row Row, found bool, err error) {
-	if !e.acquire() {
+	if !e.acquireReference() {
 		return Row{}, false, ErrClosed
 	}
-	defer e.release()
+	defer e.releaseReference()
 	return decodeResult(e.snapshot.Get(key, new([]byte)))
 }
 
 // Serve answers one request of Table.Import. It may block on the disk.
 func (e *Export) Serve(request []byte) ([]byte, error) {
-	if !e.acquire() {
+	if !e.acquireReference() {
 		return nil, ErrClosed
 	}
-	defer e.release()
+	defer e.releaseReference()
 	return snapshot.Serve(exportSource{e}, request)
 }
 

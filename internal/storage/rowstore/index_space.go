@@ -25,8 +25,8 @@ func (s *Store) runIndexSpaceMonitor(ctx context.Context) {
 		sizeBytes, mutationCount := s.trees.GetSizeBytes(), s.counters.mutations.Load()
 		s.log.SetIndexBytes(min(sizeBytes, maxIndexCompactionBytes))
 		space := s.log.GetSpace()
-		isWorthwhile := space.ReserveBytes/minIndexShareDivisor <= sizeBytes && sizeBytes <= min(space.GetCompactionBudget(), maxIndexCompactionBytes)
-		if !s.log.IsFull() || !isWorthwhile || mutationCount == compactedMutationCount || time.Since(compactedAt) < indexCompactionInterval {
+		isSizeInRange := space.ReserveBytes/minIndexShareDivisor <= sizeBytes && sizeBytes <= min(space.GetCompactionBudget(), maxIndexCompactionBytes)
+		if !s.log.IsFull() || !isSizeInRange || mutationCount == compactedMutationCount || time.Since(compactedAt) < indexCompactionInterval {
 			continue
 		}
 		if err := s.trees.Compact(ctx); err != nil && ctx.Err() == nil {

@@ -146,7 +146,7 @@ func (f *flush) writeSSTable(writer *sstable.Writer) error {
 		if err := writeTree(writer, frozen.tree, frozen.getMemtables()); err != nil {
 			return err
 		}
-		info := treeInfo{ID: uint64(frozen.id), Generation: uint32(frozen.tree.generation), Filter: frozen.tree.filter.Load().describe()}
+		info := treeInfo{ID: uint64(frozen.id), Generation: uint32(frozen.tree.generation), Filter: frozen.tree.filter.Load().getInfo()}
 		f.catalog.Trees = append(f.catalog.Trees, info)
 	}
 	encoded, err := f.catalog.MarshalMsg([]byte{formatVersion})

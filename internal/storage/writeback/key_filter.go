@@ -51,19 +51,19 @@ func locateFilterBits(hash uint64, wordCount int) (index, mask uint64) {
 	return hash >> 32 * uint64(wordCount) >> 32, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
-func (f *keyFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
+func (f *keyFilter) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
 	index, mask := locateFilterBits(hash, len(f.words))
 	return &f.words[index], mask
 }
 
 func (f *keyFilter) mayContain(hash uint64) bool {
-	word, mask := f.locate(hash)
+	word, mask := f.locateBits(hash)
 	return word.Load()&mask == mask
 }
 
 // add reports whether it changed the filter.
 func (f *keyFilter) add(hash uint64) bool {
-	word, mask := f.locate(hash)
+	word, mask := f.locateBits(hash)
 	if word.Load()&mask == mask {
 		return false
 	}
@@ -100,7 +100,7 @@ func (f *keyFilter) save(writer *sstable.Writer, g generation, delta []byte) err
 	return nil
 }
 
-func (f *keyFilter) describe() filterInfo {
+func (f *keyFilter) getInfo() filterInfo {
 	return filterInfo{WordCount: len(f.words), KeyCount: f.keyCount.Load(), DeletionCount: f.deletionCount, DeltaCount: f.deltaCount}
 }
 
@@ -118,7 +118,7 @@ func (s *Store) loadKeyFilter(g generation, info filterInfo) (*keyFilter, error)
 	deltaError := s.readNumberedRows(g, kindFilterDelta, info.DeltaCount, func(delta []byte) {
 		f.deltaBytes += len(delta)
 		for hash := range slices.Chunk(delta, 8) {
-			word, mask := f.locate(binary.LittleEndian.Uint64(hash))
+			word, mask := f.locateBits(binary.LittleEndian.Uint64(hash))
 			word.Or(mask)
 		}
 	})

@@ -44,7 +44,7 @@ func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error 
 func (w *treeWriter) prefetch(hashes []uint64) {
 	var sum uint64
 	for _, hash := range hashes {
-		word, _ := w.filter.locate(hash)
+		word, _ := w.filter.locateBits(hash)
 		sum += word.Load() + w.store.rowCache.getBucket(w.generation.mixHash(hash))[0]
 	}
 	runtime.KeepAlive(byte(sum))

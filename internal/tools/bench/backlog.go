@@ -17,7 +17,7 @@ const (
 	urgentPollInterval = 50 * time.Millisecond
 )
 
-// BacklogSummary describes a backlog and its fate, from the clients' record alone.
+// BacklogSummary describes a backlog and its outcome, from the clients' record alone.
 type BacklogSummary struct {
 	ChangeCount int64 `json:"changes"`
 	ObjectCount int64 `json:"objects"`

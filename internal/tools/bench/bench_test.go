@@ -23,14 +23,14 @@ func TestRealSizesHaveTheStatedMean(t *testing.T) {
 	}
 }
 
-func TestOneFailedGateFailsTheVerdict(t *testing.T) {
+func TestOneFailedGateFailsTheValidation(t *testing.T) {
 	for failedIndex := range 4 {
-		var verdict Verdict
+		var validation Validation
 		for index := range 3 {
-			verdict.addGate("gate", float64(countIf(index == failedIndex)), 0)
+			validation.addGate("gate", float64(countIf(index == failedIndex)), 0)
 		}
-		if expected := failedIndex == 3; verdict.GatesPassed != expected {
-			t.Errorf("gates %+v: GatesPassed is %t", verdict.Gates, verdict.GatesPassed)
+		if expected := failedIndex == 3; validation.GatesPassed != expected {
+			t.Errorf("gates %+v: GatesPassed is %t", validation.Gates, validation.GatesPassed)
 		}
 	}
 }

@@ -128,7 +128,7 @@ type Description struct {
 	CoreCount      int `json:"coordinator_cores"`
 }
 
-func (d *Deployment) describe() Description {
+func (d *Deployment) getDescription() Description {
 	return Description{
 		NodeCount:      len(d.file.GetEndpoints(topology.ClusterA)),
 		ShardCount:     d.file.ShardCount,

@@ -48,7 +48,7 @@ type FailbackResult struct {
 	FailoverSeconds        float64 `json:"failover_seconds"`
 	BacklogWritesPerSecond float64 `json:"backlog_writes_per_second"` // Closed loop, with the link cut.
 	PeakNodeMemoryBytes    int64   `json:"peak_node_memory_bytes"`
-	Verdict
+	Validation
 
 	Deployment Description     `json:"deployment"`
 	Options    FailbackOptions `json:"options"`
@@ -79,7 +79,7 @@ func RunFailback(ctx context.Context, deployment *Deployment, options FailbackOp
 		return nil, err
 	}
 	defer r.close()
-	f := &failback{run: r, result: FailbackResult{Deployment: deployment.describe(), Options: options}}
+	f := &failback{run: r, result: FailbackResult{Deployment: deployment.getDescription(), Options: options}}
 	for _, step := range []func(context.Context) error{f.buildBacklog, f.failOver, f.drainBacklog, f.collectFigures, f.evaluateGates, f.measureStaleWindows} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -180,7 +180,7 @@ func (f *failback) collectFigures(ctx context.Context) (err error) {
 
 func (f *failback) evaluateGates(ctx context.Context) (err error) {
 	result := &f.result
-	if result.Verdict, err = f.checkHistory(ctx); err != nil {
+	if result.Validation, err = f.checkHistory(ctx); err != nil {
 		return err
 	}
 	getLimit := func(baseline float64) float64 { return max(baseline*latencyFactor, baseline+latencyMarginMilliseconds) }

@@ -80,7 +80,7 @@ func RunListing(ctx context.Context, deployment *Deployment, options ListingOpti
 	if err := r.startForeground(ctx, ForegroundRequest{Primary: r.primary}, 0); err != nil {
 		return nil, err
 	}
-	result := &ListingResult{Deployment: deployment.describe(), Archive: options.Archive}
+	result := &ListingResult{Deployment: deployment.getDescription(), Archive: options.Archive}
 	var intervals [][2]time.Time
 	for _, shape := range options.Shapes {
 		for _, rate := range options.Rates {

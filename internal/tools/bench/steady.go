@@ -74,7 +74,7 @@ type SteadyResult struct {
 	WritableSeconds     float64 `json:"writable_seconds,omitempty"`
 	PreloadPerSecond    float64 `json:"preload_writes_per_second"` // Closed loop.
 	PeakNodeMemoryBytes int64   `json:"peak_node_memory_bytes"`
-	Verdict
+	Validation
 
 	Deployment Description     `json:"deployment"`
 	Options    SteadyOptions   `json:"options"`
@@ -105,7 +105,7 @@ func RunSteady(ctx context.Context, deployment *Deployment, options SteadyOption
 	if options.Event == ExternalFaults {
 		defer r.nodes.suspendWatch()()
 	}
-	s := &steady{run: r, result: SteadyResult{Deployment: deployment.describe(), Options: options, PreloadPerSecond: r.preloadRate}}
+	s := &steady{run: r, result: SteadyResult{Deployment: deployment.getDescription(), Options: options, PreloadPerSecond: r.preloadRate}}
 	for _, step := range []func(context.Context) error{s.runLoad, s.restoreDeployment, s.collectFigures, s.evaluateGates} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -216,7 +216,7 @@ func (s *steady) collectFigures(ctx context.Context) (err error) {
 
 func (s *steady) evaluateGates(ctx context.Context) (err error) {
 	result := &s.result
-	if result.Verdict, err = s.checkHistory(ctx); err != nil {
+	if result.Validation, err = s.checkHistory(ctx); err != nil {
 		return err
 	}
 	result.addGate("failed requests", float64(result.Steady.FailedCount), 0)

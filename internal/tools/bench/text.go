@@ -34,17 +34,17 @@ func (t *table) addTraffic(label string, traffic Traffic) {
 	}
 }
 
-func (t *table) addCheck(verdict Verdict) {
+func (t *table) addCheck(validation Validation) {
 	t.addRow("Checked", "%s requests; %s keys on both clusters; %d violations",
-		formatCount(verdict.Check.OperationCount), formatCount(verdict.Check.FinalKeyCount), verdict.ViolationCount)
+		formatCount(validation.Check.OperationCount), formatCount(validation.Check.FinalKeyCount), validation.ViolationCount)
 }
 
-func (t *table) addVerdict(verdict Verdict, peakMemoryBytes int64) {
+func (t *table) addValidation(validation Validation, peakMemoryBytes int64) {
 	describeOutcome := map[bool]string{true: "passed", false: "FAILED"}
 	t.addRow("Peak node memory", "%s", humanize.Bytes(uint64(peakMemoryBytes)))
-	t.addCheck(verdict)
-	t.addRow("Gates", "%s", describeOutcome[verdict.GatesPassed])
-	for _, gate := range verdict.Gates {
+	t.addCheck(validation)
+	t.addRow("Gates", "%s", describeOutcome[validation.GatesPassed])
+	for _, gate := range validation.Gates {
 		t.addRow("  "+describeOutcome[gate.IsPassed], "%s: %s, limit %s", gate.Name, humanize.CommafWithDigits(gate.Value, 2), humanize.CommafWithDigits(gate.Limit, 2))
 	}
 }
@@ -69,7 +69,7 @@ func (r *FailbackResult) Format() string {
 	t.addRow("Failover", "%.1f s", r.FailoverSeconds)
 	t.addTraffic("Baseline", r.Baseline)
 	t.addTraffic("During the drain", r.Drain)
-	t.addVerdict(r.Verdict, r.PeakNodeMemoryBytes)
+	t.addValidation(r.Validation, r.PeakNodeMemoryBytes)
 	return t.String()
 }
 
@@ -83,7 +83,7 @@ func (r *FailbackResult) FormatOverview() string {
 	t.addRow("Changed on both clusters", "%s objects", formatCount(r.Backlog.ConflictCount))
 	t.addRow("", "%s old uploads arrived and kept the newer tags, headers or ACL", formatCount(r.Backlog.MergedCount))
 	t.addRow("", "%s old uploads did not undo a newer delete", formatCount(r.Backlog.DeletedCount))
-	t.addCheck(r.Verdict)
+	t.addCheck(r.Validation)
 	return t.String()
 }
 
@@ -102,6 +102,6 @@ func (r *SteadyResult) Format() string {
 	if r.WritableSeconds > 0 {
 		t.addRow("New primary writable", "%.1f s", r.WritableSeconds)
 	}
-	t.addVerdict(r.Verdict, r.PeakNodeMemoryBytes)
+	t.addValidation(r.Validation, r.PeakNodeMemoryBytes)
 	return t.String()
 }

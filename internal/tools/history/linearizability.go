@@ -12,7 +12,7 @@ import (
 )
 
 // The search for one key and epoch gives up after this many steps. Counting
-// steps, not time, keeps the verdict reproducible.
+// steps, not time, keeps the result reproducible.
 const (
 	baseStepLimit         = 100_000
 	stepLimitPerOperation = 100

@@ -82,10 +82,10 @@ func (s *modelStore) executeWrite() {
 	if !write.Kind.IsDelete() && write.Kind != DeleteTags {
 		write.Values = Values{s.lastWrite, s.lastWrite, s.lastWrite, s.lastWrite % 3}
 	}
-	switch fate := s.random.IntN(20); {
-	case fate == 0:
+	switch outcomeDraw := s.random.IntN(20); {
+	case outcomeDraw == 0:
 		write.Outcome = Refused
-	case fate == 1:
+	case outcomeDraw == 1:
 		write.Outcome = Unknown
 	case write.Kind.IsEdit() && record.values[ContentIndex] == 0 &&
 		(s.isDrained || !write.Kind.canEditAbsentKey() || record.versions[ContentIndex].GetEpoch() == s.epoch):
@@ -106,7 +106,7 @@ func (s *modelStore) executeWrite() {
 				record.versions[index], record.values[index] = version, write.Values[index]
 			}
 		}
-		if fate == 2 {
+		if outcomeDraw == 2 {
 			write = withOutcome(Unknown, write)
 			write.End = write.Start // The client gave up before the write committed.
 		}

@@ -90,7 +90,7 @@ func TestWorkMovesAwayFromSlowNodeAndBack(t *testing.T) {
 				driver := d.newDriver(func(history.Value) int { return workload.MinBodySize })
 				slow, endpoints := d.listMachines(topology.ClusterA)[slowIndex], d.config.GetEndpoints(topology.ClusterA)
 
-				time.Sleep(2 * time.Second) // A new control leader judges no node until it has all reports.
+				time.Sleep(2 * time.Second) // A new control leader classifies no node until it has all reports.
 				slowDown(slow)
 				if longest := d.measureLongestRequest(driver, slowIndex, 4*time.Second); longest > 250*time.Millisecond {
 					t.Errorf("a request took %v while leadership moved", longest)

@@ -41,14 +41,14 @@ func (c *Cluster) StartHAProxy() string {
 // WaitUntilRoutedTo returns when cluster has answered a whole round of requests to endpoint.
 func (c *Cluster) WaitUntilRoutedTo(endpoint string, cluster topology.Site) {
 	c.t.Helper()
-	client, streak := http.Client{Transport: c.NewTransport()}, 0
+	client, consecutiveCount := http.Client{Transport: c.NewTransport()}, 0
 	c.WaitUntil("the load balancer sends every request to "+cluster.String(), func() bool {
 		response, err := client.Get(endpoint + "/_epochstore/health/live")
 		c.RequireNoError(err)
 		defer response.Body.Close()
-		if streak++; response.Header.Get("X-Epochstore-Cluster") != cluster.String() {
-			streak = 0
+		if consecutiveCount++; response.Header.Get("X-Epochstore-Cluster") != cluster.String() {
+			consecutiveCount = 0
 		}
-		return streak > len(c.GetConfig().Nodes)
+		return consecutiveCount > len(c.GetConfig().Nodes)
 	})
 }

@@ -81,17 +81,17 @@ func TestOpenLoopKeepsItsScheduleWhileRequestsStall(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second+time.Microsecond)
 		defer cancel()
 		var mutex sync.Mutex
-		punctualCount := 0
+		onTimeCount := 0
 		driver.RunOpenLoop(ctx, 1000, func() (Request, bool) { return Request{}, true }, func(request Request) {
 			mutex.Lock()
 			if request.ScheduledTime == driver.history.GetTime() {
-				punctualCount++
+				onTimeCount++
 			}
 			mutex.Unlock()
 			time.Sleep(time.Minute)
 		})
-		if punctualCount != 1000 {
-			t.Errorf("%d requests were sent on time, expected 1000", punctualCount)
+		if onTimeCount != 1000 {
+			t.Errorf("%d requests were sent on time, expected 1000", onTimeCount)
 		}
 	})
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/history"
 )
 
-// Verdict is the part of a result that says whether the run counts.
-type Verdict struct {
+// Validation is the part of a result that says whether the run counts.
+type Validation struct {
 	ViolationCount int            `json:"violations"`
 	GatesPassed    bool           `json:"gates_passed"`
 	Gates          []Gate         `json:"gates"`
@@ -23,13 +23,13 @@ type Gate struct {
 	IsPassed bool    `json:"passed"`
 }
 
-func (v *Verdict) addGate(name string, value, limit float64) {
+func (v *Validation) addGate(name string, value, limit float64) {
 	v.Gates = append(v.Gates, Gate{Name: name, Value: value, Limit: limit, IsPassed: value <= limit})
 	v.GatesPassed = (v.GatesPassed || len(v.Gates) == 1) && value <= limit
 }
 
 // GetError returns an error if the checker found a violation. A missed latency gate is a result, not an error.
-func (v *Verdict) GetError() error {
+func (v *Validation) GetError() error {
 	if v.Check.FinalKeyCount == 0 {
 		return errors.New("no key was checked")
 	}
@@ -37,14 +37,14 @@ func (v *Verdict) GetError() error {
 }
 
 // checkHistory has the generators read every key on both clusters and check their histories.
-func (r *run) checkHistory(ctx context.Context) (Verdict, error) {
+func (r *run) checkHistory(ctx context.Context) (Validation, error) {
 	r.printProgress("Reading every key on both clusters, and checking every reply against all writes in version order.")
 	reports, _, err := runLongStep[history.Report](ctx, r, "Check", None{})
-	var verdict Verdict
+	var validation Validation
 	for _, report := range reports {
-		verdict.Check.Add(report)
+		validation.Check.Add(report)
 	}
-	verdict.ViolationCount = verdict.Check.ViolationCount
-	verdict.addGate("violations", float64(verdict.ViolationCount), 0)
-	return verdict, err
+	validation.ViolationCount = validation.Check.ViolationCount
+	validation.addGate("violations", float64(validation.ViolationCount), 0)
+	return validation, err
 }

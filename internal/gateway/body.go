@@ -24,12 +24,13 @@ type storedBody struct {
 	buffer *buffer           // Holds inline.
 	packed *shard.PackedBody // A copy of inline in this node's cluster, if one was written.
 
-	blob     object.BlobID
-	stagedIn topology.Site // Zero for an inline body.
+	blob        object.BlobID
+	stagedIn    topology.Site // Zero for an inline body.
+	stopRenewal func()
 }
 
 // storeBody consumes body. It keeps one of at most object.ChunkSize bytes in
-// memory if allowsInline is set, and stages any other on the shard of key.
+// memory if allowsInline is set, and stages any other on the shard of key. Unless it fails, the caller calls releaseBody.
 func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allowsInline bool) (stored storedBody, err error) {
 	if body.Size > MaxBodySize {
 		return stored, ErrBodyTooLarge
@@ -47,7 +48,7 @@ func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allo
 		stored.inline, stored.buffer = chunk, first
 	default:
 		_, _ = rand.Read(stored.blob[:]) // It never fails.
-		stored.stagedIn, err = g.stageBlob(ctx, key, stored.blob, &source, first, chunk)
+		err = g.stageBlob(ctx, key, &stored, &source, first, chunk)
 	}
 	if stored.size = source.offset; err == nil {
 		stored.digests, err = body.Reader.Finish()
@@ -60,6 +61,9 @@ func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allo
 }
 
 func (g *Gateway) releaseBody(stored *storedBody) {
+	if stored.stopRenewal != nil {
+		stored.stopRenewal()
+	}
 	if stored.buffer != nil {
 		g.admission.freeBuffer(stored.buffer)
 		stored.buffer, stored.inline = nil, nil

@@ -71,7 +71,7 @@ func TestLongLocalReadKeepsItsReplacedBlobOnTheLeader(t *testing.T) {
 			t.Error("the body differs from the stored one")
 		}
 		blobs := requireValue(leader.host.GetGroup(id).GetStateMachine().(*shard.Shard).ListUnreferencedBlobs())
-		if len(blobs) != 1 || !blobs[0].WasRead {
+		if len(blobs) != 1 || !blobs[0].WasUsed {
 			t.Errorf("the leader's unreferenced blobs are %+v, expected one that was read", blobs)
 		}
 	})

@@ -44,6 +44,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 	if err != nil {
 		return UploadedPart{}, err
 	}
+	defer g.releaseBody(&stored)
 	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{})
 	write.UploadID, write.Part = &id, &shard.UploadedPart{
 		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},

@@ -11,7 +11,6 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -25,15 +24,16 @@ const (
 )
 
 // stageBlob stages chunk, which was read into first, and then the rest of
-// source. It frees first, and returns the cluster that holds the blob.
-func (g *Gateway) stageBlob(ctx context.Context, key object.Key, blob object.BlobID, source *chunkSource, first *buffer, chunk []byte) (topology.Site, error) {
+// source. It frees first, and sets the cluster that holds body.blob.
+func (g *Gateway) stageBlob(ctx context.Context, key object.Key, body *storedBody, source *chunkSource, first *buffer, chunk []byte) error {
 	defer g.admission.freeBuffer(first)
 	cluster, err := g.findWritableCluster(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	upload := blobUpload{gateway: g, address: g.findAddress(cluster, key), blob: blob, source: source, first: first, chunk: chunk}
-	return cluster, upload.stageChunks(ctx)
+	upload := blobUpload{gateway: g, address: g.findAddress(cluster, key), blob: body.blob, source: source, first: first, chunk: chunk}
+	body.stagedIn, body.stopRenewal = cluster, g.router.StartBlobRenewal(upload.address, body.blob)
+	return upload.stageChunks(ctx)
 }
 
 // stageChunk sends a chunk through the shard's log.

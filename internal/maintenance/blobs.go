@@ -40,8 +40,8 @@ func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
 	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)
 }
 
-// dropBlobs applies releasedTimeout to replaced content, and transferTimeout to what the other cluster has staged.
-func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, transferTimeout time.Duration) error {
+// dropBlobs applies releasedTimeout to replaced content, and stagedTimeout to any blob.
+func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, stagedTimeout time.Duration) error {
 	blobs, err := c.Shard.ListUnreferencedBlobs()
 	if err != nil {
 		return err
@@ -53,12 +53,12 @@ func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, transfer
 	var idle []shard.UnreferencedBlob
 	for _, blob := range blobs {
 		previous, isKnown := c.activities[blob.Anchor]
-		if !isKnown || blob.WasRead || previous.chunkCount < activities[blob.Anchor].chunkCount {
+		if !isKnown || blob.WasUsed || previous.chunkCount < activities[blob.Anchor].chunkCount {
 			continue
 		}
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount, idleSince: previous.idleSince}
 		idleTime := now.Sub(previous.idleSince)
-		if idleTime > stagedBlobTimeout || blob.IsReleased && idleTime > releasedTimeout || blob.IsFromPeer && idleTime > transferTimeout {
+		if idleTime > stagedTimeout || blob.IsReleased && idleTime > releasedTimeout {
 			idle = append(idle, blob)
 		}
 	}

@@ -6,11 +6,17 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// readObservationPeriod is how long CollectNow watches for downloads of replaced content, and for transfers that advance.
-const readObservationPeriod = 3 * time.Second
+// CollectNow has shorter timeouts than releasedBlobTimeout and stagedBlobTimeout. A gateway renews the
+// blob of a running upload even while its client pauses, and the other cluster sends dropped chunks again.
+const (
+	shortReleasedBlobTimeout = 3 * time.Second
+	shortStagedBlobTimeout   = 5 * shard.BlobRenewalInterval
+	shortBlobInterval        = 500 * time.Millisecond
+)
 
 // CollectNow removes the rows of a shard whose bodies are dead and only await a periodic task.
 func (s *Service) CollectNow(ctx context.Context, id topology.ShardID) error {
@@ -24,11 +30,20 @@ func (s *Service) CollectNow(ctx context.Context, id topology.ShardID) error {
 		}
 	}
 	blobs := blobCollector{worker: w}
-	if err := blobs.dropBlobs(ctx, 0, 0); err != nil || len(blobs.activities) == 0 {
-		return err
+	err := blobs.dropBlobs(ctx, shortReleasedBlobTimeout, shortStagedBlobTimeout)
+	for start := time.Now(); err == nil && blobs.hasBlobIdleSince(start); {
+		if err = wait.Sleep(ctx, shortBlobInterval); err == nil {
+			err = blobs.dropBlobs(ctx, shortReleasedBlobTimeout, shortStagedBlobTimeout)
+		}
 	}
-	if err := wait.Sleep(ctx, readObservationPeriod); err != nil {
-		return err
+	return err
+}
+
+func (c *blobCollector) hasBlobIdleSince(start time.Time) bool {
+	for _, activity := range c.activities {
+		if !activity.idleSince.After(start) {
+			return true
+		}
 	}
-	return blobs.dropBlobs(ctx, 0, 0)
+	return false
 }

@@ -19,7 +19,7 @@ const (
 // collectTombstones removes the tombstones that no offer can contradict any more.
 func (w *worker) collectTombstones(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
-	stable, err := w.options.GetStableVersion(w.ID)
+	stable, err := w.getStableVersion()
 	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
 		return err
 	}
@@ -46,7 +46,7 @@ func (w *worker) sweepPrefixes(ctx context.Context) error {
 		if err != nil || len(command.Steps) == 0 {
 			return err
 		}
-		if command.Stable, err = w.options.GetStableVersion(w.ID); err != nil {
+		if command.Stable, err = w.getStableVersion(); err != nil {
 			return err
 		}
 		if err := w.Commit(ctx, &command); err != nil {
@@ -54,4 +54,12 @@ func (w *worker) sweepPrefixes(ctx context.Context) error {
 		}
 		from = command.Steps[len(command.Steps)-1].Prefix
 	}
+}
+
+// getStableVersion returns zero until a restored shard is reconciled. Its stored stable version shows which purges it has merged.
+func (w *worker) getStableVersion() (object.Version, error) {
+	if !w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) {
+		return object.Version{}, nil
+	}
+	return w.options.GetStableVersion(w.ID)
 }

@@ -73,7 +73,7 @@ func (w *worker) convertLocalUploads(ctx context.Context) error {
 // removeObsoleteParts removes the parts of completed and aborted uploads.
 func (w *worker) removeObsoleteParts(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
-	stable, err := w.options.GetStableVersion(w.ID)
+	stable, err := w.getStableVersion()
 	for from := new(object.Key); from != nil && err == nil; {
 		command := shard.RemoveParts{Stable: stable}
 		err = w.options.Scheduler.RunSlice(ctx, func() (err error) {

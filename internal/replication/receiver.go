@@ -99,7 +99,7 @@ func (w *worker) stageChunk(ctx context.Context, received *header, payload []byt
 		_, err = w.Propose(ctx, payload)
 		return nil, err
 	}
-	packed := shard.PackedChunk{Blob: chunk.Blob, Anchor: chunk.Anchor, Index: chunk.Index, IsFromPeer: true}
+	packed := shard.PackedChunk{Blob: chunk.Blob, Anchor: chunk.Anchor, Index: chunk.Index}
 	release, err := w.packs.storeBodies(w.applyDrainFloor(ctx, 1, len(data)), func(p *packwriter.Pack) { packed.Extent = p.Add(shard.MakeChunkBodyKey(chunk.Blob, chunk.Index), data) })
 	if err != nil {
 		return nil, err

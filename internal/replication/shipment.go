@@ -225,7 +225,7 @@ func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChun
 		r.credit.Cancel()
 		return err
 	}
-	chunk.CRC, chunk.IsFromPeer = crc, true
+	chunk.CRC = crc
 	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk), data}
 	if _, err := w.callPeer(ctx, r); err != nil {
 		return err

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -15,6 +16,9 @@ import (
 // unreferenced blobs that have been idle for a while, which lets a read of
 // replaced content finish.
 
+// BlobRenewalInterval is how often a gateway tells the leader that the upload of a blob continues.
+const BlobRenewalInterval = 2 * time.Second
+
 type blobState struct {
 	Anchor     object.BlobID
 	ChunkCount uint32
@@ -23,7 +27,6 @@ type blobState struct {
 	IsReleased bool // It has been referenced before.
 	// ExtraReferenceCount is the number of references to a referenced blob beyond the first.
 	ExtraReferenceCount uint32
-	IsFromPeer          bool // As in StageChunk.
 }
 
 // loadBlob returns the state of a blob, which is zero if it has no chunk.
@@ -168,8 +171,7 @@ type UnreferencedBlob struct {
 	ChunkCount uint32
 	IndexLimit uint32 // Above the index of every chunk.
 	IsReleased bool   // Its content was replaced; otherwise it is being staged, or was abandoned.
-	IsFromPeer bool   // As in StageChunk.
-	WasRead    bool   // Its anchor was read since the previous listing.
+	WasUsed    bool   // Its anchor was read or renewed since the previous listing.
 }
 
 // ListUnreferencedBlobs returns every unreferenced blob.
@@ -181,10 +183,10 @@ func (s *Shard) ListUnreferencedBlobs() ([]UnreferencedBlob, error) {
 
 	var blobs []UnreferencedBlob
 	err := scanValues(s.table.Load(), []byte{prefixUnreferencedBlob}, []byte{prefixUnreferencedBlob + 1}, func(rowKey []byte, blob *blobState) bool {
-		_, wasRead := readAnchors[blob.Anchor]
+		_, wasUsed := readAnchors[blob.Anchor]
 		blobs = append(blobs, UnreferencedBlob{
 			ID: object.BlobID(rowKey[1:]), Anchor: blob.Anchor, ChunkCount: blob.ChunkCount, IndexLimit: blob.IndexLimit,
-			IsReleased: blob.IsReleased, IsFromPeer: blob.IsFromPeer, WasRead: wasRead,
+			IsReleased: blob.IsReleased, WasUsed: wasUsed,
 		})
 		return true
 	})

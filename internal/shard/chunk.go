@@ -16,7 +16,7 @@ import (
 var ErrChunkDropped = errors.New("chunk has been dropped")
 
 func (c *StageChunk) apply(tx *transaction) (any, error) {
-	return nil, tx.stageChunk(c.Blob, blobState{Anchor: c.Anchor, IsFromPeer: c.IsFromPeer}, c.Index, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
+	return nil, tx.stageChunk(c.Blob, c.Anchor, c.Index, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
 }
 
 // StagePackedChunks is StageChunk for chunks in open packs. It is idempotent. Its result is a
@@ -32,7 +32,6 @@ type PackedChunk struct {
 	Blob, Anchor object.BlobID
 	Index        uint32
 	Extent       pack.Extent
-	IsFromPeer   bool
 }
 
 func (c *StagePackedChunks) apply(tx *transaction) (any, error) {
@@ -59,17 +58,17 @@ func (tx *transaction) stagePackedChunk(chunk *PackedChunk) (isStaged bool, err 
 		_, isStaged, err = tx.batch.Get(makeChunkKey(chunk.Blob, chunk.Index))
 		return isStaged, err
 	}
-	return true, tx.stageChunk(chunk.Blob, blobState{Anchor: chunk.Anchor, IsFromPeer: chunk.IsFromPeer}, chunk.Index, body)
+	return true, tx.stageChunk(chunk.Blob, chunk.Anchor, chunk.Index, body)
 }
 
-// stageChunk adds a chunk to the blob id. blob is its initial state, if this is its first chunk.
-func (tx *transaction) stageChunk(id object.BlobID, blob blobState, index uint32, body rowstore.Body) error {
+func (tx *transaction) stageChunk(id, anchor object.BlobID, index uint32, body rowstore.Body) error {
 	chunkKey, blobKey := makeChunkKey(id, index), makeBlobKey(prefixUnreferencedBlob, id)
 	for _, rowKey := range [][]byte{chunkKey, makeBlobKey(prefixReferencedBlob, id)} {
 		if _, found, err := tx.batch.Get(rowKey); err != nil || found {
 			return err
 		}
 	}
+	blob := blobState{Anchor: anchor}
 	if _, err := getValue(tx.batch, blobKey, &blob); err != nil {
 		return err
 	}
@@ -81,8 +80,8 @@ func (tx *transaction) stageChunk(id object.BlobID, blob blobState, index uint32
 	return tx.referenceBody(body)
 }
 
-// RecordBlobRead postpones the dropping of all blobs of the content whose first blob is anchor.
-func (s *Shard) RecordBlobRead(anchor object.BlobID) {
+// RecordBlobUse postpones the dropping of all blobs of the content whose first blob is anchor.
+func (s *Shard) RecordBlobUse(anchor object.BlobID) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
 	if s.readAnchors == nil {
@@ -108,9 +107,9 @@ func (s *Shard) LocateChunk(blob object.BlobID, index uint32, buffer []byte) (ch
 	}
 }
 
-// ReadChunk returns a verified chunk from wherever it is, in buffer if it fits, and calls RecordBlobRead.
+// ReadChunk returns a verified chunk from wherever it is, in buffer if it fits, and calls RecordBlobUse.
 func (s *Shard) ReadChunk(ctx context.Context, anchor, blob object.BlobID, index uint32, buffer []byte) (chunk []byte, crc uint32, err error) {
-	s.RecordBlobRead(anchor)
+	s.RecordBlobUse(anchor)
 	chunk, err = pack.FetchBody(ctx, s.packReader, buffer, func() ([]byte, *pack.Address, error) { return s.LocateChunk(blob, index, buffer) })
 	return chunk, object.ComputeCRC(chunk), err
 }

@@ -1724,6 +1724,89 @@ func (z *DeferredEntry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeleteRetained) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
+	for za0001 := range z.RowKeys {
+		o = msgp.AppendBytes(o, z.RowKeys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeleteRetained) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKeys")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RowKeys) >= int(zb0002) {
+			z.RowKeys = (z.RowKeys)[:zb0002]
+		} else {
+			z.RowKeys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.RowKeys {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowKeys", za0001)
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.RowKeys[za0001] == nil || uint32(cap(z.RowKeys[za0001])) < zb0003 {
+				z.RowKeys[za0001] = make([]byte, zb0003)
+			} else {
+				z.RowKeys[za0001] = z.RowKeys[za0001][:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.RowKeys[za0001], bts[:zb0003])
+			bts = bts[zb0003:]
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeleteRetained) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.RowKeys {
+		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DirtyEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -3828,8 +3911,8 @@ func (z *PackedBody) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PackedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -3846,7 +3929,6 @@ func (z *PackedChunk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Extent")
 		return
 	}
-	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -3891,14 +3973,6 @@ func (z *PackedChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsFromPeer")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3913,7 +3987,7 @@ func (z *PackedChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PackedChunk) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + z.Extent.Msgsize() + msgp.BoolSize
+	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + z.Extent.Msgsize()
 	return
 }
 
@@ -3942,6 +4016,126 @@ func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Priority) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PurgedQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
+	for za0001 := range z.RowKeys {
+		o = msgp.AppendBytes(o, z.RowKeys[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Since)))
+	for za0002 := range z.Since {
+		o, err = z.Since[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Since", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PurgedQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKeys")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.RowKeys) >= int(zb0002) {
+			z.RowKeys = (z.RowKeys)[:zb0002]
+		} else {
+			z.RowKeys = make([][]byte, zb0002)
+		}
+		for za0001 := range z.RowKeys {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadBytesHeader(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowKeys", za0001)
+				return
+			}
+			if zb0003 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.RowKeys[za0001] == nil || uint32(cap(z.RowKeys[za0001])) < zb0003 {
+				z.RowKeys[za0001] = make([]byte, zb0003)
+			} else {
+				z.RowKeys[za0001] = z.RowKeys[za0001][:zb0003]
+			}
+			if uint32(len(bts)) < zb0003 {
+				err = msgp.ErrShortBytes
+				return
+			}
+			copy(z.RowKeys[za0001], bts[:zb0003])
+			bts = bts[zb0003:]
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Since) >= int(zb0004) {
+			z.Since = (z.Since)[:zb0004]
+		} else {
+			z.Since = make([]object.Version, zb0004)
+		}
+		for za0002 := range z.Since {
+			bts, err = z.Since[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Since", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PurgedQuery) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.RowKeys {
+		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Since {
+		s += z.Since[za0002].Msgsize()
+	}
 	return
 }
 
@@ -4711,8 +4905,8 @@ func (z *SettledEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -4725,7 +4919,6 @@ func (z *StageChunk) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Index)
 	o = msgp.AppendUint32(o, z.CRC)
-	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -4770,14 +4963,6 @@ func (z *StageChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsFromPeer")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4792,7 +4977,7 @@ func (z *StageChunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageChunk) Msgsize() (s int) {
-	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Blob.Msgsize() + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -6174,8 +6359,8 @@ func (z WriteStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Anchor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Anchor")
@@ -6186,7 +6371,6 @@ func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendBool(o, z.IsReleased)
 	o = msgp.AppendUint32(o, z.ExtraReferenceCount)
-	o = msgp.AppendBool(o, z.IsFromPeer)
 	return
 }
 
@@ -6247,14 +6431,6 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsFromPeer, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsFromPeer")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6269,7 +6445,7 @@ func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *blobState) Msgsize() (s int) {
-	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -6773,6 +6949,76 @@ func (z *prefixSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *prefixSummary) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Lengths) * (27 + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *purgeSlot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Hash)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Evicted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Evicted")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *purgeSlot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Evicted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Evicted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *purgeSlot) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Version.Msgsize() + z.Evicted.Msgsize()
 	return
 }
 

@@ -63,6 +63,7 @@ const (
 	kindUpdateManifests
 	kindFinishErasure
 	kindExpireObjects
+	kindDeleteRetained
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -95,6 +96,7 @@ func (*CountUsage) getKind() commandKind            { return kindCountUsage }
 func (*UpdateManifests) getKind() commandKind       { return kindUpdateManifests }
 func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
 func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
+func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -127,6 +129,7 @@ var commandConstructors = [...]func() Command{
 	kindUpdateManifests:       func() Command { return new(UpdateManifests) },
 	kindFinishErasure:         func() Command { return new(FinishErasure) },
 	kindExpireObjects:         func() Command { return new(ExpireObjects) },
+	kindDeleteRetained:        func() Command { return new(DeleteRetained) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller
@@ -264,8 +267,6 @@ type StageChunk struct {
 	Anchor object.BlobID
 	Index  uint32
 	CRC    uint32
-	// IsFromPeer marks a chunk that the other cluster sends again if it is dropped.
-	IsFromPeer bool
 }
 
 // FenceBucket makes the shard reject writes to Bucket from gateways whose

@@ -77,6 +77,9 @@ func (tx *transaction) collectTombstone(row *recordRow) error {
 			return err // The end of the sweep schedules it again.
 		}
 		tx.countPrefix(key.Name, -1)
+		if err := tx.recordCollectedPurge(key, row.Record.Content.Version); err != nil {
+			return err
+		}
 	}
 	return tx.removeRecord(row)
 }

@@ -85,13 +85,25 @@ func (s *SweepPrefixes) validate(int64) error {
 	for _, step := range s.Steps {
 		for _, rowKey := range step.RowKeys {
 			isRecord := len(rowKey) >= objectKeyHeaderSize && (rowKey[0] == prefixRecord || rowKey[0] == prefixLocalUpload)
-			isRetained := len(rowKey) >= objectKeyHeaderSize+retainedKeySuffixSize && rowKey[0] == prefixRetained
-			if !isRecord && !isRetained {
+			if !isRecord && !isRetainedKey(rowKey) {
 				return fmt.Errorf("row key %q names no record", rowKey)
 			}
 		}
 	}
 	return nil
+}
+
+func (c *DeleteRetained) validate(int64) error {
+	for _, rowKey := range c.RowKeys {
+		if !isRetainedKey(rowKey) {
+			return fmt.Errorf("row key %q names no retained copy", rowKey)
+		}
+	}
+	return nil
+}
+
+func isRetainedKey(rowKey []byte) bool {
+	return len(rowKey) >= objectKeyHeaderSize+retainedKeySuffixSize && rowKey[0] == prefixRetained
 }
 
 func (a *Acknowledge) validate(int64) error {

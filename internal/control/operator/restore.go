@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -68,9 +69,10 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	return lost, err
 }
 
-// WaitUntilRestored returns when every restored shard of cluster serves. It fails if one has no leader for bootTimeout.
+// WaitUntilRestored returns when every restored shard of cluster serves. It fails if one has no leader, and none
+// gains one, for bootTimeout. A node starts its restored shards one at a time.
 func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
-	for ledAt := time.Now(); ; {
+	for progressAt, minLeaderlessCount := time.Now(), math.MaxInt; ; {
 		configuration, inventory, err := o.pollInventory(ctx, cluster)
 		if err != nil {
 			return nil, err
@@ -80,9 +82,9 @@ func (o *Operator) WaitUntilRestored(ctx context.Context, cluster topology.Site)
 			return configuration, nil
 		}
 		leaderless := slices.DeleteFunc(restoring, func(shard topology.ShardID) bool { return inventory.hasLeader(configuration.Clusters[cluster], shard) })
-		if len(leaderless) == 0 {
-			ledAt = time.Now()
-		} else if time.Since(ledAt) > bootTimeout {
+		if len(leaderless) == 0 || len(leaderless) < minLeaderlessCount {
+			progressAt, minLeaderlessCount = time.Now(), len(leaderless)
+		} else if time.Since(progressAt) > bootTimeout {
 			return nil, fmt.Errorf("shards %v lost a node during their restore; restore them again", leaderless)
 		}
 	}

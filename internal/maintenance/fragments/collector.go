@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -37,18 +36,6 @@ func (s *Service) listCollectors() (collectors []collector) {
 		}
 	}
 	return collectors
-}
-
-// CollectNow takes an inventory of every disk of the node, and returns when the orphans are deleted.
-func (s *Service) CollectNow(ctx context.Context) error {
-	collectors := s.listCollectors()
-	failures := make([]error, len(collectors))
-	var running sync.WaitGroup
-	for index, c := range collectors {
-		running.Go(func() { _, failures[index] = c.takeInventory(ctx, s.listShards()) })
-	}
-	running.Wait()
-	return errors.Join(failures...)
 }
 
 // runCollectors gives each task of each disk a goroutine, so that a blocked disk delays no other.
@@ -92,7 +79,7 @@ func (c collector) newInventoryTask() func(context.Context) error {
 			}
 			remaining = c.listShards()
 		}
-		if remaining, err = c.takeInventory(ctx, remaining); err == nil {
+		if _, remaining, err = c.takeInventory(ctx, remaining); err == nil {
 			completedAt = time.Now()
 			c.disk.MarkInventoried(c.id)
 		}
@@ -103,7 +90,7 @@ func (c collector) newInventoryTask() func(context.Context) error {
 // settleFragments follows each new fragment until it is placed or deleted.
 func (c collector) settleFragments(ctx context.Context) (failures error) {
 	for shard, ids := range groupByShard(c.disk.TakeUnsettled()) {
-		if err := c.deleteOrphans(ctx, shard, ids); err != nil {
+		if _, err := c.deleteOrphans(ctx, shard, ids); err != nil {
 			c.disk.AddUnsettled(ids...)
 			failures = errors.Join(failures, err)
 		}
@@ -119,26 +106,28 @@ func groupByShard(ids []pack.FragmentID) map[topology.ShardID][]pack.FragmentID 
 	return groups
 }
 
-// takeInventory compares the disk with the tables of shards, and returns those for which it failed.
-func (c collector) takeInventory(ctx context.Context, shards []topology.ShardID) (failed []topology.ShardID, failures error) {
+// takeInventory compares the disk with the tables of shards. It returns the fragments that may still be committed, and the shards for which it failed.
+func (c collector) takeInventory(ctx context.Context, shards []topology.ShardID) (pending []pack.FragmentID, failed []topology.ShardID, failures error) {
 	for _, shard := range shards {
 		if err := ctx.Err(); err != nil {
-			return shards, err
+			return pending, shards, err
 		}
-		if err := c.compareShard(ctx, shard); err != nil {
+		ids, err := c.compareShard(ctx, shard)
+		if pending = append(pending, ids...); err != nil {
 			failed, failures = append(failed, shard), errors.Join(failures, err)
 		}
 	}
-	return failed, failures
+	return pending, failed, failures
 }
 
 // compareShard reads the table before the directory, so a placed fragment that is not listed is lost.
-func (c collector) compareShard(ctx context.Context, shard topology.ShardID) error {
+// It returns the fragments that may still be committed.
+func (c collector) compareShard(ctx context.Context, shard topology.ShardID) ([]pack.FragmentID, error) {
 	absent := map[pack.FragmentID]bool{}
 	for request := (tableRequest{Disk: c.id}); ; {
 		page, err := callShard[placedPage](ctx, c.Service, shard, methodListPlaced, request)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, id := range page.Fragments {
 			absent[id] = true
@@ -149,7 +138,7 @@ func (c collector) compareShard(ctx context.Context, shard topology.ShardID) err
 	}
 	listed, err := c.disk.ListFragments(ctx, shard)
 	if err := errors.Join(err, c.disk.CheckAttached(c.id)); err != nil {
-		return err
+		return nil, err
 	}
 	var unplaced []pack.FragmentID
 	for _, id := range listed {
@@ -158,25 +147,28 @@ func (c collector) compareShard(ctx context.Context, shard topology.ShardID) err
 		}
 		delete(absent, id)
 	}
-	return errors.Join(c.markDamaged(ctx, shard, slices.Collect(maps.Keys(absent))), c.deleteOrphans(ctx, shard, unplaced))
+	damageError := c.markDamaged(ctx, shard, slices.Collect(maps.Keys(absent)))
+	pending, err := c.deleteOrphans(ctx, shard, unplaced)
+	return pending, errors.Join(damageError, err)
 }
 
-// deleteOrphans deletes the orphans among ids. Fragments that may still be committed remain unsettled.
-func (c collector) deleteOrphans(ctx context.Context, shard topology.ShardID, ids []pack.FragmentID) error {
+// deleteOrphans deletes the orphans among ids. It returns the fragments that may still be committed, which remain unsettled.
+func (c collector) deleteOrphans(ctx context.Context, shard topology.ShardID, ids []pack.FragmentID) (pending []pack.FragmentID, _ error) {
 	for page := range slices.Chunk(ids, pageSize) {
 		result, err := callShard[classification](ctx, c.Service, shard, methodClassify, tableRequest{Disk: c.id, Fragments: page})
 		if err := errors.Join(err, c.disk.CheckAttached(c.id)); err != nil {
-			return err
+			return nil, err
 		}
 		for _, id := range result.Orphans {
 			if err := c.disk.Delete(ctx, id); err != nil {
-				return err
+				return nil, err
 			}
 			c.deletedOrphans.Add(1)
 		}
 		c.disk.AddUnsettled(result.Pending...)
+		pending = append(pending, result.Pending...)
 	}
-	return nil
+	return pending, nil
 }
 
 // reportDamage passes on what reads and the scrub have found.

@@ -76,7 +76,7 @@ func (s *Service) handleCheckEvacuated(ctx context.Context, _ topology.NodeID, i
 		return false, nil
 	}
 	for _, shard := range s.listShards() {
-		if err := (collector{s, d, id}).compareShard(ctx, shard); err != nil {
+		if _, err := (collector{s, d, id}).compareShard(ctx, shard); err != nil {
 			return false, err
 		}
 		if ids, err := d.ListFragments(ctx, shard); err != nil || len(ids) > 0 {

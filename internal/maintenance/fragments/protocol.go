@@ -24,6 +24,8 @@ const (
 	methodMarkDamaged                               // Returns nothing.
 	// methodCheckEvacuated asks a node whether one of its disks is empty for good.
 	methodCheckEvacuated
+	// methodRelease ends the reservations of fragments, and returns nothing.
+	methodRelease
 )
 
 type tableRequest struct {
@@ -50,7 +52,8 @@ type classification struct {
 func (s *Service) registerHandlers() {
 	handleTableRead(s, methodListPlaced, s.listPlaced)
 	handleTableRead(s, methodClassify, classifyFragments)
-	s.options.Server.Handle(methodMarkDamaged, s.handleMarkDamaged)
+	s.handleTableWrite(methodMarkDamaged, makeMarkDamaged)
+	s.handleTableWrite(methodRelease, makeRelease)
 	transport.HandleJSON(s.options.Transport, methodCheckEvacuated, transport.AccessNodes, s.handleCheckEvacuated)
 }
 
@@ -152,17 +155,31 @@ func classifyFragments(table *shard.Shard, request tableRequest) (result classif
 	return result, nil
 }
 
-func (s *Service) handleMarkDamaged(request shardrpc.Request) {
-	input, err := s.decodeRequest(request)
-	if err != nil {
-		request.ReplyError(err)
-		return
-	}
-	request.Group.Propose(shard.EncodeCommand(&shard.MarkDamaged{Disk: input.Disk, Fragments: input.Fragments}), func(_ any, err error) {
+func (s *Service) handleTableWrite(method transport.Method, makeCommand func(tableRequest) shard.Command) {
+	s.options.Server.Handle(method, func(request shardrpc.Request) {
+		input, err := s.decodeRequest(request)
 		if err != nil {
 			request.ReplyError(err)
-		} else {
-			request.Reply()
+			return
 		}
+		request.Group.Propose(shard.EncodeCommand(makeCommand(input)), func(_ any, err error) {
+			if err != nil {
+				request.ReplyError(err)
+			} else {
+				request.Reply()
+			}
+		})
 	})
+}
+
+func makeMarkDamaged(request tableRequest) shard.Command {
+	return &shard.MarkDamaged{Disk: request.Disk, Fragments: request.Fragments}
+}
+
+func makeRelease(request tableRequest) shard.Command {
+	command := new(shard.ReleasePacks)
+	for _, id := range request.Fragments {
+		command.Numbers = append(command.Numbers, id.Reservation)
+	}
+	return command
 }

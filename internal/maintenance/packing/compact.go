@@ -14,7 +14,10 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	if w == nil {
 		return multiraft.ErrNotLeader
 	}
-	// Reclaiming comes first, because it makes room on a full cluster.
+	if err := w.closeAbandonedPacks(ctx); err != nil {
+		return err
+	}
+	// Reclaiming precedes packing, because it makes room on a full cluster.
 	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy); err != nil {
 		return err
 	}

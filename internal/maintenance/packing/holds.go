@@ -2,16 +2,19 @@ package packing
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
 )
 
 const (
 	holdInterval          = packwriter.HoldTimeout / 10
+	shortHoldInterval     = packwriter.ShortHoldTimeout / 20
 	maxObservedHolds      = 4096
 	maxReleasesPerCommand = 64
 )
@@ -40,8 +43,36 @@ func (c *holdCollector) releaseIdlePacks(ctx context.Context) error {
 		}
 	}
 	c.heldSince = heldSince
-	for step := range slices.Chunk(expired, maxReleasesPerCommand) {
-		if err := c.Commit(scheduler.WithClass(ctx, scheduler.ClassMaintenance), &shard.ReleasePacks{Numbers: step}); err != nil {
+	return c.releasePacks(ctx, expired)
+}
+
+// closeAbandonedPacks closes the packs that stay open for packwriter.ShortHoldTimeout without gaining a body.
+func (w *worker) closeAbandonedPacks(ctx context.Context) error {
+	referenceCounts := map[uint64]int64{} // By pack number.
+	err := w.reclaimer.scanUsages(ctx, func(usage *shard.PackUsage) {
+		if usage.IsOpen {
+			referenceCounts[usage.Number] = usage.ReferenceCount
+		}
+	})
+	for start := time.Now(); err == nil && len(referenceCounts) > 0 && time.Since(start) < packwriter.ShortHoldTimeout; {
+		err = wait.Sleep(ctx, shortHoldInterval)
+		for number, count := range referenceCounts {
+			if usage, err := w.Shard.GetPackUsage(number); err != nil {
+				return err
+			} else if !usage.IsOpen || usage.ReferenceCount > count {
+				delete(referenceCounts, number)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.releasePacks(ctx, slices.Sorted(maps.Keys(referenceCounts)))
+}
+
+func (w *worker) releasePacks(ctx context.Context, numbers []uint64) error {
+	for step := range slices.Chunk(numbers, maxReleasesPerCommand) {
+		if err := w.Commit(scheduler.WithClass(ctx, scheduler.ClassMaintenance), &shard.ReleasePacks{Numbers: step}); err != nil {
 			return err
 		}
 	}

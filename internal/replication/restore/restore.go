@@ -2,7 +2,7 @@
 //
 // A restored shard starts from a replica that may lack the end of its log. The peer copies every
 // record to it, as it does to a rebuilt cluster. That copy cannot carry the deletes whose tombstones
-// the peer has collected, so the shard then asks the peer about each of its objects. Last, it
+// the peer has collected, so the shard then asks the peer about each of its objects and retained copies. Last, it
 // fetches the bodies whose packs are gone. Only then does it serve.
 package restore
 
@@ -30,8 +30,12 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
-const methodFindCollected transport.Method = 470
+const (
+	// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
+	methodFindCollected transport.Method = 470 + iota
+	// methodFindPurged carries a shard.PurgedQuery. The reply is a shard.DeleteRetained.
+	methodFindPurged
+)
 
 var errNotReady = errors.New("the peer's copy or a second replica is incomplete")
 
@@ -59,6 +63,7 @@ type Service struct {
 // Start registers the handler and follows the node's leaderships.
 func Start(options Options) *Service {
 	options.Server.HandleBlocking(methodFindCollected, findCollected)
+	options.Server.HandleBlocking(methodFindPurged, findPurged)
 	return &Service{maintenance.StartRunner(maintenance.RunnerOptions[*reconciler]{
 		Host:      options.Host,
 		Logger:    options.Logger,
@@ -89,6 +94,7 @@ type reconciler struct {
 	writer      *packwriter.Writer
 
 	nextKey       object.Key
+	nextRetained  []byte
 	nextRow       shard.BodyKey
 	readablePacks map[uint64]bool // By number.
 }
@@ -99,7 +105,7 @@ func (r *reconciler) Run(ctx context.Context) {
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
-	stages := []func(context.Context) (isDone bool, err error){r.applyCollectedDeletes, r.replaceLostBodies, r.finishRestore}
+	stages := []func(context.Context) (isDone bool, err error){r.applyCollectedDeletes, r.deletePurgedCopies, r.replaceLostBodies, r.finishRestore}
 	for len(stages) > 0 && ctx.Err() == nil {
 		switch isDone, err := stages[0](ctx); {
 		case err != nil:

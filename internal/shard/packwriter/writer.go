@@ -19,6 +19,8 @@ import (
 const (
 	// HoldTimeout is how long a reservation or an open pack may be idle before the leader releases it.
 	HoldTimeout = 10 * time.Minute
+	// ShortHoldTimeout replaces HoldTimeout for a written pack while an operator compacts. A writer that is still alive then writes its bodies again.
+	ShortHoldTimeout = 10 * time.Second
 	// maxReservationAge leaves the rest of HoldTimeout to fill and commit a pack.
 	maxReservationAge = HoldTimeout / 4
 	// A batch of reservations doubles while the writer uses its batches up, within these bounds.

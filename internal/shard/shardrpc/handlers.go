@@ -77,7 +77,7 @@ func handleReadChunk(request Request) error {
 	}
 	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
-	request.Shard.RecordBlobRead(input.Anchor)
+	request.Shard.RecordBlobUse(input.Anchor)
 	data, packed, err := input.selectRange(request.Shard.LocateChunk(input.Blob, input.Index, buffer[:]))
 	if err != nil {
 		return err

@@ -32,6 +32,7 @@ const (
 	methodReservePacks
 	methodProposePacked
 	methodProposeDependent
+	methodRenewBlob
 )
 
 // codeNotLeader is the code of a refusal whose message is the name of the

@@ -69,6 +69,7 @@ func NewServer(options ServerOptions) *Server {
 	}
 	s.handleIfServing(methodProposeDependent, s.handleDependentWrite)
 	s.handleIfServing(methodReservePacks, handleReservePacks)
+	s.Handle(methodRenewBlob, handleRenewBlob)
 	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)
 	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -15,8 +16,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// slowConnection sends 64 KiB every 250 ms.
-type slowConnection struct{ net.Conn }
+// slowConnection sends 64 KiB per interval.
+type slowConnection struct {
+	net.Conn
+	interval time.Duration
+}
 
 func (c slowConnection) Write(data []byte) (total int, err error) {
 	for segment := range slices.Chunk(data, 64<<10) {
@@ -24,28 +28,60 @@ func (c slowConnection) Write(data []byte) (total int, err error) {
 		if total += count; err != nil {
 			return total, err
 		}
-		time.Sleep(250 * time.Millisecond)
+		time.Sleep(c.interval)
 	}
 	return total, nil
+}
+
+func (d *deployment) newSlowDriver(bodySize int, interval time.Duration) *workload.Driver {
+	options := d.makeWorkloadOptions("videos", func(history.Value) int { return bodySize })
+	options.Client.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := d.dialS3(ctx, address)
+		return slowConnection{connection, interval}, err
+	}
+	options.Client.Timeout = time.Minute
+	driver, err := workload.NewDriver(options)
+	requireNoError(d.t, err)
+	d.createBucket(driver)
+	return driver
+}
+
+func TestCompactFreesInterruptedUploadButNotSlowOne(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isInterrupted=", isInterrupted), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+				driver, nodes := d.newSlowDriver(3*object.ChunkSize/2, 2*time.Second), d.listMachines(topology.ClusterA)
+				uploaded := make(chan history.Operation, 1)
+				go func() { uploaded <- driver.Execute(workload.Request{Kind: history.Put, Cluster: topology.ClusterA}) }()
+				time.Sleep(34 * time.Second)
+				if len(nodes[0].listFragmentFiles()) == 0 {
+					t.Fatal("the first chunk is not staged")
+				}
+				if isInterrupted {
+					d.crashAndRestart(nodes)
+				}
+				_, err := d.operator.Compact(t.Context())
+				requireNoError(t, err)
+				if upload, paths := <-uploaded, nodes[0].listFragmentFiles(); upload.IsAcknowledgedWrite() == isInterrupted || isInterrupted && len(paths) > 0 {
+					t.Errorf("%v left the fragments %v", &upload, paths)
+				}
+			})
+		})
+	}
 }
 
 func TestSwitchoverDoesNotFailSlowUpload(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
-		options := d.makeWorkloadOptions("videos", func(history.Value) int { return 2 * object.ChunkSize })
-		options.Client.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			connection, err := d.dialS3(ctx, address)
-			return slowConnection{connection}, err
-		}
-		driver, err := workload.NewDriver(options)
-		requireNoError(t, err)
-		d.createBucket(driver)
+		driver := d.newSlowDriver(2*object.ChunkSize, 250*time.Millisecond)
 
 		uploaded := make(chan history.Operation, 1)
 		go func() { uploaded <- driver.Execute(workload.Request{Kind: history.Put, Cluster: topology.ClusterA}) }()
 		time.Sleep(time.Second)
-		_, err = d.operator.Switchover(t.Context(), topology.ClusterB)
+		_, err := d.operator.Switchover(t.Context(), topology.ClusterB)
 		requireNoError(t, err)
 		returnedAt, upload := driver.GetHistory().GetTime(), <-uploaded
 		read := driver.Execute(workload.Request{Kind: history.Get, Cluster: topology.ClusterB})

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple purgeSlot PurgedQuery DeleteRetained
+
+// Retained copies are local to a cluster. So a shard that is restored from an old replica can have
+// copies that a purge had deleted, and by then the peer may have collected the prefix tombstone.
+// The purge history lets the peer still recognize them. It is a hash table of bounded size, without names.
+
+// purgeSlot describes the collected prefix tombstones whose hashes end in the same 16 bits.
+type purgeSlot struct {
+	Hash    uint64         // Of the prefix that was collected last.
+	Version object.Version // Its highest version.
+	Evicted object.Version // The highest version of any other prefix.
+}
+
+func hashPrefix(prefix object.Key) uint64 { return xxhash.Sum64(makeRecordKey(prefix)) }
+
+func makePurgeSlotKey(hash uint64) []byte {
+	return binary.BigEndian.AppendUint16([]byte{prefixPurgeHistory}, uint16(hash))
+}
+
+// recordCollectedPurge adds the tombstone of prefix, which is in object.NamespacePrefixes, to the history.
+func (tx *transaction) recordCollectedPurge(prefix object.Key, version object.Version) error {
+	var slot purgeSlot
+	hash := hashPrefix(prefix)
+	_, err := getValue(tx.batch, makePurgeSlotKey(hash), &slot)
+	if slot.Hash != hash {
+		slot = purgeSlot{Hash: hash, Evicted: object.MaxVersion(slot.Evicted, slot.Version)}
+	}
+	slot.Version = object.MaxVersion(slot.Version, version)
+	tx.setValue(makePurgeSlotKey(hash), &slot)
+	return err
+}
+
+// mayBePurged reports whether a collected prefix tombstone above since covers key. It is also true after an eviction above since.
+func mayBePurged(reader rowReader, key object.Key, since object.Version) (bool, error) {
+	for length := range len(key.Name) + 1 {
+		var slot purgeSlot
+		hash := hashPrefix(object.Key{Bucket: key.Bucket, Name: key.Name[:length]}.MakePrefixKey())
+		if _, err := getValue(reader, makePurgeSlotKey(hash), &slot); err != nil {
+			return false, err
+		}
+		if slot.Hash == hash && slot.Version.After(since) || slot.Evicted.After(since) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// PurgedQuery asks the peer of a restored shard which of its retained rows were purged. The answer is a DeleteRetained.
+type PurgedQuery struct {
+	RowKeys [][]byte
+	// Since holds, for each row, the version through which no purge covers it.
+	Since []object.Version
+}
+
+// PlanPurgedQuery returns the query for up to limit retained rows. It starts at from, which is nil at first, and returns a nil next at the end.
+func (s *Shard) PlanPurgedQuery(from []byte, limit int) (query PurgedQuery, next []byte, err error) {
+	if from == nil {
+		from = []byte{prefixRetained}
+	}
+	stable := s.published.Load().Stable // The shard has merged every purge up to it.
+	err = scanValues(s.table.Load(), from, []byte{prefixRetained + 1}, func(rowKey []byte, row *retainedContent) bool {
+		if len(query.RowKeys) == limit {
+			next = bytes.Clone(rowKey)
+			return false
+		}
+		query.RowKeys = append(query.RowKeys, bytes.Clone(rowKey))
+		query.Since = append(query.Since, object.MaxVersion(stable, row.Copies[0].Record.Content.Version))
+		return true
+	})
+	return query, next, err
+}
+
+// FindPurged answers query from the applied state.
+func (s *Shard) FindPurged(query *PurgedQuery) (purged DeleteRetained, err error) {
+	if err := (&DeleteRetained{RowKeys: query.RowKeys}).validate(0); err != nil || len(query.Since) != len(query.RowKeys) {
+		return purged, errors.Join(errors.New("malformed query for purged copies"), err)
+	}
+	for index, rowKey := range query.RowKeys {
+		if isPurged, err := mayBePurged(s.table.Load(), decodeRetainedKey(rowKey), query.Since[index]); err != nil {
+			return purged, err
+		} else if isPurged {
+			purged.RowKeys = append(purged.RowKeys, rowKey)
+		}
+	}
+	return purged, nil
+}
+
+// DeleteRetained deletes retained rows. It has no result.
+type DeleteRetained struct {
+	RowKeys [][]byte
+}
+
+func (c *DeleteRetained) apply(tx *transaction) (any, error) {
+	for _, rowKey := range c.RowKeys {
+		retained, err := tx.loadRetained(rowKey)
+		if err == nil {
+			err = tx.deleteCopies(retained, func(retainedCopy) bool { return true })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -87,7 +88,7 @@ func setPromotionRunner(command *cobra.Command, defaultTimeout time.Duration, pr
 }
 
 func describeUnshipped(ctx context.Context, file *config.File, cluster topology.Site) string {
-	_ = wait.Sleep(ctx, control.LeaseDuration/2) // The control group commits the cluster's last reports.
+	_ = wait.Sleep(ctx, controlrpc.LeaseDuration/2) // The control group commits the cluster's last reports.
 	var status *admin.Status
 	client, err := admin.Dial(file)
 	if err == nil {

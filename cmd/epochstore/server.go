@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -57,7 +57,7 @@ func runNode(ctx context.Context, options node.Options) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	options.OnFatal = func(err error) {
-		if errors.Is(err, control.ErrRetired) {
+		if errors.Is(err, controlrpc.ErrRetired) {
 			options.Logger.Warn("stopping", "reason", err)
 			stop()
 			return
@@ -66,7 +66,7 @@ func runNode(ctx context.Context, options node.Options) error {
 		os.Exit(1)
 	}
 	running, err := node.Start(options)
-	if errors.Is(err, control.ErrRetired) { // A service manager would restart the node after a failure.
+	if errors.Is(err, controlrpc.ErrRetired) { // A service manager would restart the node after a failure.
 		options.Logger.Warn("not starting", "reason", err)
 		return nil
 	}

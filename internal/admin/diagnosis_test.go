@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
@@ -28,7 +29,7 @@ type reportSet struct {
 func newHealthyReportSet() reportSet {
 	s := reportSet{a: &control.Cluster{}, b: &control.Cluster{}, reports: map[string]*nodeReport{}}
 	s.deployment = &deployment{Epoch: 1, ShardCount: 1, Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: s.a, topology.ClusterB: s.b}}
-	addNode := func(site topology.Site, index int, role control.Role) topology.NodeID {
+	addNode := func(site topology.Site, index int, role controlrpc.Role) topology.NodeID {
 		id := topology.NewNodeID(site, index)
 		s.Nodes = append(s.Nodes, topology.Node{ID: id, AdminAddress: id.String() + ":9002"})
 		if index < 2 {
@@ -37,7 +38,7 @@ func newHealthyReportSet() reportSet {
 		s.reports[id.String()] = &nodeReport{Role: role, CompleteReplicas: []topology.ShardID{0}, Usage: NodeUsage{ViewAgeSeconds: new(0.1)}}
 		return id
 	}
-	for index, role := range []control.Role{control.RolePrimary, control.RoleStandby} {
+	for index, role := range []controlrpc.Role{controlrpc.RolePrimary, controlrpc.RoleStandby} {
 		site := topology.Clusters[index]
 		s.Clusters[site].Placement = [][]topology.NodeID{{addNode(site, 0, role), addNode(site, 1, role), addNode(site, 2, role)}}
 		s.reports[site.String()+"0"].Shards = []ShardReport{{}}
@@ -54,7 +55,7 @@ func (s reportSet) removeReports(names ...string) {
 
 func (s reportSet) endControlContact() {
 	for _, report := range s.reports {
-		report.Role, report.Usage.ViewAgeSeconds = control.RoleFenced, new(30.0)
+		report.Role, report.Usage.ViewAgeSeconds = controlrpc.RoleFenced, new(30.0)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -24,9 +24,9 @@ type NodeStatus struct {
 	IsReachable      bool            `json:"is_reachable"`
 	Error            string          `json:"error,omitempty"`
 	// The remaining fields are zero unless IsReachable is set.
-	Role             control.Role `json:"role,omitempty"`
-	LedShards        int          `json:"led_shards"`
-	CompleteReplicas int          `json:"complete_replicas"` // Of the assigned ones.
+	Role             controlrpc.Role `json:"role,omitempty"`
+	LedShards        int             `json:"led_shards"`
+	CompleteReplicas int             `json:"complete_replicas"` // Of the assigned ones.
 	NodeUsage
 }
 

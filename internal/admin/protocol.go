@@ -9,6 +9,7 @@ import (
 	"cmp"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -86,7 +87,7 @@ type reportRequest struct {
 // nodeReport is the output of methodGetReport.
 type nodeReport struct {
 	Deployment *deployment `json:",omitempty"`
-	Role       control.Role
+	Role       controlrpc.Role
 	Usage      NodeUsage
 	Traffic    trafficCounters
 	// Shards lists the shards whose leadership a quorum confirmed during the request.

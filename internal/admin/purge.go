@@ -7,7 +7,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/s3"
@@ -31,7 +31,7 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string) error {
 	nodes := taken.deployment.Nodes
 	index := slices.IndexFunc(nodes, func(node topology.Node) bool {
 		received := taken.responses[node.ID]
-		return received.err == nil && received.report.Role == control.RolePrimary && node.ID.GetSite() == topology.GetOwner(taken.deployment.Epoch)
+		return received.err == nil && received.report.Role == controlrpc.RolePrimary && node.ID.GetSite() == topology.GetOwner(taken.deployment.Epoch)
 	})
 	if index < 0 {
 		return errors.New("no reachable node accepts writes")

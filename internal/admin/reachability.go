@@ -3,22 +3,22 @@ package admin
 import (
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // maxViewAge is below the lease duration, so a view counts as outdated before a later epoch can be active.
-const maxViewAge = control.LeaseDuration * 4 / 5
+const maxViewAge = controlrpc.LeaseDuration * 4 / 5
 
 // ClusterState is what the observer can tell about a cluster.
 type ClusterState string
 
 // The states of a cluster.
 const (
-	ClusterPrimary = ClusterState(control.RolePrimary)
-	ClusterStandby = ClusterState(control.RoleStandby)
-	ClusterFenced  = ClusterState(control.RoleFenced)
+	ClusterPrimary = ClusterState(controlrpc.RolePrimary)
+	ClusterStandby = ClusterState(controlrpc.RoleStandby)
+	ClusterFenced  = ClusterState(controlrpc.RoleFenced)
 	// ClusterDown is the control group's conclusion. A cluster that only fails to answer the observer is ClusterUnknown.
 	ClusterDown    ClusterState = "down"
 	ClusterUnknown ClusterState = "unknown"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
@@ -25,11 +26,11 @@ import (
 // that misses it is reported as unknown.
 const reportConfirmationTimeout = 250 * time.Millisecond
 
-// Control is the part of control.Client that a Server reads.
+// Control is the part of controlrpc.Client that a Server reads.
 type Control interface {
 	GetConfiguration() *control.Configuration
 	GetConfigurationAge() (age time.Duration, isKnown bool)
-	GetRole() control.RoleStatus
+	GetRole() controlrpc.RoleStatus
 	IsRefusingReads() bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -48,9 +49,9 @@ type Status struct {
 type ClusterStatus struct {
 	State ClusterState `json:"state"`
 	// Role is primary if a node holds a lease, and empty if no node answered.
-	Role           control.Role `json:"role"`
-	NodeCount      int          `json:"node_count"`
-	ReachableNodes int          `json:"reachable_nodes"`
+	Role           controlrpc.Role `json:"role"`
+	NodeCount      int             `json:"node_count"`
+	ReachableNodes int             `json:"reachable_nodes"`
 	// UnknownShards lists the shards without a reachable leader. Unless it is
 	// empty, the backlog is unknown.
 	UnknownShards []topology.ShardID `json:"unknown_shards"`
@@ -168,17 +169,17 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 		status.NodeCount++
 		if received := taken.responses[node.ID]; received.err == nil {
 			status.ReachableNodes++
-			hasLease = hasLease || received.report.Role == control.RolePrimary
+			hasLease = hasLease || received.report.Role == controlrpc.RolePrimary
 		}
 	}
 	switch {
 	case status.ReachableNodes == 0:
 	case cluster != topology.GetOwner(current.Epoch):
-		status.Role = control.RoleStandby
+		status.Role = controlrpc.RoleStandby
 	case hasLease:
-		status.Role = control.RolePrimary
+		status.Role = controlrpc.RolePrimary
 	default:
-		status.Role = control.RoleFenced
+		status.Role = controlrpc.RoleFenced
 	}
 	for id := range topology.ShardID(current.ShardCount) {
 		status.ShardsByCopyCount[taken.countCopies(cluster, id)]++

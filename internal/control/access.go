@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -66,50 +65,35 @@ func (b *Bucket) HasSamePermissions(other *Bucket) bool {
 		slices.Equal(b.Grants, other.Grants) && b.Policy.Equal(other.Policy) && b.PublicAccessBlock == other.PublicAccessBlock && b.Ownership == other.Ownership
 }
 
-// SetBucketPolicy replaces the policy of bucket. A nil replacement removes it.
-func (c *Client) SetBucketPolicy(ctx context.Context, bucket *Bucket, replacement *policy.Policy) error {
-	_, err := c.submitAsPrimary(ctx, setBucketPolicy{Bucket: bucket.GetReference(), Policy: replacement})
-	return err
-}
-
-// SetPublicAccessBlock replaces the public access block of bucket.
-func (c *Client) SetPublicAccessBlock(ctx context.Context, bucket *Bucket, block PublicAccessBlock) error {
-	_, err := c.submitAsPrimary(ctx, setPublicAccessBlock{Bucket: bucket.GetReference(), Block: block})
-	return err
-}
-
-// SetObjectOwnership replaces the ownership controls of bucket.
-func (c *Client) SetObjectOwnership(ctx context.Context, bucket *Bucket, ownership ObjectOwnership) error {
-	_, err := c.submitAsPrimary(ctx, setObjectOwnership{Bucket: bucket.GetReference(), Ownership: ownership})
-	return err
-}
-
-type setBucketPolicy struct {
+// SetBucketPolicy replaces a bucket's policy.
+type SetBucketPolicy struct {
 	Bucket BucketReference
 	Policy *policy.Policy
 }
 
-func (s setBucketPolicy) apply(c *Configuration, _ time.Time) error {
+func (s SetBucketPolicy) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Policy, bucket.Revisions.Policy = s.Policy, c.getSettingRevision() })
 }
 
-type setPublicAccessBlock struct {
+// SetPublicAccessBlock replaces a bucket's PublicAccessBlock.
+type SetPublicAccessBlock struct {
 	Bucket BucketReference
 	Block  PublicAccessBlock
 }
 
-func (s setPublicAccessBlock) apply(c *Configuration, _ time.Time) error {
+func (s SetPublicAccessBlock) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
 		bucket.PublicAccessBlock, bucket.Revisions.PublicAccessBlock = s.Block, c.getSettingRevision()
 	})
 }
 
-type setObjectOwnership struct {
+// SetObjectOwnership replaces a bucket's ObjectOwnership.
+type SetObjectOwnership struct {
 	Bucket    BucketReference
 	Ownership ObjectOwnership
 }
 
-func (s setObjectOwnership) apply(c *Configuration, _ time.Time) error {
+func (s SetObjectOwnership) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) {
 		bucket.Ownership, bucket.Revisions.Ownership = s.Ownership, c.getSettingRevision()
 	})

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"context"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -30,8 +29,8 @@ type Backlogs struct {
 // SteadyBacklogAge is the Age below which replication keeps up with the writes.
 const SteadyBacklogAge = 2 * time.Second
 
-// computePeaks returns the Peaks of b, given those of its predecessor.
-func (b Backlogs) computePeaks(previous map[topology.Site]Backlog) map[topology.Site]Backlog {
+// ComputePeaks returns the Peaks of b, given those of its predecessor.
+func (b Backlogs) ComputePeaks(previous map[topology.Site]Backlog) map[topology.Site]Backlog {
 	peaks := map[topology.Site]Backlog{}
 	for cluster := range b.Shards {
 		total, _ := b.GetTotal(cluster)
@@ -63,15 +62,5 @@ func GetBacklogs(group *multiraft.Group) Backlogs {
 	if group == nil {
 		return Backlogs{}
 	}
-	return getState(group).backlogs
-}
-
-// CommitBacklogs replaces the replicated Backlogs, and derives their Peaks.
-func (s *Server) CommitBacklogs(ctx context.Context, backlogs Backlogs) error {
-	group := s.GetGroup()
-	if group == nil {
-		return errNotLeader
-	}
-	backlogs.Peaks = backlogs.computePeaks(GetBacklogs(group).Peaks)
-	return proposeEntry(ctx, group, logEntry{Backlogs: &backlogs})
+	return GetState(group).backlogs
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"iter"
 	"time"
@@ -63,69 +62,6 @@ type CORSRule struct {
 	MaxAgeSeconds  *int     `json:"max_age_seconds,omitempty"`
 }
 
-// CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
-func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership ObjectOwnership) error {
-	_, err := c.submitAsPrimary(ctx, createBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership})
-	return err
-}
-
-// SetBucketGrants replaces the ACL of bucket.
-func (c *Client) SetBucketGrants(ctx context.Context, bucket *Bucket, grants []object.Grant) error {
-	_, err := c.submitAsPrimary(ctx, setBucketGrants{Bucket: bucket.GetReference(), Grants: grants})
-	return err
-}
-
-// SetBucketCORS replaces the CORS rules of bucket.
-func (c *Client) SetBucketCORS(ctx context.Context, bucket *Bucket, rules []CORSRule) error {
-	_, err := c.submitAsPrimary(ctx, setBucketCORS{Bucket: bucket.GetReference(), Rules: rules})
-	return err
-}
-
-// BeginBucketDeletion sets Deleting on bucket and returns the updated Bucket. It
-// returns ErrUndrained while an older epoch may still hold objects. A change of
-// epoch clears Deleting, so the caller must fence and inspect the shards of an
-// epoch that it acquires after this call.
-func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *Bucket) (*Bucket, error) {
-	configuration, err := c.submitAsPrimary(ctx, beginBucketDeletion{Bucket: bucket.GetReference()})
-	if err != nil {
-		return nil, err
-	}
-	deleting, err := configuration.findBucket(bucket.GetReference())
-	if err == nil && !deleting.Deleting {
-		return nil, fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
-	}
-	return deleting, err
-}
-
-// FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
-// returns ErrConflict if Deleting has been cleared since. unfenced is the cluster
-// in which some shard may lack the fence, or zero.
-func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *Bucket, unfenced topology.Site) error {
-	_, err := c.Submit(ctx, deleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced})
-	return err
-}
-
-// RecordDeletionFence records that every shard of cluster has logged the catalog revision.
-func (c *Client) RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error {
-	_, err := c.Submit(ctx, recordDeletionFence{Cluster: cluster, Revision: revision})
-	return err
-}
-
-// AbortBucketDeletion clears Deleting on the bucket that BeginBucketDeletion returned.
-func (c *Client) AbortBucketDeletion(ctx context.Context, deleting *Bucket) error {
-	_, err := c.Submit(ctx, AbortBucketDeletion{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision})
-	return err
-}
-
-// submitAsPrimary submits an S3 user's change, which only the primary accepts.
-func (c *Client) submitAsPrimary(ctx context.Context, command Command) (*Configuration, error) {
-	if _, err := c.AcquireWrite(ctx); err != nil {
-		return nil, err
-	}
-	c.ReleaseWrite() // The control group orders the change; a switchover need not wait for it.
-	return c.Submit(ctx, command)
-}
-
 // BucketReference names one incarnation of a bucket in a command.
 type BucketReference struct {
 	Name string
@@ -167,7 +103,8 @@ func (c *Catalog) IterateDeletingBuckets() iter.Seq[*Bucket] {
 	}
 }
 
-func (c *Configuration) findBucket(reference BucketReference) (*Bucket, error) {
+// FindBucket returns the referenced bucket, or ErrNoSuchBucket.
+func (c *Configuration) FindBucket(reference BucketReference) (*Bucket, error) {
 	if bucket := c.GetBucket(reference.Name); bucket != nil && bucket.ID == reference.ID {
 		return bucket, nil
 	}
@@ -176,7 +113,7 @@ func (c *Configuration) findBucket(reference BucketReference) (*Bucket, error) {
 
 // updateBucket passes a copy of the referenced bucket to update, and stores it.
 func (c *Configuration) updateBucket(reference BucketReference, update func(*Bucket)) error {
-	bucket, err := c.findBucket(reference)
+	bucket, err := c.FindBucket(reference)
 	if err != nil {
 		return err
 	}
@@ -193,14 +130,15 @@ func (c *Configuration) putBucket(bucket Bucket) error {
 	return err
 }
 
-type createBucket struct {
+// CreateBucket adds a bucket, unless its name is in use.
+type CreateBucket struct {
 	Name      string
 	Owner     object.UserID
 	Grants    []object.Grant
 	Ownership ObjectOwnership `json:",omitempty"`
 }
 
-func (b createBucket) apply(c *Configuration, now time.Time) error {
+func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	switch existing := c.GetBucket(b.Name); {
 	case existing != nil && existing.Owner == b.Owner:
 		return ErrBucketOwned
@@ -214,29 +152,32 @@ func (b createBucket) apply(c *Configuration, now time.Time) error {
 	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
 }
 
-type setBucketGrants struct {
+// SetBucketGrants replaces a bucket's ACL.
+type SetBucketGrants struct {
 	Bucket BucketReference
 	Grants []object.Grant
 }
 
-func (s setBucketGrants) apply(c *Configuration, _ time.Time) error {
+func (s SetBucketGrants) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Grants, bucket.Revisions.Grants = s.Grants, c.getSettingRevision() })
 }
 
-type setBucketCORS struct {
+// SetBucketCORS replaces a bucket's CORS rules.
+type SetBucketCORS struct {
 	Bucket BucketReference
 	Rules  []CORSRule
 }
 
-func (s setBucketCORS) apply(c *Configuration, _ time.Time) error {
+func (s SetBucketCORS) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS, bucket.Revisions.CORS = s.Rules, c.getSettingRevision() })
 }
 
-type beginBucketDeletion struct {
+// BeginBucketDeletion sets Deleting on a bucket, unless an epoch is undrained or pending.
+type BeginBucketDeletion struct {
 	Bucket BucketReference
 }
 
-func (b beginBucketDeletion) apply(c *Configuration, _ time.Time) error {
+func (b BeginBucketDeletion) apply(c *Configuration, _ time.Time) error {
 	if c.HasUndrainedEpoch() || c.Pending != nil {
 		return ErrUndrained
 	}
@@ -274,14 +215,15 @@ func (c *Configuration) abortBucketDeletions() {
 	}
 }
 
-type deleteBucket struct {
+// DeleteBucket removes a bucket, unless the deletion at DeletionRevision was aborted.
+type DeleteBucket struct {
 	Bucket           BucketReference
 	DeletionRevision uint64
 	Unfenced         topology.Site `json:",omitempty"`
 }
 
-func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
-	bucket, err := c.findBucket(d.Bucket)
+func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
+	bucket, err := c.FindBucket(d.Bucket)
 	if err != nil {
 		return err
 	}
@@ -297,12 +239,13 @@ func (d deleteBucket) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-type recordDeletionFence struct {
+// RecordDeletionFence records that every shard of Cluster has logged the catalog Revision.
+type RecordDeletionFence struct {
 	Cluster  topology.Site
 	Revision uint64
 }
 
-func (r recordDeletionFence) apply(c *Configuration, _ time.Time) error {
+func (r RecordDeletionFence) apply(c *Configuration, _ time.Time) error {
 	if cluster := c.Clusters[r.Cluster]; cluster != nil && cluster.UnfencedDeletions.Last <= r.Revision {
 		cluster.UnfencedDeletions = DeletionRange{}
 	}

@@ -55,15 +55,15 @@ func TestPagesOfChangingSourcesAddUpToTheLastSource(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		history := drawHistory(t, 0)
 		for known := range history {
-			transfer := newCatalogTransfer(history[known])
+			transfer := NewCatalogTransfer(history[known])
 			var fetched *Configuration
 			source := known
 			for fetched == nil {
 				source = min(source+rapid.IntRange(0, 4).Draw(t, "changesBetweenPages"), len(history)-1)
-				var page catalogPage
-				encoded, err := json.Marshal(history[source].readCatalogPage(transfer.cursor, 1))
+				var page CatalogPage
+				encoded, err := json.Marshal(history[source].ReadCatalogPage(transfer.Cursor, 1))
 				requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &page)))
-				fetched, err = transfer.addPage(page)
+				fetched, err = transfer.AddPage(page)
 				requireNoError(t, err)
 			}
 			requireEqualCatalogs(t, fetched, history[source])
@@ -75,15 +75,15 @@ func TestNodeFetchesOnlyChangesUntilTheirTombstonesAreCollected(t *testing.T) {
 	s := newTestState(t)
 	s.createBucket("kept")
 	s.createBucket("deleted")
-	cursor := newCatalogTransfer(s.Configuration).cursor
+	cursor := NewCatalogTransfer(s.Configuration).Cursor
 	s.changeCatalog(newTombstone(kindBucket, "deleted"))
-	if page := s.readCatalogPage(cursor, catalogPageSize); page.IsRestart || len(page.Rows) != 1 {
+	if page := s.ReadCatalogPage(cursor, CatalogPageSize); page.IsRestart || len(page.Rows) != 1 {
 		t.Errorf("the page has IsRestart %t and %d rows, expected one tombstone", page.IsRestart, len(page.Rows))
 	}
 	for index := range maxCatalogTombstones {
 		s.changeCatalog(newTombstone(kindBucket, fmt.Sprint(index)))
 	}
-	if page := s.readCatalogPage(cursor, catalogPageSize); !page.IsRestart || len(page.Rows) != 3 {
+	if page := s.ReadCatalogPage(cursor, CatalogPageSize); !page.IsRestart || len(page.Rows) != 3 {
 		t.Errorf("the page has IsRestart %t and %d rows, expected a restart with 3", page.IsRestart, len(page.Rows))
 	}
 }
@@ -92,25 +92,25 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		history := drawHistory(t, rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 0, 200 << 10}).Draw(t, "settingsSize"))
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, (&configurationStore{fileStore: fileStore{disk, "/"}}).saveConfiguration(history[0]))
+		requireNoError(t, (&ConfigurationStore{fileStore: fileStore{disk, "/"}}).SaveConfiguration(history[0]))
 		remainingOperations := rapid.IntRange(10, 300).Draw(t, "operationsBeforeCrash")
-		store := configurationStore{fileStore: fileStore{errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		store := ConfigurationStore{fileStore: fileStore{errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 			if remainingOperations--; remainingOperations < 0 {
 				return errorfs.ErrInjected
 			}
 			return nil
 		})), "/"}}
-		_, err := store.loadConfiguration()
+		_, err := store.LoadConfiguration()
 		attempted := 0
 		for err == nil && attempted+1 < len(history) {
 			attempted++
-			err = store.saveConfiguration(history[attempted])
+			err = store.SaveConfiguration(history[attempted])
 		}
 		survivor := disk
 		if rapid.Bool().Draw(t, "isPowerLoss") {
 			survivor = disk.CrashClone(vfs.CrashCloneCfg{})
 		}
-		loaded, loadErr := (&configurationStore{fileStore: fileStore{survivor, "/"}}).loadConfiguration()
+		loaded, loadErr := (&ConfigurationStore{fileStore: fileStore{survivor, "/"}}).LoadConfiguration()
 		requireNoError(t, loadErr)
 		if err != nil && loaded.Revision < history[attempted].Revision {
 			attempted--
@@ -120,13 +120,13 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 }
 
 func TestCorruptCatalogFileIsDetected(t *testing.T) {
-	s, store := newTestState(t), configurationStore{fileStore: fileStore{vfs.NewMem(), "/"}}
+	s, store := newTestState(t), ConfigurationStore{fileStore: fileStore{vfs.NewMem(), "/"}}
 	s.createBucket("photos")
-	requireNoError(t, store.saveConfiguration(s.Configuration))
+	requireNoError(t, store.SaveConfiguration(s.Configuration))
 	path := store.getPath(store.saved.CatalogFile.getName())
 	content, err := atomicfile.Read(store.fileSystem, path)
 	requireNoError(t, errors.Join(err, atomicfile.Write(store.fileSystem, path, []byte(strings.Replace(string(content), "photos", "phot0s", 1)))))
-	if _, err := store.loadConfiguration(); !errors.Is(err, errDamagedCatalog) || !strings.Contains(err.Error(), "CRC") {
+	if _, err := store.LoadConfiguration(); !errors.Is(err, ErrDamagedCatalog) || !strings.Contains(err.Error(), "CRC") {
 		t.Errorf("loadConfiguration returned %v, expected a CRC mismatch", err)
 	}
 }
@@ -150,7 +150,7 @@ func TestCountLimits(t *testing.T) {
 	for version, limit := range map[release.ClusterVersion]int{release.VersionInitial: 10_000, release.MinClusterVersion: 150_000} {
 		s := newLargeState(t, limit-1)
 		s.ClusterVersion = version
-		s.expectResult(createBucket{Name: "excess", Owner: s.createBucket("last").Owner}, ErrTooManyBuckets)
+		s.expectResult(CreateBucket{Name: "excess", Owner: s.createBucket("last").Owner}, ErrTooManyBuckets)
 		s.expectResult(CreateUser{Name: "last", Key: GenerateAccessKey()}, nil)
 		s.expectResult(CreateUser{Name: "excess", Key: GenerateAccessKey()}, ErrInvalid)
 	}
@@ -159,18 +159,18 @@ func TestCountLimits(t *testing.T) {
 func TestLargeSettingsNeverTakeAnotherBucketsAllowance(t *testing.T) {
 	s := newTestState(t)
 	large, small := s.createBucket("large").GetReference(), s.createBucket("small").GetReference()
-	requireNoError(t, setBucketCORS{large, makeCORSRules(MaxExcessSettingsSize)}.apply(s.Configuration, time.Time{}))
-	s.expectResult(setBucketCORS{small, makeCORSRules(2 * BucketSettingsAllowance)}, ErrInvalid)
-	s.expectResult(setBucketCORS{small, makeCORSRules(BucketSettingsAllowance / 2)}, nil)
-	s.expectResult(setBucketCORS{Bucket: large}, nil)
-	s.expectResult(setBucketCORS{small, makeCORSRules(2 * BucketSettingsAllowance)}, nil)
+	requireNoError(t, SetBucketCORS{large, makeCORSRules(MaxExcessSettingsSize)}.apply(s.Configuration, time.Time{}))
+	s.expectResult(SetBucketCORS{small, makeCORSRules(2 * BucketSettingsAllowance)}, ErrInvalid)
+	s.expectResult(SetBucketCORS{small, makeCORSRules(BucketSettingsAllowance / 2)}, nil)
+	s.expectResult(SetBucketCORS{Bucket: large}, nil)
+	s.expectResult(SetBucketCORS{small, makeCORSRules(2 * BucketSettingsAllowance)}, nil)
 }
 
 func BenchmarkCreateBucket(b *testing.B) {
 	for _, count := range []int{10, MaxBucketCount - 1} {
 		b.Run(fmt.Sprint("buckets=", count), func(b *testing.B) {
 			s := newLargeState(b, count)
-			command := createBucket{Name: "photos", Owner: s.FindUser(RootUserName).ID}
+			command := CreateBucket{Name: "photos", Owner: s.FindUser(RootUserName).ID}
 			for b.Loop() {
 				_, err := s.Apply(command, time.Time{})
 				requireNoError(b, err)
@@ -181,9 +181,9 @@ func BenchmarkCreateBucket(b *testing.B) {
 
 func BenchmarkLoadCatalog(b *testing.B) {
 	files := fileStore{vfs.NewMem(), "/"}
-	requireNoError(b, (&configurationStore{fileStore: files}).saveConfiguration(newLargeState(b, 100_000).Configuration))
+	requireNoError(b, (&ConfigurationStore{fileStore: files}).SaveConfiguration(newLargeState(b, 100_000).Configuration))
 	for b.Loop() {
-		_, err := (&configurationStore{fileStore: files}).loadConfiguration()
+		_, err := (&ConfigurationStore{fileStore: files}).LoadConfiguration()
 		requireNoError(b, err)
 	}
 }

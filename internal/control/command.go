@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 )
 
@@ -16,26 +17,26 @@ type Command interface {
 
 // commandTypes gives each command its name in the log.
 var commandTypes = map[string]reflect.Type{
-	"create_bucket":     reflect.TypeFor[createBucket](),
-	"set_bucket_grants": reflect.TypeFor[setBucketGrants](),
-	"set_bucket_cors":   reflect.TypeFor[setBucketCORS](),
-	"set_versioning":    reflect.TypeFor[setBucketVersioning](),
-	"mark_bucket":       reflect.TypeFor[beginBucketDeletion](),
+	"create_bucket":     reflect.TypeFor[CreateBucket](),
+	"set_bucket_grants": reflect.TypeFor[SetBucketGrants](),
+	"set_bucket_cors":   reflect.TypeFor[SetBucketCORS](),
+	"set_versioning":    reflect.TypeFor[SetBucketVersioning](),
+	"mark_bucket":       reflect.TypeFor[BeginBucketDeletion](),
 	"unmark_bucket":     reflect.TypeFor[AbortBucketDeletion](),
-	"recover_buckets":   reflect.TypeFor[recoverBuckets](),
-	"delete_bucket":     reflect.TypeFor[deleteBucket](),
-	"record_fence":      reflect.TypeFor[recordDeletionFence](),
+	"recover_buckets":   reflect.TypeFor[RecoverBuckets](),
+	"delete_bucket":     reflect.TypeFor[DeleteBucket](),
+	"record_fence":      reflect.TypeFor[RecordDeletionFence](),
 
-	"set_bucket_policy":       reflect.TypeFor[setBucketPolicy](),
-	"set_public_access_block": reflect.TypeFor[setPublicAccessBlock](),
-	"set_object_ownership":    reflect.TypeFor[setObjectOwnership](),
-	"set_bucket_lifecycle":    reflect.TypeFor[setBucketLifecycle](),
+	"set_bucket_policy":       reflect.TypeFor[SetBucketPolicy](),
+	"set_public_access_block": reflect.TypeFor[SetPublicAccessBlock](),
+	"set_object_ownership":    reflect.TypeFor[SetObjectOwnership](),
+	"set_bucket_lifecycle":    reflect.TypeFor[SetBucketLifecycle](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
 	"add_access_key":    reflect.TypeFor[AddAccessKey](),
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
-	"encrypt_secrets":   reflect.TypeFor[encryptSecrets](),
+	"encrypt_secrets":   reflect.TypeFor[EncryptSecrets](),
 
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
@@ -64,8 +65,13 @@ var commandTypes = map[string]reflect.Type{
 	"change_settings":     reflect.TypeFor[ChangeSettings](),
 }
 
-// submission is the encoding of a Command on the wire and in the log.
-type submission struct {
+// windowedCommands are those that S3 users can cause in any number.
+var windowedCommands = []reflect.Type{
+	reflect.TypeFor[CreateBucket](), reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketCORS](), reflect.TypeFor[BeginBucketDeletion](),
+}
+
+// Submission is the encoding of a Command on the wire and in the log.
+type Submission struct {
 	// RequestID is random. It makes a repeated submission apply at most once.
 	RequestID string          `json:"request_id"`
 	Time      time.Time       `json:"time"`
@@ -73,17 +79,23 @@ type submission struct {
 	Arguments json.RawMessage `json:"arguments"`
 }
 
-func newSubmission(requestID string, command Command, now time.Time) (submission, error) {
+// NewSubmission encodes command.
+func NewSubmission(requestID string, command Command, now time.Time) (Submission, error) {
 	for name, commandType := range commandTypes {
 		if commandType == reflect.TypeOf(command) {
 			arguments, err := json.Marshal(command)
-			return submission{RequestID: requestID, Time: now.UTC(), Name: name, Arguments: arguments}, err
+			return Submission{RequestID: requestID, Time: now.UTC(), Name: name, Arguments: arguments}, err
 		}
 	}
-	return submission{}, fmt.Errorf("control command %T has no name", command)
+	return Submission{}, fmt.Errorf("control command %T has no name", command)
 }
 
-func (s *submission) decodeCommand() (Command, error) {
+// IsWindowed reports whether S3 users can cause any number of submissions like s, so that their sender must bound them.
+func (s *Submission) IsWindowed() bool {
+	return slices.Contains(windowedCommands, commandTypes[s.Name])
+}
+
+func (s *Submission) decodeCommand() (Command, error) {
 	commandType, found := commandTypes[s.Name]
 	if !found {
 		return nil, fmt.Errorf("control command %q is unknown to this version", s.Name)

@@ -41,7 +41,7 @@ func newTestState(t rapid.TB) *testState {
 }
 
 func (s *testState) tryApply(command Command) error {
-	request, err := newSubmission("", command, time.Time{})
+	request, err := NewSubmission("", command, time.Time{})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -71,7 +71,7 @@ func (s *testState) failOver(cluster topology.Site) {
 
 func (s *testState) createBucket(name string) *Bucket {
 	s.t.Helper()
-	s.expectResult(createBucket{Name: name, Owner: s.FindUser(RootUserName).ID}, nil)
+	s.expectResult(CreateBucket{Name: name, Owner: s.FindUser(RootUserName).ID}, nil)
 	return s.GetBucket(name)
 }
 
@@ -128,23 +128,23 @@ func TestEpochsDrainIndependently(t *testing.T) {
 func TestBucketDeletionEndsWithItsEpoch(t *testing.T) {
 	s := newTestState(t)
 	bucket := s.createBucket("photos").GetReference()
-	s.expectResult(beginBucketDeletion{bucket}, nil)
-	deletion := deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}
+	s.expectResult(BeginBucketDeletion{bucket}, nil)
+	deletion := DeleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}
 	s.failOver(b)
 	if s.CatalogRevision <= deletion.DeletionRevision {
 		t.Fatal("the fence was not lifted")
 	}
 	s.expectResult(deletion, ErrConflict)
-	s.expectResult(beginBucketDeletion{bucket}, ErrUndrained)
+	s.expectResult(BeginBucketDeletion{bucket}, ErrUndrained)
 
 	s.expectResult(RecordShipped{Cluster: a, Through: 1}, nil)
-	s.expectResult(beginBucketDeletion{bucket}, nil)
+	s.expectResult(BeginBucketDeletion{bucket}, nil)
 	s.expectResult(deletion, ErrConflict)
-	s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}, nil)
+	s.expectResult(DeleteBucket{Bucket: bucket, DeletionRevision: s.GetBucket("photos").DeletionRevision}, nil)
 	if s.createBucket("photos").ID == bucket.ID {
 		t.Fatal("the re-created bucket has its predecessor's ID")
 	}
-	s.expectResult(setBucketGrants{Bucket: bucket}, ErrNoSuchBucket)
+	s.expectResult(SetBucketGrants{Bucket: bucket}, ErrNoSuchBucket)
 }
 
 func TestUnfencedDeletionsLastUntilTheLatestIsFenced(t *testing.T) {
@@ -153,17 +153,17 @@ func TestUnfencedDeletionsLastUntilTheLatestIsFenced(t *testing.T) {
 	var revisions []uint64
 	for range 2 {
 		bucket := s.createBucket("photos").GetReference()
-		s.expectResult(beginBucketDeletion{bucket}, nil)
+		s.expectResult(BeginBucketDeletion{bucket}, nil)
 		revisions = append(revisions, s.CatalogRevision)
-		s.expectResult(deleteBucket{Bucket: bucket, DeletionRevision: s.CatalogRevision, Unfenced: b}, nil)
+		s.expectResult(DeleteBucket{Bucket: bucket, DeletionRevision: s.CatalogRevision, Unfenced: b}, nil)
 	}
 	newer := s.createBucket("photos")
-	s.expectResult(recordDeletionFence{Cluster: b, Revision: revisions[0]}, nil)
+	s.expectResult(RecordDeletionFence{Cluster: b, Revision: revisions[0]}, nil)
 	unfenced := s.Clusters[b].UnfencedDeletions
 	if unfenced != (DeletionRange{revisions[0], revisions[1]}) || unfenced.MayPrecede(older) || !unfenced.MayPrecede(newer) {
 		t.Fatalf("UnfencedDeletions is %+v, expected %v, between buckets %d and %d", unfenced, revisions, older.ID, newer.ID)
 	}
-	s.expectResult(recordDeletionFence{Cluster: b, Revision: revisions[1]}, nil)
+	s.expectResult(RecordDeletionFence{Cluster: b, Revision: revisions[1]}, nil)
 	if unfenced := s.Clusters[b].UnfencedDeletions; unfenced.MayPrecede(nil) {
 		t.Fatalf("UnfencedDeletions is %+v after the last fence, expected none", unfenced)
 	}
@@ -234,7 +234,7 @@ func TestForcedFailoverStaysAboveTheReplacedGroup(t *testing.T) {
 	s.expectResult(RecordShipped{Cluster: a, Through: 2}, nil)
 	s.expectEpochs(EpochUndrained, 1, 2) // Epochs 2 and 3, which s never knew, have not drained.
 
-	recovery := replaced.findLostBuckets(s.Configuration)
+	recovery := replaced.FindLostBuckets(s.Configuration)
 	replaced.expectResult(recovery, ErrConflict)
 	s.expectResult(recovery, nil)
 	s.expectResult(recovery, nil)

@@ -2,9 +2,10 @@
 // membership, placement, buckets and users.
 //
 // The state is one Configuration, replicated by a Raft group with voters in
-// both clusters and at the witness. Every node runs a Client, which follows the
-// Configuration and holds the node's lease. Decisions that depend on time or on
-// the health of nodes are made in package coordinator.
+// both clusters and at the witness. This package has its commands, its state
+// machine and its stored formats, and does no network I/O. Package controlrpc
+// distributes it and holds the leases. Decisions that depend on time or on the
+// health of nodes are made in package coordinator.
 package control
 
 import (
@@ -204,3 +205,14 @@ func (c *Configuration) clone() (*Configuration, error) {
 
 // IsRetired reports whether node was removed from the deployment.
 func (c *Configuration) IsRetired(node topology.NodeID) bool { return slices.Contains(c.Retired, node) }
+
+// HasDataOn reports whether node is a member of a cluster that is not being rebuilt.
+func (c *Configuration) HasDataOn(node topology.NodeID) bool {
+	cluster := c.Clusters[node.GetSite()]
+	return cluster != nil && !cluster.Rebuilding && c.IsMember(node)
+}
+
+// GrantsLease reports whether node may hold a lease for the current epoch.
+func (c *Configuration) GrantsLease(node topology.NodeID) bool {
+	return c.HasDataOn(node) && c.Pending == nil && (c.GetPrimary() == node.GetSite() || c.Forwarding)
+}

@@ -18,7 +18,7 @@ import (
 // catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
 const catalogFileSlack = 1 << 20
 
-var errDamagedCatalog = errors.New("the catalog file is damaged")
+var ErrDamagedCatalog = errors.New("the catalog file is damaged")
 
 // catalogFile describes the committed prefix of a file with one catalogRow per line.
 // A later row replaces an earlier one.
@@ -45,15 +45,20 @@ type storedConfiguration struct {
 	CatalogFile   catalogFile    `json:"catalog_file"`
 }
 
-// configurationStore keeps a node's last known Configuration. A save appends the changed
+// ConfigurationStore keeps a node's last known Configuration. A save appends the changed
 // rows to the catalog file, and commits them by replacing configurationFileName.
-type configurationStore struct {
+type ConfigurationStore struct {
 	fileStore
 	saved storedConfiguration // Its Configuration is nil while there is no catalog file.
 }
 
-// loadConfiguration returns nil if none has been saved. With errDamagedCatalog, the result has an empty Catalog.
-func (s *configurationStore) loadConfiguration() (*Configuration, error) {
+// NewConfigurationStore returns the store in directory, which must exist.
+func NewConfigurationStore(fileSystem vfs.FS, directory string) *ConfigurationStore {
+	return &ConfigurationStore{fileStore: fileStore{fileSystem, directory}}
+}
+
+// LoadConfiguration returns nil if none has been saved. With ErrDamagedCatalog, the result has an empty Catalog.
+func (s *ConfigurationStore) LoadConfiguration() (*Configuration, error) {
 	if found, err := s.load(configurationFileName, &s.saved); !found {
 		return nil, err
 	}
@@ -61,22 +66,22 @@ func (s *configurationStore) loadConfiguration() (*Configuration, error) {
 	if configuration == nil {
 		configuration = new(Configuration)
 		_, err := s.load(configurationFileName, configuration)
-		return configuration, errors.Join(err, configuration.checkFormat())
+		return configuration, errors.Join(err, configuration.CheckFormat())
 	}
-	if err := configuration.checkFormat(); err != nil {
+	if err := configuration.CheckFormat(); err != nil {
 		return nil, err
 	}
 	path := s.getPath(s.saved.CatalogFile.getName())
 	catalog, err := s.readCatalog(path)
 	if err != nil {
 		s.saved.Configuration = nil
-		return configuration.withCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", errDamagedCatalog, path, err)
+		return configuration.WithCatalog(NewCatalog()), fmt.Errorf("%w: %s: %w", ErrDamagedCatalog, path, err)
 	}
 	configuration.Catalog, catalog.historyStart = catalog, configuration.CatalogRevision
 	return configuration, nil
 }
 
-func (s *configurationStore) readCatalog(path string) (*Catalog, error) {
+func (s *ConfigurationStore) readCatalog(path string) (*Catalog, error) {
 	file, err := s.fileSystem.Open(path)
 	if err != nil {
 		return nil, err
@@ -85,7 +90,7 @@ func (s *configurationStore) readCatalog(path string) (*Catalog, error) {
 	var actual catalogFile
 	expected, loader := s.saved.CatalogFile, newCatalogLoader()
 	lines := bufio.NewScanner(io.TeeReader(io.LimitReader(file, expected.Length), &actual))
-	lines.Buffer(make([]byte, catalogPageSize), int(expected.Length)+1)
+	lines.Buffer(make([]byte, CatalogPageSize), int(expected.Length)+1)
 	for lines.Scan() {
 		loader.addRow(bytes.Clone(lines.Bytes()))
 	}
@@ -99,8 +104,8 @@ func (s *configurationStore) readCatalog(path string) (*Catalog, error) {
 	return catalog, nil
 }
 
-// saveConfiguration is atomic and durable.
-func (s *configurationStore) saveConfiguration(next *Configuration) (err error) {
+// SaveConfiguration is atomic and durable.
+func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) {
 	previous, stored := s.saved, storedConfiguration{next, s.saved.CatalogFile}
 	isRewrite := s.needsRewrite(next)
 	switch {
@@ -124,14 +129,14 @@ func (s *configurationStore) saveConfiguration(next *Configuration) (err error) 
 
 // needsRewrite reports whether the catalog file cannot be extended to next, is mostly
 // garbage, or holds secrets in plaintext that next has encrypted.
-func (s *configurationStore) needsRewrite(next *Configuration) bool {
+func (s *ConfigurationStore) needsRewrite(next *Configuration) bool {
 	saved := s.saved.Configuration
 	return saved == nil || saved.getLineage() != next.getLineage() || saved.CatalogRevision < next.historyStart ||
 		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack ||
-		saved.hasPlaintextSecrets() && !next.hasPlaintextSecrets()
+		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets()
 }
 
-func (s *configurationStore) rewriteRows(description *catalogFile, catalog *Catalog) error {
+func (s *ConfigurationStore) rewriteRows(description *catalogFile, catalog *Catalog) error {
 	if err := s.remove(description.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -142,7 +147,7 @@ func (s *configurationStore) rewriteRows(description *catalogFile, catalog *Cata
 }
 
 // appendRows durably writes the rows of firstRevision and later after the committed prefix, and extends description.
-func (s *configurationStore) appendRows(description *catalogFile, catalog *Catalog, firstRevision uint64) error {
+func (s *ConfigurationStore) appendRows(description *catalogFile, catalog *Catalog, firstRevision uint64) error {
 	file, err := s.fileSystem.OpenReadWrite(s.getPath(description.getName()), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -160,3 +165,17 @@ func (s *configurationStore) appendRows(description *catalogFile, catalog *Catal
 	}
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
 }
+
+// SaveRecovery stores command durably, until RemoveRecovery.
+func (s *ConfigurationStore) SaveRecovery(command RecoverBuckets) error {
+	return s.save(recoveryFileName, command)
+}
+
+// LoadRecovery returns the command that SaveRecovery has stored, if any.
+func (s *ConfigurationStore) LoadRecovery() (command RecoverBuckets, found bool, err error) {
+	found, err = s.load(recoveryFileName, &command)
+	return command, found, err
+}
+
+// RemoveRecovery removes the stored command, which must be committed.
+func (s *ConfigurationStore) RemoveRecovery() error { return s.remove(recoveryFileName) }

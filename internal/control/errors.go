@@ -19,7 +19,8 @@ var (
 	ErrUndrained      = transport.NewError(208, "an older epoch is still undrained")
 	ErrNoSuchUser     = transport.NewError(209, "no such user")
 
-	errNotLeader = transport.NewError(210, "this node does not lead the control group")
+	// ErrNotLeader makes the caller ask another voter.
+	ErrNotLeader = transport.NewError(210, "this node does not lead the control group")
 )
 
 // ErrOutcomeUnknown reports a change or a write that may still take effect.

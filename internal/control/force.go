@@ -1,14 +1,12 @@
 package control
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -45,21 +43,21 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 	return next, nil
 }
 
-// recoverBuckets adds buckets that only a replaced control group knew, so that
+// RecoverBuckets adds buckets that only a replaced control group knew, so that
 // the objects which drain into them can be read. A bucket whose name has been
 // taken since gets a suffix. A missing owner is added without access keys.
 // It also recovers that group's changes to the settings of other buckets, and its revocations.
-type recoverBuckets struct {
+type RecoverBuckets struct {
 	Generation    int // The first one that lacks Buckets.
 	Buckets       []*Bucket
 	Owners        map[object.UserID]*User
 	RevokedKeyIDs []string `json:",omitempty"`
 }
 
-// findLostBuckets returns the buckets that c has created or changed, and the keys that it has revoked, since the forced
+// FindLostBuckets returns the buckets that c has created or changed, and the keys that it has revoked, since the forced
 // failover which led to next branched off.
-func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
-	lost := recoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
+func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
+	lost := RecoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
 	if len(next.Forks) <= len(c.Forks) {
 		return lost
 	}
@@ -73,7 +71,7 @@ func (c *Configuration) findLostBuckets(next *Configuration) recoverBuckets {
 	return lost
 }
 
-func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
+func (r RecoverBuckets) apply(c *Configuration, _ time.Time) error {
 	if len(c.Forks) < r.Generation {
 		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, r.Generation)
 	}
@@ -105,71 +103,4 @@ func (r recoverBuckets) apply(c *Configuration, _ time.Time) error {
 		c.RecoveredBuckets = append(c.RecoveredBuckets, bucket.ID)
 	}
 	return nil
-}
-
-// saveLostBuckets records what the node would forget by adopting next.
-func (c *Client) saveLostBuckets(next *Configuration) error {
-	lost := c.GetConfiguration().findLostBuckets(next)
-	if len(lost.Buckets) == 0 && len(lost.RevokedKeyIDs) == 0 {
-		return nil
-	}
-	c.isRecovering.Store(true)
-	defer wait.Notify(c.recoverNow)
-	return c.files.save(recoveryFileName, lost)
-}
-
-// submitLostBuckets splits lost into commands that fit a log entry even if every bucket has the largest settings.
-func (c *Client) submitLostBuckets(ctx context.Context, lost recoverBuckets) error {
-	const batchSize = 4
-	if len(lost.RevokedKeyIDs) > 0 {
-		if _, err := c.Submit(ctx, recoverBuckets{Generation: lost.Generation, RevokedKeyIDs: lost.RevokedKeyIDs}); err != nil {
-			return err
-		}
-	}
-	for buckets := range slices.Chunk(lost.Buckets, batchSize) {
-		batch := recoverBuckets{Generation: lost.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}
-		for _, bucket := range buckets {
-			batch.Owners[bucket.Owner] = lost.Owners[bucket.Owner]
-		}
-		if _, err := c.Submit(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// recoverLostBuckets submits what saveLostBuckets has recorded, in this run or an earlier one.
-func (c *Client) recoverLostBuckets(ctx context.Context) {
-	for ctx.Err() == nil {
-		var lost recoverBuckets
-		found, err := c.files.load(recoveryFileName, &lost)
-		if found {
-			c.isRecovering.Store(true)
-			if err = c.submitLostBuckets(ctx, lost); err == nil {
-				c.isRecovering.Store(false)
-				err = c.files.remove(recoveryFileName)
-			}
-		}
-		if err != nil {
-			c.options.Logger.Warn("buckets of the replaced control group not recovered yet", "error", err)
-			_ = wait.Sleep(ctx, time.Second)
-			continue
-		}
-		select {
-		case <-c.recoverNow:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// listShardReports reports nothing as shipped during a recovery. Otherwise the drain
-// could end first, and lifecycle rules that the replaced control group had removed would resume.
-func (c *Client) listShardReports() []ShardReport {
-	reports := c.replicas.ListLedShards(c.now())
-	if c.isRecovering.Load() {
-		for index := range reports {
-			reports[index].Shipped = object.Version{}
-		}
-	}
-	return reports
 }

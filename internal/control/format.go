@@ -11,7 +11,8 @@ import (
 // FormatVersion identifies the encoding of a Configuration on disk and on the wire.
 const FormatVersion = 2
 
-func (c *Configuration) checkFormat() error {
+// CheckFormat returns an error unless this release can use c.
+func (c *Configuration) CheckFormat() error {
 	switch {
 	case c.FormatVersion != FormatVersion:
 		return fmt.Errorf("the control configuration has format_version %d, expected %d", c.FormatVersion, FormatVersion)
@@ -59,8 +60,8 @@ func (r RaiseClusterVersion) apply(c *Configuration, _ time.Time) error {
 	return err
 }
 
-// validateSubmission returns ErrInvalid unless every replica can apply request and read its result.
-func (c *Configuration) validateSubmission(request *submission) error {
+// ValidateSubmission returns ErrInvalid unless every replica can apply request and read its result.
+func (c *Configuration) ValidateSubmission(request *Submission) error {
 	command, err := request.decodeCommand()
 	if err != nil {
 		return newInvalidError("%v", err)

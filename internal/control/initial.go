@@ -22,7 +22,8 @@ const (
 	// DefaultRepairDelay outlasts a reboot, so that one does not move data.
 	DefaultRepairDelay = 5 * time.Minute
 
-	initialRevision = 1
+	// InitialRevision is the Revision of a Configuration that a node derives from its own file.
+	InitialRevision = 1
 )
 
 // InitialOptions describes a new deployment.

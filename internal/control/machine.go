@@ -12,26 +12,26 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// logEntry is one command of the control group's log. One field is set.
-type logEntry struct {
+// LogEntry is one command of the control group's log. One field is set.
+type LogEntry struct {
 	// SeedPage, or Seed in format 1, starts the state of a new group, and is ignored afterwards.
-	SeedPage   *seedPage                                `json:"seed_page,omitempty"`
+	SeedPage   *SeedPage                                `json:"seed_page,omitempty"`
 	Seed       *Configuration                           `json:"seed,omitempty"`
-	Submission *submission                              `json:"submission,omitempty"`
+	Submission *Submission                              `json:"submission,omitempty"`
 	Watermarks map[topology.NodeID]multiraft.Watermarks `json:"marks,omitempty"`
 	Backlogs   *Backlogs                                `json:"backlogs,omitempty"`
 }
 
-// machineState is the replicated state. It is immutable once published.
-type machineState struct {
-	configuration *Configuration // Nil until the group is seeded.
+// MachineState is the replicated state. It is immutable once published.
+type MachineState struct {
+	Configuration *Configuration // Nil until the group is seeded.
 	seedAttemptID string
-	// watermarks holds the log positions that each node has reported as durable.
-	watermarks map[topology.NodeID]multiraft.Watermarks
+	// Watermarks holds the log positions that each node has reported as durable.
+	Watermarks map[topology.NodeID]multiraft.Watermarks
 	backlogs   Backlogs
 }
 
-// The keys of the rows that hold the fields of machineState, as JSON.
+// The keys of the rows that hold the fields of MachineState, as JSON.
 const (
 	configurationKey = "configuration"
 	seedAttemptKey   = "seed_attempt"
@@ -41,8 +41,8 @@ const (
 
 // stateMachine is a replica of the control state.
 type stateMachine struct {
-	state     machineState
-	published atomic.Pointer[machineState]
+	state     MachineState
+	published atomic.Pointer[MachineState]
 	onPublish func(*Configuration) // Must not block.
 
 	requests    *requestLog
@@ -51,8 +51,15 @@ type stateMachine struct {
 	hasFormatOne bool
 }
 
+// NewStateMachine returns an empty replica, which passes each applied Configuration to onPublish.
+func NewStateMachine(onPublish func(*Configuration)) multiraft.StateMachine {
+	machine := &stateMachine{onPublish: onPublish}
+	machine.published.Store(new(MachineState))
+	return machine
+}
+
 func (m *stateMachine) Load(table *rowstore.Table) (err error) {
-	m.state, m.hasFormatOne = machineState{}, false
+	m.state, m.hasFormatOne = MachineState{}, false
 	if m.requests, err = loadRequestLog(table); err != nil {
 		return err
 	}
@@ -68,8 +75,8 @@ func (m *stateMachine) Load(table *rowstore.Table) (err error) {
 			return fmt.Errorf("load control row %q: %w", key, err)
 		}
 	}
-	if m.state.configuration != nil {
-		m.setLoadedConfiguration(m.state.configuration)
+	if m.state.Configuration != nil {
+		m.setLoadedConfiguration(m.state.Configuration)
 	}
 	m.Publish()
 	return nil
@@ -81,26 +88,26 @@ func (m *stateMachine) setLoadedConfiguration(configuration *Configuration) {
 		configuration.Catalog = m.seedCatalog
 		configuration.historyStart = configuration.CatalogRevision
 	}
-	m.state.configuration, m.seedCatalog = configuration, nil
+	m.state.Configuration, m.seedCatalog = configuration, nil
 }
 
-func (s *machineState) getFields() map[string]any {
-	return map[string]any{configurationKey: &s.configuration, seedAttemptKey: &s.seedAttemptID, watermarksKey: &s.watermarks, backlogsKey: &s.backlogs}
+func (s *MachineState) getFields() map[string]any {
+	return map[string]any{configurationKey: &s.Configuration, seedAttemptKey: &s.seedAttemptID, watermarksKey: &s.Watermarks, backlogsKey: &s.backlogs}
 }
 
-// Apply sets the Result of each submission to its requestOutcome.
+// Apply sets the Result of each submission to its RequestOutcome.
 func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command) (err error) {
 	changedKeys := map[string]bool{}
 	for index := range commands {
-		var entry logEntry
+		var entry LogEntry
 		if err := json.Unmarshal(commands[index].Data, &entry); err != nil {
 			return fmt.Errorf("decode control entry: %w", err)
 		}
 		switch {
-		case entry.Seed != nil && m.state.configuration == nil:
+		case entry.Seed != nil && m.state.Configuration == nil:
 			m.setLoadedConfiguration(entry.Seed)
 			changedKeys[configurationKey] = true
-		case entry.SeedPage != nil && m.state.configuration == nil:
+		case entry.SeedPage != nil && m.state.Configuration == nil:
 			if err := m.applySeedPage(batch, entry.SeedPage); err != nil {
 				return err
 			}
@@ -128,43 +135,48 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 	}
 	if m.hasFormatOne && changedKeys[configurationKey] {
 		m.hasFormatOne = false
-		return writeCatalogRows(batch, m.state.configuration.iterateChanges(rowPosition{}))
+		return writeCatalogRows(batch, m.state.Configuration.iterateChanges(rowPosition{}))
 	}
 	return nil
 }
 
 func (m *stateMachine) Publish() {
 	m.published.Store(new(m.state))
-	if m.state.configuration != nil {
-		m.onPublish(m.state.configuration)
+	if m.state.Configuration != nil {
+		m.onPublish(m.state.Configuration)
 	}
 }
 
 // applyOnce applies request, or repeats the outcome of its earlier submission.
-func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *submission) (requestOutcome, error) {
+func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (RequestOutcome, error) {
 	if outcome, found := m.requests.outcomes[request.RequestID]; found {
 		return outcome, nil
 	}
 	command, err := request.decodeCommand()
 	if err != nil {
-		return requestOutcome{}, err
+		return RequestOutcome{}, err
 	}
-	next, refusal := m.state.configuration.Apply(command, request.Time)
+	next, refusal := m.state.Configuration.Apply(command, request.Time)
 	if refusal == nil {
-		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.configuration.CatalogRevision + 1}))
-		m.state.configuration = next
+		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.Configuration.CatalogRevision + 1}))
+		m.state.Configuration = next
 	}
 	outcome := newRequestOutcome(request.RequestID, refusal)
 	return outcome, errors.Join(err, m.requests.addOutcome(batch, outcome))
 }
 
-func (s *machineState) mergeWatermarks(reported map[topology.NodeID]multiraft.Watermarks) {
+func (s *MachineState) mergeWatermarks(reported map[topology.NodeID]multiraft.Watermarks) {
 	merged := map[topology.NodeID]multiraft.Watermarks{}
-	maps.Copy(merged, s.watermarks)
+	maps.Copy(merged, s.Watermarks)
 	for node, watermarks := range reported {
 		merged[node] = multiraft.Watermarks{}
-		merged[node].Merge(s.watermarks[node])
+		merged[node].Merge(s.Watermarks[node])
 		merged[node].Merge(watermarks)
 	}
-	s.watermarks = merged
+	s.Watermarks = merged
+}
+
+// GetState returns what a replica of the control group has applied.
+func GetState(group *multiraft.Group) *MachineState {
+	return group.GetStateMachine().(*stateMachine).published.Load()
 }

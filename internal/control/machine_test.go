@@ -43,25 +43,25 @@ func newTestReplica(t *testing.T) *testReplica {
 	return r
 }
 
-func (r *testReplica) applyEntry(entry logEntry) requestOutcome {
+func (r *testReplica) applyEntry(entry LogEntry) RequestOutcome {
 	data, err := json.Marshal(entry)
 	batch, commands := r.table.NewBatch(), []multiraft.Command{{Data: data}}
 	requireNoError(r.t, errors.Join(err, r.Apply(batch, commands), batch.Commit(), r.Load(r.table)))
-	outcome, _ := commands[0].Result.(requestOutcome)
+	outcome, _ := commands[0].Result.(RequestOutcome)
 	return outcome
 }
 
-func listSeedPages(c *Configuration, attemptID string) (pages []*seedPage) {
-	for page := (catalogPage{}); page.Configuration == nil; {
-		page = c.readCatalogPage(page.Next, 1)
-		pages = append(pages, &seedPage{attemptID, page})
+func listSeedPages(c *Configuration, attemptID string) (pages []*SeedPage) {
+	for page := (CatalogPage{}); page.Configuration == nil; {
+		page = c.ReadCatalogPage(page.Next, 1)
+		pages = append(pages, &SeedPage{attemptID, page})
 	}
 	return pages
 }
 
 func TestRepeatedSubmissionKeepsItsOutcome(t *testing.T) {
 	s, replica := newTestState(t), newTestReplica(t)
-	replica.applyEntry(logEntry{SeedPage: &seedPage{catalogPage: s.readCatalogPage(catalogCursor{}, catalogPageSize)}})
+	replica.applyEntry(LogEntry{SeedPage: &SeedPage{CatalogPage: s.ReadCatalogPage(CatalogCursor{}, CatalogPageSize)}})
 	create := CreateUser{Name: "ann", Key: GenerateAccessKey()}
 	for _, step := range []struct {
 		requestID string
@@ -71,13 +71,13 @@ func TestRepeatedSubmissionKeepsItsOutcome(t *testing.T) {
 		{"1", create, false}, {"1", create, false}, {"2", create, true},
 		{"3", DeleteUser{Name: "ann"}, false}, {"2", create, true}, {"1", create, false},
 	} {
-		request, err := newSubmission(step.requestID, step.command, time.Time{})
+		request, err := NewSubmission(step.requestID, step.command, time.Time{})
 		requireNoError(t, err)
-		if outcome := replica.applyEntry(logEntry{Submission: &request}); (outcome.Refusal != nil) != step.isRefused {
+		if outcome := replica.applyEntry(LogEntry{Submission: &request}); (outcome.Refusal != nil) != step.isRefused {
 			t.Fatalf("%+v has the outcome %+v", step, outcome)
 		}
 	}
-	if c := replica.state.configuration; c.FindUser("ann") != nil || c.totals.rowCounts[kindAccessKey] != 1 {
+	if c := replica.state.Configuration; c.FindUser("ann") != nil || c.totals.rowCounts[kindAccessKey] != 1 {
 		t.Fatal("a repeated submission restored a deleted user")
 	}
 }
@@ -89,10 +89,10 @@ func TestInterleavedSeedAttemptsLeaveTheLastOne(t *testing.T) {
 		second.createBucket(fmt.Sprint("second", index))
 	}
 	x, y := listSeedPages(first.Configuration, "x"), listSeedPages(second.Configuration, "y")
-	for _, page := range []*seedPage{x[0], x[1], x[2], y[0], y[1], x[3], x[4], y[2], y[3], y[4], x[0]} {
-		replica.applyEntry(logEntry{SeedPage: page})
+	for _, page := range []*SeedPage{x[0], x[1], x[2], y[0], y[1], x[3], x[4], y[2], y[3], y[4], x[0]} {
+		replica.applyEntry(LogEntry{SeedPage: page})
 	}
-	requireEqualCatalogs(t, replica.state.configuration, second.Configuration)
+	requireEqualCatalogs(t, replica.state.Configuration, second.Configuration)
 }
 
 func TestUnknownAndMalformedCommandsAreRefused(t *testing.T) {
@@ -103,12 +103,12 @@ func TestUnknownAndMalformedCommandsAreRefused(t *testing.T) {
 		"delete_user":           `{"Name": "ann", "LaterField": true}`,
 		"raise_cluster_version": fmt.Sprintf(`{"Version": %d}`, release.MaxClusterVersion+1),
 	} {
-		if err := s.validateSubmission(&submission{Name: name, Arguments: []byte(arguments)}); !errors.Is(err, ErrInvalid) {
+		if err := s.ValidateSubmission(&Submission{Name: name, Arguments: []byte(arguments)}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("validateSubmission of %s %s returned %v, expected ErrInvalid", name, arguments, err)
 		}
 	}
 	s.expectResult(FinishRebuild{}, ErrInvalid)
-	s.expectResult(recoverBuckets{Buckets: []*Bucket{nil}}, ErrInvalid)
+	s.expectResult(RecoverBuckets{Buckets: []*Bucket{nil}}, ErrInvalid)
 }
 
 func TestOnlyTopologyChangesInvalidateAPlan(t *testing.T) {

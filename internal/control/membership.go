@@ -108,7 +108,7 @@ func (r RetireNode) apply(c *Configuration, _ time.Time) error {
 
 func (c *Configuration) retireNode(id topology.NodeID) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
-	c.Leaving = subtractNodes(c.Leaving, []topology.NodeID{id})
+	c.Leaving = SubtractNodes(c.Leaving, []topology.NodeID{id})
 	c.Disks = slices.DeleteFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == id })
 	c.Retired = append(c.Retired, id)
 }
@@ -149,7 +149,7 @@ func (s SetReplicas) apply(c *Configuration, _ time.Time) error {
 // moveShard places shard, whose Raft group may include holders, on replicas.
 func (c *Cluster) moveShard(shard topology.ShardID, holders, replicas []topology.NodeID) {
 	c.endMove(shard)
-	if departing := subtractNodes(holders, replicas); len(departing) > 0 {
+	if departing := SubtractNodes(holders, replicas); len(departing) > 0 {
 		if c.Departing == nil {
 			c.Departing = map[topology.ShardID][]topology.NodeID{}
 		}
@@ -182,7 +182,7 @@ type SetVoters struct {
 }
 
 func (s SetVoters) apply(c *Configuration, _ time.Time) error {
-	c.Voters, c.DepartingVoters = s.Voters, subtractNodes(c.ListPossibleVoters(), s.Voters)
+	c.Voters, c.DepartingVoters = s.Voters, SubtractNodes(c.ListPossibleVoters(), s.Voters)
 	return c.checkRevision(s.Revision)
 }
 
@@ -243,7 +243,7 @@ func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-// subtractNodes returns the members of nodes that are not in removed.
-func subtractNodes(nodes, removed []topology.NodeID) []topology.NodeID {
+// SubtractNodes returns the members of nodes that are not in removed.
+func SubtractNodes(nodes, removed []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return slices.Contains(removed, node) })
 }

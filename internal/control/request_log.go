@@ -18,15 +18,15 @@ const (
 	formatOneRequestsKey = "requests"
 )
 
-// requestOutcome is the remembered result of a submission.
-type requestOutcome struct {
+// RequestOutcome is the remembered result of a submission.
+type RequestOutcome struct {
 	Sequence  uint64           `json:"sequence"`
 	RequestID string           `json:"request_id"`
 	Refusal   *transport.Error `json:"refusal,omitempty"`
 }
 
-func newRequestOutcome(requestID string, err error) requestOutcome {
-	outcome := requestOutcome{RequestID: requestID}
+func newRequestOutcome(requestID string, err error) RequestOutcome {
+	outcome := RequestOutcome{RequestID: requestID}
 	if err != nil {
 		outcome.Refusal = &transport.Error{Message: err.Error()}
 		if cause, found := errors.AsType[*transport.Error](err); found {
@@ -38,7 +38,7 @@ func newRequestOutcome(requestID string, err error) requestOutcome {
 
 // requestLog holds the latest recentRequestCount outcomes, one in each row.
 type requestLog struct {
-	outcomes     map[string]requestOutcome // By RequestID.
+	outcomes     map[string]RequestOutcome // By RequestID.
 	requestIDs   []string                  // Oldest first.
 	nextSequence uint64
 }
@@ -48,28 +48,28 @@ func makeRequestKey(sequence uint64) string {
 }
 
 func loadRequestLog(table *rowstore.Table) (*requestLog, error) {
-	l := &requestLog{outcomes: map[string]requestOutcome{}}
+	l := &requestLog{outcomes: map[string]RequestOutcome{}}
 	return l, errors.Join(
-		scanRows(table, formatOneRequestsKey, func(outcomes *[]requestOutcome) error {
+		scanRows(table, formatOneRequestsKey, func(outcomes *[]RequestOutcome) error {
 			for _, outcome := range *outcomes {
 				l.outcomes[outcome.RequestID] = outcome
 			}
 			return nil
 		}),
-		scanRows(table, requestKeyPrefix, func(outcome *requestOutcome) error {
+		scanRows(table, requestKeyPrefix, func(outcome *RequestOutcome) error {
 			l.cacheOutcome(*outcome)
 			return nil
 		}),
 	)
 }
 
-func (l *requestLog) cacheOutcome(outcome requestOutcome) {
+func (l *requestLog) cacheOutcome(outcome RequestOutcome) {
 	l.outcomes[outcome.RequestID] = outcome
 	l.requestIDs, l.nextSequence = append(l.requestIDs, outcome.RequestID), outcome.Sequence+1
 }
 
 // addOutcome stores outcome and evicts the oldest one beyond recentRequestCount.
-func (l *requestLog) addOutcome(batch *rowstore.Batch, outcome requestOutcome) error {
+func (l *requestLog) addOutcome(batch *rowstore.Batch, outcome RequestOutcome) error {
 	outcome.Sequence = l.nextSequence
 	if l.cacheOutcome(outcome); len(l.requestIDs) > recentRequestCount {
 		oldest := l.outcomes[l.requestIDs[0]]

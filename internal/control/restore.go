@@ -102,7 +102,7 @@ func (c *Configuration) restoreShard(site topology.Site, plan RestorePlan) error
 		return newInvalidError("shard %d is not below the shard count of %d", plan.Shard, c.ShardCount)
 	case cluster.GetShardIncarnation(plan.Shard) != plan.Incarnation:
 		return fmt.Errorf("%w: incarnation %d of shard %d was already replaced", ErrConflict, plan.Incarnation, plan.Shard)
-	case len(plan.Replicas) != placement.ReplicaCount || len(subtractNodes(slices.Concat(plan.Replicas, seed), c.ListNodeIDs(site))) > 0:
+	case len(plan.Replicas) != placement.ReplicaCount || len(SubtractNodes(slices.Concat(plan.Replicas, seed), c.ListNodeIDs(site))) > 0:
 		return newInvalidError("shard %d has replicas %v and seed %q, expected %d and 1 members of cluster %s", plan.Shard, plan.Replicas, plan.Seed.Node, placement.ReplicaCount, site)
 	}
 	if cluster.Restores == nil {

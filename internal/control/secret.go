@@ -1,20 +1,10 @@
 package control
 
 import (
-	"context"
-	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
-	"github.com/epochstore/epochstore/internal/topology"
-)
-
-const (
-	encryptionBatchSize     = 512
-	encryptionRetryInterval = time.Second
 )
 
 // Secret is a secret access key. Formatting or logging it prints a placeholder.
@@ -34,31 +24,13 @@ func (k AccessKey) EncryptSecret(secretsKey *pki.SecretsKey) AccessKey {
 	return k
 }
 
-// DecryptSecret returns the secret of a key in the node's Configuration.
-func (c *Client) DecryptSecret(key *AccessKey) (string, error) {
-	if key.Ciphertext == nil {
-		return string(key.Secret), nil
-	}
-	return c.options.SecretsKey.Decrypt(key.ID, key.Ciphertext)
-}
-
-// checkSecretsKey returns an error if a node that serves S3 could not decrypt the secrets of configuration.
-func (c *Client) checkSecretsKey(configuration *Configuration) error {
-	expected, actual := configuration.SecretsKeyID, c.options.SecretsKey.GetID()
-	if expected == "" || expected == actual || c.self.GetSite() == topology.Witness {
-		return nil
-	}
-	return fmt.Errorf("secrets_key_id of node %s is %q, but the deployment uses %q; copy %s and the configuration file from another node",
-		c.self, actual, expected, pki.SecretsKeyFile)
-}
-
-// encryptSecrets sets SecretsKeyID if it is empty, and replaces plaintext secrets by their ciphertexts.
-type encryptSecrets struct {
+// EncryptSecrets sets SecretsKeyID if it is empty, and replaces plaintext secrets by their ciphertexts.
+type EncryptSecrets struct {
 	SecretsKeyID string
 	Keys         []AccessKey
 }
 
-func (e encryptSecrets) apply(c *Configuration, _ time.Time) error {
+func (e EncryptSecrets) apply(c *Configuration, _ time.Time) error {
 	if e.SecretsKeyID == "" || c.SecretsKeyID != "" && c.SecretsKeyID != e.SecretsKeyID {
 		return newSecretsKeyError(e.SecretsKeyID, c)
 	}
@@ -79,39 +51,14 @@ func newSecretsKeyError(secretsKeyID string, c *Configuration) error {
 	return newInvalidError("secrets_key_id is %q, but the deployment uses %q", secretsKeyID, c.SecretsKeyID)
 }
 
-func (c *Catalog) hasPlaintextSecrets() bool { return c.indexes[indexPlaintextSecrets].Len() > 0 }
-
-// encryptStoredSecrets migrates a deployment that ran without a secrets key. Only control voters submit.
-func (c *Client) encryptStoredSecrets(ctx context.Context) {
-	for ctx.Err() == nil {
-		configuration := c.GetConfiguration()
-		if configuration.Revision > initialRevision && configuration.SecretsKeyID != "" && !configuration.hasPlaintextSecrets() {
-			return
-		}
-		command := encryptSecrets{SecretsKeyID: c.options.SecretsKey.GetID()}
-		if configuration.Revision > initialRevision && slices.Contains(configuration.Voters, c.self) && c.isSecretsKeyShared(ctx, configuration) {
-			configuration.indexes[indexPlaintextSecrets].Scan(func(row *catalogRow) bool {
-				command.Keys = append(command.Keys, row.AccessKey.EncryptSecret(c.options.SecretsKey))
-				return len(command.Keys) < encryptionBatchSize
-			})
-			if _, err := c.Submit(ctx, command); err == nil {
-				c.options.Logger.Info("secret keys encrypted", "count", len(command.Keys), "secrets_key_id", command.SecretsKeyID)
-				continue
-			}
-		}
-		_ = wait.Sleep(ctx, encryptionRetryInterval)
-	}
+// ListPlaintextKeys returns up to maxCount access keys whose secrets are not encrypted. maxCount must be positive.
+func (c *Catalog) ListPlaintextKeys(maxCount int) (keys []*AccessKey) {
+	c.indexes[indexPlaintextSecrets].Scan(func(row *catalogRow) bool {
+		keys = append(keys, row.AccessKey)
+		return len(keys) < maxCount
+	})
+	return keys
 }
 
-// isSecretsKeyShared reports whether no running node of the clusters would be stopped by the use of this node's key.
-func (c *Client) isSecretsKeyShared(ctx context.Context, configuration *Configuration) bool {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
-	nodes := configuration.ListNodeIDs(topology.Clusters[:]...)
-	return len(nodes) == len(CallNodes(nodes, func(node topology.NodeID) error {
-		if report, err := c.GetReport(ctx, node, 0); err == nil && report.SecretsKeyID != c.options.SecretsKey.GetID() {
-			return ErrConflict
-		}
-		return nil
-	}))
-}
+// HasPlaintextSecrets reports whether the secret of some access key is not encrypted.
+func (c *Catalog) HasPlaintextSecrets() bool { return c.indexes[indexPlaintextSecrets].Len() > 0 }

@@ -19,22 +19,22 @@ func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
 			s.expectResult(command, nil)
 		}
 	}
-	applyCommands(replaced, setBucketPolicy{photos, public}, setBucketLifecycle{photos, lifecycle.Rules{{IsEnabled: true, Days: 1}}},
-		setBucketVersioning{photos, VersioningSuspended}, CreateUser{Name: "alice", Key: key})
+	applyCommands(replaced, SetBucketPolicy{photos, public}, SetBucketLifecycle{photos, lifecycle.Rules{{IsEnabled: true, Days: 1}}},
+		SetBucketVersioning{photos, VersioningSuspended}, CreateUser{Name: "alice", Key: key})
 	forced, err := replaced.ForceFailover(b, replaced.ListNodes(b))
 	if err != nil {
 		t.Fatal(err)
 	}
-	applyCommands(replaced, setPublicAccessBlock{photos, PublicAccessBlock{IsConfigured: true}})
-	staleRecovery := replaced.findLostBuckets(forced)
+	applyCommands(replaced, SetPublicAccessBlock{photos, PublicAccessBlock{IsConfigured: true}})
+	staleRecovery := replaced.FindLostBuckets(forced)
 	block := PublicAccessBlock{IsConfigured: true, IgnoresACLs: true}
-	applyCommands(replaced, setBucketPolicy{photos, nil}, setBucketLifecycle{photos, nil}, setBucketVersioning{photos, VersioningEnabled},
-		setPublicAccessBlock{photos, block}, setObjectOwnership{photos, ObjectWriter}, RevokeAccessKey{key.ID})
+	applyCommands(replaced, SetBucketPolicy{photos, nil}, SetBucketLifecycle{photos, nil}, SetBucketVersioning{photos, VersioningEnabled},
+		SetPublicAccessBlock{photos, block}, SetObjectOwnership{photos, ObjectWriter}, RevokeAccessKey{key.ID})
 
 	s := &testState{forced, t}
-	applyCommands(s, setObjectOwnership{photos, BucketOwnerEnforced}, replaced.findLostBuckets(forced))
+	applyCommands(s, SetObjectOwnership{photos, BucketOwnerEnforced}, replaced.FindLostBuckets(forced))
 	revision := s.CatalogRevision
-	applyCommands(s, staleRecovery, replaced.findLostBuckets(forced))
+	applyCommands(s, staleRecovery, replaced.FindLostBuckets(forced))
 	bucket := s.GetBucket("photos")
 	if bucket.Policy != nil || s.HasLifecycleRules() || bucket.Versioning != VersioningEnabled || bucket.PublicAccessBlock != block || bucket.Ownership != BucketOwnerEnforced {
 		t.Errorf("the bucket is %+v, expected the new group's ownership and the replaced group's other settings", bucket)

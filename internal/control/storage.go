@@ -11,10 +11,10 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 )
 
-// The files in ClientOptions.Directory.
+// The files of a ConfigurationStore.
 const (
 	configurationFileName = "configuration.json"
-	// recoveryFileName holds a recoverBuckets command until it is committed.
+	// recoveryFileName holds a RecoverBuckets command until it is committed.
 	recoveryFileName = "recovered-buckets.json"
 )
 

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"iter"
 	"regexp"
@@ -49,12 +48,6 @@ func (c *Catalog) IterateUsers() iter.Seq[*User] {
 	return func(yield func(*User) bool) {
 		c.indexes[indexSecondaryKeys].Ascend(new(newUserRow(User{})), func(row *catalogRow) bool { return row.User != nil && yield(row.User) })
 	}
-}
-
-// FindUserID asks the control leader for the ID of the named user.
-func (r *Remote) FindUserID(ctx context.Context, name string) (object.UserID, error) {
-	answer := callLeader[object.UserID](ctx, r, methodFindUser, name)
-	return answer.response, answer.err
 }
 
 // ListAccessKeys returns the keys of user, oldest first.

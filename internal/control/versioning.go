@@ -1,9 +1,6 @@
 package control
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // VersioningStatus is S3's name for the versioning state of a bucket. It is empty until versioning is first set.
 type VersioningStatus string
@@ -17,17 +14,13 @@ const (
 // IsVersioned reports whether the bucket may hold other versions than null versions.
 func (b *Bucket) IsVersioned() bool { return b.Versioning != "" }
 
-// SetBucketVersioning sets the versioning state of bucket, and returns a configuration that has it.
-func (c *Client) SetBucketVersioning(ctx context.Context, bucket *Bucket, status VersioningStatus) (*Configuration, error) {
-	return c.submitAsPrimary(ctx, setBucketVersioning{Bucket: bucket.GetReference(), Status: status})
-}
-
-type setBucketVersioning struct {
+// SetBucketVersioning sets a bucket's VersioningStatus.
+type SetBucketVersioning struct {
 	Bucket BucketReference
 	Status VersioningStatus
 }
 
-func (s setBucketVersioning) apply(c *Configuration, _ time.Time) error {
+func (s SetBucketVersioning) apply(c *Configuration, _ time.Time) error {
 	if s.Status != VersioningEnabled && s.Status != VersioningSuspended {
 		return newInvalidError("versioning status %q is neither %s nor %s", s.Status, VersioningEnabled, VersioningSuspended)
 	}

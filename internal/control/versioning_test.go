@@ -9,12 +9,12 @@ func TestForcedFailoverRecoversVersioning(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	replaced.expectResult(setBucketVersioning{enabled, VersioningEnabled}, nil)
-	replaced.expectResult(setBucketVersioning{suspended, VersioningEnabled}, nil)
+	replaced.expectResult(SetBucketVersioning{enabled, VersioningEnabled}, nil)
+	replaced.expectResult(SetBucketVersioning{suspended, VersioningEnabled}, nil)
 	s := &testState{forced, t}
-	s.expectResult(setBucketVersioning{suspended, VersioningSuspended}, nil)
-	s.expectResult(setBucketVersioning{suspended, ""}, ErrInvalid)
-	s.expectResult(replaced.findLostBuckets(s.Configuration), nil)
+	s.expectResult(SetBucketVersioning{suspended, VersioningSuspended}, nil)
+	s.expectResult(SetBucketVersioning{suspended, ""}, ErrInvalid)
+	s.expectResult(replaced.FindLostBuckets(s.Configuration), nil)
 	for name, expected := range map[string]VersioningStatus{"enabled": VersioningEnabled, "suspended": VersioningSuspended} {
 		if actual := s.GetBucket(name).Versioning; actual != expected {
 			t.Errorf("bucket %q has versioning %q, expected %q", name, actual, expected)

@@ -25,7 +25,7 @@ const (
 type Bucket struct {
 	*control.Bucket
 	// Cluster selects the cluster that serves reads. A caller that reports a
-	// role sets it from control.Client.BeginRead; if it is zero, each read asks.
+	// role sets it from controlrpc.Client.BeginRead; if it is zero, each read asks.
 	Cluster topology.Site
 	// AccessKeyID, unless empty, must still exist when a write commits, however long its body took to arrive.
 	AccessKeyID string

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -22,7 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// Control is the part of *control.Client that a Gateway uses.
+// Control is the part of *controlrpc.Client that a Gateway uses.
 type Control interface {
 	GetConfiguration() *control.Configuration
 	Refresh(ctx context.Context) (*control.Configuration, error)
@@ -30,7 +31,7 @@ type Control interface {
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ConfirmWrite(ctx context.Context, epoch object.Epoch) error
 	ReleaseWrite()
-	BeginRead(ctx context.Context) (control.RoleStatus, error)
+	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site) error
 	RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error

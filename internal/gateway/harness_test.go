@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
@@ -194,8 +195,8 @@ func (c *scriptedControl) ConfirmWrite(context.Context, object.Epoch) error {
 
 func (c *scriptedControl) ReleaseWrite() { c.heldCount.Add(-1) }
 
-func (c *scriptedControl) BeginRead(context.Context) (control.RoleStatus, error) {
-	return control.RoleStatus{Cluster: c.GetConfiguration().GetPrimary()}, nil
+func (c *scriptedControl) BeginRead(context.Context) (controlrpc.RoleStatus, error) {
+	return controlrpc.RoleStatus{Cluster: c.GetConfiguration().GetPrimary()}, nil
 }
 
 func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control.Bucket) (*control.Bucket, error) {

@@ -18,7 +18,7 @@ const (
 	expiryTimeout = 2 * time.Second
 )
 
-// Control is the part of *control.Client that lifecycle rules need.
+// Control is the part of *controlrpc.Client that lifecycle rules need.
 type Control interface {
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ReleaseWrite()

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
@@ -45,7 +45,7 @@ type Node struct {
 	log        *segmentlog.Log
 	store      *rowstore.Store
 	transport  *transport.Transport
-	control    *control.Client
+	control    *controlrpc.Client
 	host       *multiraft.Host
 	erasure    *erasure.Service
 
@@ -162,7 +162,7 @@ func (n *Node) openRaftHost() error {
 	}
 	n.closeLater(n.transport.Close)
 
-	n.control, err = control.OpenClient(control.ClientOptions{
+	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
 		Transport:  n.transport,
 		FS:         retryfs.FS{FS: options.FS, ShouldRetry: n.shouldRetryWrite},
 		Directory:  n.directory,
@@ -288,9 +288,9 @@ func (n *Node) joinPeers() error {
 	return n.transport.Listen(n.self.GetListenAddresses().Peer)
 }
 
-func (n *Node) getDiskUsage() control.DiskUsage {
+func (n *Node) getDiskUsage() controlrpc.DiskUsage {
 	log := n.log.GetStatistics()
-	return control.DiskUsage{
+	return controlrpc.DiskUsage{
 		ReplicaBytes: log.SizeBytes + n.store.GetStatistics().IndexSizeBytes,
 		FreeBytes:    log.FreeBytes,
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -19,13 +20,13 @@ const clockOffsetMargin = time.Minute
 // dateValidator decides whether a client's date identifies the content that a read returned.
 type dateValidator struct {
 	configuration *control.Configuration // From before the read.
-	role          control.RoleStatus
+	role          controlrpc.RoleStatus
 }
 
 // identifiesContent reports whether seconds, which is not before the record's
 // Last-Modified, cannot have been given for another content of the key.
 func (v dateValidator) identifiesContent(record *object.Record, seconds int64) bool {
-	if v.role.Role == control.RolePrimary && !v.role.Undrained && !v.configuration.HasUndrainedEpoch() {
+	if v.role.Role == controlrpc.RolePrimary && !v.role.Undrained && !v.configuration.HasUndrainedEpoch() {
 		return true
 	}
 	if seconds != record.GetLastModified()/1000 {

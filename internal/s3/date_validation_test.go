@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -36,9 +37,9 @@ func TestDateIdentifiesContentUnlessThePeerMayHaveGivenIt(t *testing.T) {
 		if test.isDrained {
 			configuration.DrainedThrough, configuration.Epochs[0].State = 1, control.EpochDrained
 		}
-		role := control.RoleStatus{Role: control.RoleStandby, Cluster: test.cluster, Undrained: !test.isDrained}
+		role := controlrpc.RoleStatus{Role: controlrpc.RoleStandby, Cluster: test.cluster, Undrained: !test.isDrained}
 		if test.cluster == primary {
-			role.Role = control.RolePrimary
+			role.Role = controlrpc.RolePrimary
 		}
 		record := &object.Record{Headers: object.Headers{Version: object.Version{Epoch: test.epoch}, ModifiedAt: test.modifiedAt * 1000}}
 		if actual := (dateValidator{configuration, role}).identifiesContent(record, test.date); actual != test.expected {

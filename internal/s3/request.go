@@ -10,7 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
@@ -39,9 +39,9 @@ type request struct {
 	bucketName string
 	key        string
 	versionID  object.VersionID
-	bucket     gateway.Bucket     // Set once resolved.
-	role       control.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
-	errorCode  s3error.Code       // Set by sendError.
+	bucket     gateway.Bucket        // Set once resolved.
+	role       controlrpc.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
+	errorCode  s3error.Code          // Set by sendError.
 	pulls      gateway.PullRecorder
 	granted    []access // What authorizeAccess has allowed in this attempt.
 

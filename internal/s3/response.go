@@ -6,7 +6,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
@@ -51,7 +51,7 @@ func (r *request) reportWrite(result gateway.WriteResult, err error) (gateway.Wr
 func (r *request) reportLease(lease gateway.Lease) {
 	if lease.Epoch != 0 {
 		owner := topology.GetOwner(lease.Epoch)
-		r.role = control.RoleStatus{Role: control.RolePrimary, Cluster: owner, Primary: owner, Epoch: lease.Epoch, Undrained: lease.Undrained}
+		r.role = controlrpc.RoleStatus{Role: controlrpc.RolePrimary, Cluster: owner, Primary: owner, Epoch: lease.Epoch, Undrained: lease.Undrained}
 	}
 }
 
@@ -67,7 +67,7 @@ func (r *request) addVersionsHeader(versions object.Versions) {
 // addCommonHeaders adds the headers that every response has.
 func (r *request) addCommonHeaders() {
 	role := r.role
-	if role == (control.RoleStatus{}) {
+	if role == (controlrpc.RoleStatus{}) {
 		role = r.server.control.GetRole()
 	}
 	r.addHeaderBytes("x-amz-request-id", r.appendID(r.scratch[:0]))
@@ -81,7 +81,7 @@ func (r *request) addCommonHeaders() {
 		r.addHeader("x-epochstore-pulled", "true")
 	}
 	// A fenced node knows of no later epoch, but cannot tell whether its own has ended.
-	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable && role.Role != control.RoleFenced {
+	if r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable && role.Role != controlrpc.RoleFenced {
 		r.addHeader("x-epochstore-primary", role.Primary.String())
 	}
 }

@@ -20,7 +20,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/accesslog"
 	"github.com/epochstore/epochstore/internal/s3/auth"
@@ -43,7 +43,7 @@ const (
 // Options configures a Server.
 type Options struct {
 	Gateway *gateway.Gateway
-	Control *control.Client
+	Control *controlrpc.Client
 	Node    topology.NodeID
 	// Region is what GetBucketLocation reports. Signatures may name any region.
 	Region string
@@ -67,7 +67,7 @@ type Options struct {
 type Server struct {
 	options   Options
 	gateway   *gateway.Gateway
-	control   *control.Client
+	control   *controlrpc.Client
 	verifier  *auth.Verifier
 	http      *fasthttp.Server
 	accessLog slog.Handler // Nil without Options.AccessLog.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
@@ -43,7 +43,7 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	paused, restarted := topology.NewNodeID(a, 1), topology.NewNodeID(a, 2)
 	cluster.RequireNoError(cluster.PauseNode(paused))
 	revocation := runJSONCommand[operator.Revocation](cluster, "user", "revoke", cluster.GetConfig().Root.AccessKey)
-	if !slices.Contains(revocation.UnreachableNodes, paused) || revocation.ReadsEndAt.Before(isolatedAt.Add(control.MaxCatalogAge)) {
+	if !slices.Contains(revocation.UnreachableNodes, paused) || revocation.ReadsEndAt.Before(isolatedAt.Add(controlrpc.MaxCatalogAge)) {
 		t.Errorf("user revoke printed %+v, expected node %s and the end of its reads", revocation, paused)
 	}
 	cluster.RequireNoError(cluster.ResumeNode(paused))
@@ -52,7 +52,7 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	cluster.KillNode(restarted)
 	cluster.BootCluster(a)
 
-	time.Sleep(time.Until(isolatedAt.Add(control.MaxCatalogAge)))
+	time.Sleep(time.Until(isolatedAt.Add(controlrpc.MaxCatalogAge)))
 	expectStatus("after the limit", 0, "/photos/key", http.StatusServiceUnavailable)
 	expectStatus("after the limit and a restart", restarted.GetIndex(), "/photos/key", http.StatusServiceUnavailable)
 	cluster.RunCommand("allow-stale-reads", "a")

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
@@ -31,7 +31,7 @@ import (
 // Sources holds the components of a node.
 type Sources struct {
 	Admin     *admin.Server
-	Control   *control.Client
+	Control   *controlrpc.Client
 	Host      *multiraft.Host
 	Log       *segmentlog.Log
 	Store     *rowstore.Store

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
@@ -18,13 +19,13 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
-func collectControl(out output, client *control.Client) {
+func collectControl(out output, client *controlrpc.Client) {
 	configuration, statistics := client.GetConfiguration(), client.GetStatistics()
 	out.addGauge("epoch", "The latest activated epoch that the node knows.", float64(configuration.Epoch))
 	out.addGauge("undrained_epochs", "Earlier epochs that are not yet drained.", float64(len(configuration.ListEpochs(control.EpochUndrained))))
 	out.addFlag("failover_blocked", "Whether the primary has failed with more lag than automatic failover allows.", configuration.Clusters[configuration.GetPrimary()].Health.IsFailoverBlocked)
 	out.addGauge("shards", "Shards per cluster.", float64(configuration.ShardCount))
-	out.addFlag("lease_held", "Whether the node holds a lease to accept writes.", client.GetRole().Role == control.RolePrimary)
+	out.addFlag("lease_held", "Whether the node holds a lease to accept writes.", client.GetRole().Role == controlrpc.RolePrimary)
 	out.addCounter("lease_renewals_total", "Successful reads of the epoch record.", statistics.Renewals)
 	out.addCounter("lease_renewal_failures_total", "Failed reads of the epoch record.", statistics.RenewalFailures)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -47,13 +48,13 @@ func (v *view) needsForwarding() bool {
 	isHeld := slices.ContainsFunc(v.configuration.ListNodeIDs(oldPrimary), func(node topology.NodeID) bool {
 		return v.isAlive(node) && v.reports[node].HoldsForwarding
 	})
-	return elapsed < control.ForwardingPeriod || isHeld && elapsed < control.MaxForwardingPeriod
+	return elapsed < controlrpc.ForwardingPeriod || isHeld && elapsed < controlrpc.MaxForwardingPeriod
 }
 
 // isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.
 func (v *view) isCopied(cluster topology.Site) bool {
 	c := v.configuration
-	return len(v.getShards(cluster)) == c.ShardCount && v.getShards(cluster.GetPeer()).HoldsForAll(c.ShardCount, func(report control.ShardReport) bool {
+	return len(v.getShards(cluster)) == c.ShardCount && v.getShards(cluster.GetPeer()).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
 		return report.CopiedIncarnation == uint64(c.Clusters[cluster].Incarnation)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -25,7 +26,7 @@ func TestIsolatedNodeServesReadsForMaxCatalogAge(t *testing.T) {
 		id := topology.NewNodeID(a, 3)
 		node := d.getNode(a, 3)
 		d.cutSites(a, b, witness)
-		time.Sleep(control.MaxCatalogAge - time.Second)
+		time.Sleep(controlrpc.MaxCatalogAge - time.Second)
 		expectReadResult(t, node, "before the limit", nil)
 		time.Sleep(3 * time.Second)
 		expectReadResult(t, node, "after the limit", control.ErrUnavailable)
@@ -41,7 +42,7 @@ func TestIsolatedNodeServesReadsForMaxCatalogAge(t *testing.T) {
 		d.network.Heal()
 		time.Sleep(10 * time.Second)
 		d.cutSites(a, b, witness)
-		time.Sleep(control.RevocationDelay)
+		time.Sleep(controlrpc.RevocationDelay)
 		expectReadResult(t, node, "in the next isolation", control.ErrUnavailable)
 	})
 }
@@ -58,7 +59,7 @@ func TestRevokeOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
 		revocation, err := d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
 		requireNoError(t, err)
 		node := d.getNode(a, 3)
-		if role := node.GetRole().Role; role != control.RoleFenced || !slices.Equal(revocation.UnreachableNodes, []topology.NodeID{id}) {
+		if role := node.GetRole().Role; role != controlrpc.RoleFenced || !slices.Equal(revocation.UnreachableNodes, []topology.NodeID{id}) {
 			t.Errorf("Revoke returned %+v while node %s is %s, expected it to be unreachable and fenced", revocation, id, role)
 		}
 		time.Sleep(time.Until(revocation.ReadsEndAt))
@@ -81,15 +82,15 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 		for _, name := range []string{"first", "second"} {
 			requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil, ""))
 		}
-		time.Sleep(control.MaxCatalogAge / 2)
+		time.Sleep(controlrpc.MaxCatalogAge / 2)
 		stopWrites()
 		if slow.GetConfiguration().GetBucket("second") != nil {
 			t.Fatal("the listener did not block the adoption")
 		}
 		_, err = d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
 		requireNoError(t, err)
-		if role := slow.GetRole().Role; role != control.RoleFenced {
-			t.Errorf("the node that lacks the revocation is %s, expected %s", role, control.RoleFenced)
+		if role := slow.GetRole().Role; role != controlrpc.RoleFenced {
+			t.Errorf("the node that lacks the revocation is %s, expected %s", role, controlrpc.RoleFenced)
 		}
 	})
 }

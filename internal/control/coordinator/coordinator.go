@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -24,7 +25,7 @@ import (
 
 const (
 	// planInterval is the time between two rounds of decisions.
-	planInterval = control.RenewalInterval
+	planInterval = controlrpc.RenewalInterval
 	// periodicTaskInterval is the time between commits of watermarks, and between
 	// attempts to reach silent nodes.
 	periodicTaskInterval = time.Second
@@ -33,17 +34,17 @@ const (
 // Options configures a Coordinator.
 type Options struct {
 	Node         topology.NodeID
-	Client       *control.Client // Opened and not yet started.
-	Host         *multiraft.Host // Its control groups use Client.NewStateMachine.
-	GetDiskUsage func() control.DiskUsage
+	Client       *controlrpc.Client // Opened and not yet started.
+	Host         *multiraft.Host    // Its control groups use Client.NewStateMachine.
+	GetDiskUsage func() controlrpc.DiskUsage
 	Now          func() time.Time // The wall clock.
 	Logger       *slog.Logger
 }
 
 // Coordinator is the control plane of one node.
 type Coordinator struct {
-	client *control.Client
-	server *control.Server
+	client *controlrpc.Client
+	server *controlrpc.Server
 	logger *slog.Logger
 
 	mutex       sync.Mutex
@@ -63,7 +64,7 @@ func Start(options Options) *Coordinator {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Coordinator{
 		client:   options.Client,
-		server:   control.NewServer(options.Client, options.Host),
+		server:   controlrpc.NewServer(options.Client, options.Host),
 		logger:   options.Logger,
 		outageAt: map[topology.Site]time.Time{},
 		changed:  make(chan struct{}),

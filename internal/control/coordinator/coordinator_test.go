@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -59,7 +60,7 @@ func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
 		requireNoError(t, err)
 		expectWithin(t, "the failover", time.Since(start), 5*time.Second)
 		expectRefusal(t, d.getNode(b, 0))
-		if role := d.getNode(b, 0).GetRole().Role; role != control.RoleFenced {
+		if role := d.getNode(b, 0).GetRole().Role; role != controlrpc.RoleFenced {
 			t.Errorf("the isolated primary has the role %s", role)
 		}
 		d.network.Heal()
@@ -158,13 +159,13 @@ func TestPendingSwitchoverAdmitsReadsUntilTheNodeIsSealed(t *testing.T) {
 		}
 		begun, err := node.BeginRead(noWait)
 		requireNoError(t, err)
-		if role := node.ConfirmRead(begun); role.Role != control.RolePrimary || role.Cluster != a {
+		if role := node.ConfirmRead(begun); role.Role != controlrpc.RolePrimary || role.Cluster != a {
 			t.Errorf("a read during the drain has the role %+v, expected primary on cluster a", role)
 		}
 
 		// The other nodes are now sealed, and the activation awaits the reply of leaseHolder.
 		time.Sleep(400 * time.Millisecond)
-		if role := node.ConfirmRead(begun); role.Role != control.RoleFenced || !node.GetConfiguration().IsSwitchingOver() {
+		if role := node.ConfirmRead(begun); role.Role != controlrpc.RoleFenced || !node.GetConfiguration().IsSwitchingOver() {
 			t.Errorf("a read that outlived the seal has the role %+v, expected fenced before the activation", role)
 		}
 		if role, err := node.BeginRead(t.Context()); err != nil || role.Epoch != 2 || role.Cluster != b {
@@ -364,7 +365,7 @@ func TestMemberNeverAdoptsTheConfigurationOfARetiredNode(t *testing.T) {
 		requireNoError(t, err)
 		defer network.Close()
 		network.SetNodes(d.initial.Nodes)
-		stale := control.NewRemote(network, d.initial, time.Now)
+		stale := controlrpc.NewRemote(network, d.initial, time.Now)
 		if answered := stale.Exchange(t.Context(), []topology.NodeID{retired}, nil); len(answered) != 1 {
 			t.Fatalf("node %s did not answer", retired)
 		}

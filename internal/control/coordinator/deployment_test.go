@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -48,7 +49,7 @@ type deployment struct {
 }
 
 type testNode struct {
-	*control.Client
+	*controlrpc.Client
 	transport *transport.Transport
 	host      *multiraft.Host
 	stop      func()
@@ -91,7 +92,7 @@ func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
 		}
 	}()
 	d.waitUntil("the primary serves", func(c *control.Configuration) bool { return c.HasServed })
-	time.Sleep(control.LeaseExpiry)
+	time.Sleep(controlrpc.LeaseExpiry)
 	return d
 }
 
@@ -122,7 +123,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	}
 	disk, logger := d.disks[id], slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", id)
 	onFatal := func(err error) {
-		if !errors.Is(err, control.ErrRetired) {
+		if !errors.Is(err, controlrpc.ErrRetired) {
 			t.Errorf("node %s: %v", id, err)
 		}
 	}
@@ -132,7 +133,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	requireNoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
 	requireNoError(t, err)
-	client, err := control.OpenClient(control.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
 	requireNoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
@@ -144,7 +145,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		},
 	})
 	requireNoError(t, err)
-	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() control.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
+	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
 	requireNoError(t, network.Listen(id.String()))
 	// In a full node, the replication service logs the active epoch.
 	ctx, stopLogging := context.WithCancel(t.Context())
@@ -164,9 +165,9 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	}}
 }
 
-func (d *deployment) getDiskUsage(id topology.NodeID) control.DiskUsage {
-	usage, _ := d.diskUsages.LoadOrStore(id, control.DiskUsage{FreeBytes: 1 << 30})
-	return usage.(control.DiskUsage)
+func (d *deployment) getDiskUsage(id topology.NodeID) controlrpc.DiskUsage {
+	usage, _ := d.diskUsages.LoadOrStore(id, controlrpc.DiskUsage{FreeBytes: 1 << 30})
+	return usage.(controlrpc.DiskUsage)
 }
 
 func (d *deployment) stopNodes(ids ...topology.NodeID) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -87,7 +88,7 @@ func planShards(v *view, site topology.Site) control.Command {
 }
 
 // planEvacuation moves one replica from a lost or leaving node to one of targets.
-func planEvacuation(v *view, site topology.Site, reports control.ShardReports, targets []topology.Node) control.Command {
+func planEvacuation(v *view, site topology.Site, reports controlrpc.ShardReports, targets []topology.Node) control.Command {
 	cluster := v.configuration.Clusters[site]
 	for index, replicas := range cluster.Placement {
 		shard := topology.ShardID(index)
@@ -109,7 +110,7 @@ func planEvacuation(v *view, site topology.Site, reports control.ShardReports, t
 
 // planCancellation undoes the unfinished move of a shard if the node that it repairs
 // has returned, or if the copy is about to fill the disk of its target.
-func planCancellation(v *view, site topology.Site, report control.ShardReport) (placement.Move, bool) {
+func planCancellation(v *view, site topology.Site, report controlrpc.ShardReport) (placement.Move, bool) {
 	c, shard := v.configuration, report.Shard
 	cluster, nodes := c.Clusters[site], c.ListNodes(site)
 	for _, target := range cluster.Placement[shard] {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 )
 
 func (d *deployment) expectInitialPlacement(c *control.Configuration) {
@@ -19,7 +20,7 @@ func TestRepairWaitsForFreeSpace(t *testing.T) {
 	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
 		nodes := listNodes(b, testNodeCount)
 		for _, node := range nodes {
-			d.diskUsages.Store(node, control.DiskUsage{ReplicaBytes: 750, FreeBytes: 300})
+			d.diskUsages.Store(node, controlrpc.DiskUsage{ReplicaBytes: 750, FreeBytes: 300})
 		}
 		d.stopNodes(nodes[3])
 		time.Sleep(15 * time.Second)
@@ -38,13 +39,15 @@ func TestUnfinishedRepairIsCanceled(t *testing.T) {
 	target, lost := nodes[2], nodes[3]
 	for name, cancel := range map[string]func(*deployment){
 		"the node returns": func(d *deployment) { d.startNodes(lost) },
-		"the target fills": func(d *deployment) { d.diskUsages.Store(target, control.DiskUsage{ReplicaBytes: 960, FreeBytes: 40}) },
+		"the target fills": func(d *deployment) {
+			d.diskUsages.Store(target, controlrpc.DiskUsage{ReplicaBytes: 960, FreeBytes: 40})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(_ *testing.T, d *deployment) {
 				// Only target has space, and the remaining replicas of its one missing shard cannot reach it.
 				for _, node := range nodes[:2] {
-					d.diskUsages.Store(node, control.DiskUsage{ReplicaBytes: 900, FreeBytes: 100})
+					d.diskUsages.Store(node, controlrpc.DiskUsage{ReplicaBytes: 900, FreeBytes: 100})
 					d.network.Cut(node, target)
 					d.network.Cut(target, node)
 				}

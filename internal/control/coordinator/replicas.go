@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -16,10 +17,10 @@ import (
 // localReplicas implements control.LocalReplicas on the node's Raft host.
 type localReplicas struct {
 	*multiraft.Host
-	diskUsage *atomic.Pointer[control.DiskUsage]
+	diskUsage *atomic.Pointer[controlrpc.DiskUsage]
 }
 
-func (r localReplicas) GetDiskUsage() control.DiskUsage { return *r.diskUsage.Load() }
+func (r localReplicas) GetDiskUsage() controlrpc.DiskUsage { return *r.diskUsage.Load() }
 
 // iterateLedShards yields the shards that the node leads.
 func (r localReplicas) iterateLedShards() iter.Seq2[*multiraft.Group, *shard.Shard] {
@@ -33,15 +34,15 @@ func (r localReplicas) iterateLedShards() iter.Seq2[*multiraft.Group, *shard.Sha
 	}
 }
 
-func (r localReplicas) ListLedShards(now time.Time) []control.ShardReport {
-	var reports []control.ShardReport
+func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
+	var reports []controlrpc.ShardReport
 	for group, replica := range r.iterateLedShards() {
 		status, err := replica.GetStatus()
 		raftStatus := group.GetStatus()
 		if err != nil || !replica.IsReconciled(raftStatus.GetIncarnation()) {
 			continue // A shard without a report counts as unknown.
 		}
-		report := control.ShardReport{
+		report := controlrpc.ShardReport{
 			Shard:   topology.ShardID(group.GetID()),
 			Term:    raftStatus.Term,
 			Voters:  raftStatus.Voters,

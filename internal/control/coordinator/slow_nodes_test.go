@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,7 +28,7 @@ func getRingNode(index int) topology.NodeID { return topology.NewNodeID(topology
 func newLatencyRing(nodeCount int) *latencyRing {
 	cluster := new(control.Cluster)
 	r := &latencyRing{health: &cluster.Health, detector: slowNodeDetector{}, random: rand.New(rand.NewPCG(1, 2)), factors: slices.Repeat([]float64{1}, nodeCount)}
-	r.view.reports = map[topology.NodeID]control.ReceivedReport{}
+	r.view.reports = map[topology.NodeID]controlrpc.ReceivedReport{}
 	r.view.configuration = &control.Configuration{Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: cluster}}
 	for index := range nodeCount {
 		r.view.configuration.Nodes = append(r.view.configuration.Nodes, topology.Node{ID: getRingNode(index)})
@@ -45,7 +46,7 @@ func (r *latencyRing) drawReports() {
 				roundTrips[getRingNode(follower)] += time.Duration(milliseconds * float64(time.Millisecond) / 10)
 			}
 		}
-		r.view.reports[getRingNode(leader)] = control.ReceivedReport{NodeReport: control.NodeReport{Latencies: multiraft.Latencies{RoundTrips: roundTrips}}}
+		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: multiraft.Latencies{RoundTrips: roundTrips}}}
 	}
 }
 

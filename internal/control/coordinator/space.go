@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -15,8 +15,8 @@ import (
 const headroomShare = 0.1
 
 // sampleDiskUsage keeps the latest result of measure, so that a stalled disk delays no lease renewal.
-func (c *Coordinator) sampleDiskUsage(ctx context.Context, measure func() control.DiskUsage) *atomic.Pointer[control.DiskUsage] {
-	var latest atomic.Pointer[control.DiskUsage]
+func (c *Coordinator) sampleDiskUsage(ctx context.Context, measure func() controlrpc.DiskUsage) *atomic.Pointer[controlrpc.DiskUsage] {
+	var latest atomic.Pointer[controlrpc.DiskUsage]
 	latest.Store(new(measure()))
 	c.goroutines.Go(func() {
 		for wait.Sleep(ctx, periodicTaskInterval) == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -48,7 +49,7 @@ func (c *Coordinator) prepareTransition(ctx context.Context, observed observatio
 	})
 
 	var command control.Command = control.ActivateEpoch{Epoch: observed.configuration.Pending.Epoch}
-	leasesEndAt := observed.pendingSince.Add(control.LeaseExpiry)
+	leasesEndAt := observed.pendingSince.Add(controlrpc.LeaseExpiry)
 	if observed.configuration.IsSwitchingOver() {
 		// The nodes are sealed last, so that they serve reads while the shards drain.
 		command = c.drainShards(ctx, observed)
@@ -68,28 +69,28 @@ func (c *Coordinator) sealNodes(ctx context.Context, observed observation, deadl
 	defer cancel()
 	configuration := observed.configuration
 	holders := configuration.ListNodeIDs(configuration.GetPrimary())
-	if configuration.Forwarding || time.Since(observed.phaseSince) < control.LeaseExpiry {
+	if configuration.Forwarding || time.Since(observed.phaseSince) < controlrpc.LeaseExpiry {
 		// The standby may still hold the leases under which it forwarded requests.
 		holders = configuration.ListNodeIDs(topology.Clusters[:]...)
 	}
-	sealed := control.CallNodes(holders, func(node topology.NodeID) error { return c.client.SealNode(ctx, node, configuration) })
+	sealed := controlrpc.CallNodes(holders, func(node topology.NodeID) error { return c.client.SealNode(ctx, node, configuration) })
 	// A retired node cannot be asked, so its lease has to expire.
-	return len(sealed) == len(holders) && wait.Sleep(ctx, time.Until(observed.retiredSince.Add(control.LeaseExpiry))) == nil
+	return len(sealed) == len(holders) && wait.Sleep(ctx, time.Until(observed.retiredSince.Add(controlrpc.LeaseExpiry))) == nil
 }
 
 // drainShards seals the primary's shards, waits until they have shipped through
 // their seals, and returns the command that ends the switchover.
 func (c *Coordinator) drainShards(ctx context.Context, observed observation) control.Command {
 	// A leader that takes over late still needs time to hear from the shards.
-	timeout := max(time.Until(observed.pendingSince.Add(control.SwitchoverTimeout)), reportLifetime)
+	timeout := max(time.Until(observed.pendingSince.Add(controlrpc.SwitchoverTimeout)), reportLifetime)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	configuration := observed.configuration
 	pending, shardCount := configuration.Pending.Epoch, configuration.ShardCount
-	reports, isDrained := c.client.PollShards(ctx, configuration.GetPrimary(), pending, func(reports control.ShardReports) bool {
+	reports, isDrained := c.client.PollShards(ctx, configuration.GetPrimary(), pending, func(reports controlrpc.ShardReports) bool {
 		return reports.GetShippedThrough(shardCount) >= pending-1
 	})
-	areShardsSealed := reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return report.Version.Epoch >= pending })
+	areShardsSealed := reports.HoldsForAll(shardCount, func(report controlrpc.ShardReport) bool { return report.Version.Epoch >= pending })
 	switch {
 	case isDrained:
 		return control.ActivateEpoch{Epoch: pending, IsDrained: true}

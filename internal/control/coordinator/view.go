@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // reportLifetime is how long a node counts as alive after its last renewal.
-const reportLifetime = 6 * control.RenewalInterval
+const reportLifetime = 6 * controlrpc.RenewalInterval
 
 // observation is a configuration, with the times on this node's monotonic clock
 // at which parts of it were first seen. Each part was committed before its
@@ -65,7 +66,7 @@ type view struct {
 	// outageAt is when each cluster last had no live node.
 	outageAt      map[topology.Site]time.Time
 	controlVoters []topology.NodeID
-	reports       map[topology.NodeID]control.ReceivedReport
+	reports       map[topology.NodeID]controlrpc.ReceivedReport
 	backlogs      control.Backlogs
 }
 
@@ -97,8 +98,8 @@ func (v *view) listSilentNodes() []topology.NodeID {
 }
 
 // getShards returns the reports of the live members of cluster.
-func (v *view) getShards(cluster topology.Site) control.ShardReports {
-	shards := control.ShardReports{}
+func (v *view) getShards(cluster topology.Site) controlrpc.ShardReports {
+	shards := controlrpc.ShardReports{}
 	for _, node := range v.configuration.ListNodeIDs(cluster) {
 		if v.isAlive(node) {
 			shards.Add(v.reports[node].NodeReport)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -21,10 +22,10 @@ const (
 	// below targetSwitchoverLag. A long link sets a higher floor, so it also starts
 	// below maxSwitchoverLag once steadySampleCount samples show no further fall.
 	targetSwitchoverLag = 400 * time.Millisecond
-	maxSwitchoverLag    = control.SwitchoverTimeout / 2
+	maxSwitchoverLag    = controlrpc.SwitchoverTimeout / 2
 	steadySampleCount   = 3
 	// uploadHoldInterval leaves no gap between two holds.
-	uploadHoldInterval = control.UploadHoldDuration * 5 / 6
+	uploadHoldInterval = controlrpc.UploadHoldDuration * 5 / 6
 )
 
 // Failover makes cluster the primary without waiting for the other one, and
@@ -108,7 +109,7 @@ func (o *Operator) waitUntilWritable(ctx context.Context, cluster topology.Site)
 func (o *Operator) waitForLeases(ctx context.Context, nodes []topology.NodeID) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	leased := control.CallNodes(nodes, func(node topology.NodeID) error {
+	leased := controlrpc.CallNodes(nodes, func(node topology.NodeID) error {
 		for {
 			report, err := o.GetReport(ctx, node, 0)
 			_ = wait.Sleep(ctx, pollInterval)
@@ -160,7 +161,7 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 		}
 	}
 	// A node that fails to connect now does so at its first request.
-	control.CallNodes(configuration.ListNodeIDs(topology.Clusters[:]...), func(node topology.NodeID) error {
+	controlrpc.CallNodes(configuration.ListNodeIDs(topology.Clusters[:]...), func(node topology.NodeID) error {
 		return shardrpc.ConnectToStandby(ctx, o.transport, node)
 	})
 	var trend lagTrend
@@ -189,9 +190,9 @@ func (o *Operator) measureLag(ctx context.Context, primary topology.Site, shardC
 			o.HoldUploads(ctx)
 		}
 	})
-	written, _ := o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
-	_, isShipped = o.PollShards(ctx, primary, 0, func(reports control.ShardReports) bool {
-		return reports.HoldsForAll(shardCount, func(report control.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
+	written, _ := o.PollShards(ctx, primary, 0, func(reports controlrpc.ShardReports) bool { return len(reports) == shardCount })
+	_, isShipped = o.PollShards(ctx, primary, 0, func(reports controlrpc.ShardReports) bool {
+		return reports.HoldsForAll(shardCount, func(report controlrpc.ShardReport) bool { return !written[report.Shard].Version.After(report.Shipped) })
 	})
 	return time.Since(start), isShipped
 }

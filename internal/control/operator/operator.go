@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -26,7 +27,7 @@ const (
 
 // Operator runs procedures against a deployment.
 type Operator struct {
-	*control.Remote
+	*controlrpc.Remote
 	transport *transport.Transport
 }
 
@@ -35,7 +36,7 @@ type Operator struct {
 func New(t *transport.Transport, nodes []topology.Node) *Operator {
 	placeholder := &control.Configuration{Nodes: nodes}
 	placeholder.Voters = placeholder.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness)
-	return &Operator{Remote: control.NewRemote(t, placeholder, time.Now), transport: t}
+	return &Operator{Remote: controlrpc.NewRemote(t, placeholder, time.Now), transport: t}
 }
 
 // NewTransport returns a transport that authenticates with the operator certificate of file.
@@ -78,7 +79,7 @@ func (o *Operator) countLedShards(ctx context.Context, cluster topology.Site, ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	shardCount := o.GetConfiguration().ShardCount
-	reports, _ := o.PollShards(ctx, cluster, 0, func(reports control.ShardReports) bool { return len(reports) == shardCount })
+	reports, _ := o.PollShards(ctx, cluster, 0, func(reports controlrpc.ShardReports) bool { return len(reports) == shardCount })
 	return len(reports)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -101,7 +102,7 @@ func (o *Operator) pollInventory(ctx context.Context, cluster topology.Site) (*c
 	defer cancel()
 	var mutex sync.Mutex
 	inventory := clusterInventory{}
-	control.CallNodes(configuration.ListNodeIDs(cluster), func(node topology.NodeID) error {
+	controlrpc.CallNodes(configuration.ListNodeIDs(cluster), func(node topology.NodeID) error {
 		answer, err := o.GetInventory(ctx, node)
 		if err == nil {
 			mutex.Lock()

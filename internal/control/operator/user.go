@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -57,7 +58,7 @@ func (o *Operator) Revoke(ctx context.Context, command control.Command) (Revocat
 		return Revocation{}, err
 	}
 	committedAt := time.Now()
-	leases, cancel := context.WithDeadline(ctx, committedAt.Add(control.LeaseExpiry))
+	leases, cancel := context.WithDeadline(ctx, committedAt.Add(controlrpc.LeaseExpiry))
 	defer cancel()
 	remaining := configuration.ListNodeIDs(topology.Clusters[:]...)
 	for {
@@ -67,7 +68,7 @@ func (o *Operator) Revoke(ctx context.Context, command control.Command) (Revocat
 			return Revocation{UnreachableNodes: remaining}, nil
 		}
 		if wait.Sleep(leases, pollInterval) != nil {
-			return Revocation{UnreachableNodes: remaining, ReadsEndAt: committedAt.Add(control.RevocationDelay)}, ctx.Err()
+			return Revocation{UnreachableNodes: remaining, ReadsEndAt: committedAt.Add(controlrpc.RevocationDelay)}, ctx.Err()
 		}
 	}
 }
@@ -78,7 +79,7 @@ func (o *Operator) AllowClusterStaleReads(ctx context.Context, cluster topology.
 	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(cluster), nil)
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	answered := control.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error { return o.AllowStaleReads(ctx, node) })
+	answered := controlrpc.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error { return o.AllowStaleReads(ctx, node) })
 	if len(answered) == 0 {
 		return nil, errors.New("no node of cluster " + cluster.String() + " is reachable")
 	}

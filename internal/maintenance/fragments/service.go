@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -35,7 +36,7 @@ type Options struct {
 	Router    *shardrpc.Router
 	Server    *shardrpc.Server
 	Host      *multiraft.Host
-	Control   *control.Client
+	Control   *controlrpc.Client
 	Packs     *packstore.Store
 	Disks     *disk.Set
 	Scheduler *scheduler.Scheduler

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport/memnet"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
@@ -134,7 +134,7 @@ func (p *process) handleFatalError(err error) {
 	if p.hasCrashed() {
 		return
 	}
-	isRemoved := p.machine.isLeaving.Load() && errors.Is(err, control.ErrRetired)
+	isRemoved := p.machine.isLeaving.Load() && errors.Is(err, controlrpc.ErrRetired)
 	if !errors.Is(err, errorfs.ErrInjected) && !isRemoved {
 		p.machine.deployment.t.Errorf("node %s stopped on its own: %v", p.machine.id, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
@@ -56,14 +57,14 @@ func TestWaitingSwitchoverDelaysEachLargeUploadOnce(t *testing.T) {
 			ended <- err
 		}()
 		time.Sleep(3 * time.Second) // Connecting to the standby has timed out.
-		expectLatency(history.Put, 0, control.UploadHoldDuration+maxCommitLatency)
-		expectLatency(history.Put, control.UploadHoldDuration/2, control.UploadHoldDuration+maxCommitLatency)
+		expectLatency(history.Put, 0, controlrpc.UploadHoldDuration+maxCommitLatency)
+		expectLatency(history.Put, controlrpc.UploadHoldDuration/2, controlrpc.UploadHoldDuration+maxCommitLatency)
 		expectLatency(history.PutTags, 0, maxCommitLatency)
 
 		if cancel(); <-ended == nil {
 			t.Fatal("the switchover succeeded without a link")
 		}
-		time.Sleep(control.UploadHoldDuration)
+		time.Sleep(controlrpc.UploadHoldDuration)
 		expectLatency(history.Put, 0, maxCommitLatency)
 	})
 }

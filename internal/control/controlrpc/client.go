@@ -1,4 +1,9 @@
-package control
+// Package controlrpc distributes the control state and grants leases.
+//
+// A Remote calls the control group and follows its Configuration. Every node runs a
+// Client, which is a Remote that also holds the node's lease. A Server answers both
+// while its node leads the control group.
+package controlrpc
 
 import (
 	"cmp"
@@ -12,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -28,9 +34,9 @@ var ErrRetired = errors.New("the node was removed from the deployment")
 type ClientOptions struct {
 	Transport  *transport.Transport
 	FS         vfs.FS
-	Directory  string          // Holds the last known Configuration.
-	Initial    *Configuration  // Used until the node has learned a newer one.
-	SecretsKey *pki.SecretsKey // Nil on a witness, and while the deployment has none.
+	Directory  string                 // Holds the last known Configuration.
+	Initial    *control.Configuration // Used until the node has learned a newer one.
+	SecretsKey *pki.SecretsKey        // Nil on a witness, and while the deployment has none.
 	Now        func() time.Time
 	Logger     *slog.Logger
 	OnFatal    func(error)
@@ -42,7 +48,7 @@ type Client struct {
 	options  ClientOptions
 	self     topology.NodeID
 	replicas LocalReplicas
-	files    configurationStore
+	files    *control.ConfigurationStore
 
 	lease               atomic.Pointer[leaseState]
 	leaseMutex          sync.Mutex // Orders the updates of lease.
@@ -50,8 +56,8 @@ type Client struct {
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
 
-	listeners    []func(*Configuration) // Guarded by adoptLock.
-	applied      atomic.Pointer[Configuration]
+	listeners    []func(*control.Configuration) // Guarded by adoptLock.
+	applied      atomic.Pointer[control.Configuration]
 	onApplied    chan struct{}           // Signals a change of applied.
 	renewal      atomic.Pointer[renewal] // The latest one whose Configuration is to be adopted.
 	onRenewal    chan struct{}
@@ -78,16 +84,16 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	c := &Client{
 		options:    options,
 		self:       options.Transport.GetSelf(),
-		files:      configurationStore{fileStore: fileStore{options.FS, options.Directory}},
+		files:      control.NewConfigurationStore(options.FS, options.Directory),
 		recoverNow: make(chan struct{}, 1),
 		onApplied:  make(chan struct{}, 1),
 		onRenewal:  make(chan struct{}, 1),
 		renewNow:   make(chan struct{}, 1),
 		stop:       func() {},
 	}
-	known, err := c.files.loadConfiguration()
+	known, err := c.files.LoadConfiguration()
 	var minRevision uint64
-	if errors.Is(err, errDamagedCatalog) {
+	if errors.Is(err, control.ErrDamagedCatalog) {
 		// At revision zero the node keeps its replicas, but serves no request and offers no Configuration.
 		options.Logger.Error("fetching the catalog from another node", "error", err)
 		minRevision, known.Revision, known.CatalogRevision = known.Revision, 0, 0
@@ -112,13 +118,11 @@ func OpenClient(options ClientOptions) (*Client, error) {
 
 // NewStateMachine returns an empty replica of a control group for the node's Raft host.
 func (c *Client) NewStateMachine() multiraft.StateMachine {
-	machine := &stateMachine{onPublish: func(configuration *Configuration) {
+	return control.NewStateMachine(func(configuration *control.Configuration) {
 		if c.applied.Swap(configuration) != configuration {
 			wait.Notify(c.onApplied)
 		}
-	}}
-	machine.published.Store(new(machineState))
-	return machine
+	})
 }
 
 // Start registers the node's handlers and starts to renew its lease.
@@ -147,12 +151,12 @@ func (c *Client) Close() {
 	c.stop()
 	c.goroutines.Wait()
 	defer c.lockAdoption()()
-	c.onAdopt = func(*Configuration) error { return ErrUnavailable }
+	c.onAdopt = func(*control.Configuration) error { return control.ErrUnavailable }
 }
 
 // Subscribe calls listener with the current Configuration and then with newer
 // ones, in order, each after it is durable. listener must not call the control group.
-func (c *Client) Subscribe(listener func(*Configuration)) {
+func (c *Client) Subscribe(listener func(*control.Configuration)) {
 	defer c.lockAdoption()()
 	c.listeners = append(c.listeners, listener)
 	listener(c.GetConfiguration())
@@ -164,8 +168,8 @@ func (c *Client) GetStatistics() Statistics {
 }
 
 // stopIfUnusable stops the node if its release or its secrets key does not fit configuration.
-func (c *Client) stopIfUnusable(configuration *Configuration) error {
-	err := errors.Join(configuration.checkFormat(), c.checkSecretsKey(configuration))
+func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
+	err := errors.Join(configuration.CheckFormat(), c.checkSecretsKey(configuration))
 	if err != nil {
 		c.options.OnFatal(err)
 	}
@@ -173,10 +177,10 @@ func (c *Client) stopIfUnusable(configuration *Configuration) error {
 }
 
 // installConfiguration persists a newer Configuration and then publishes it.
-func (c *Client) installConfiguration(configuration *Configuration) error {
+func (c *Client) installConfiguration(configuration *control.Configuration) error {
 	err := c.saveLostBuckets(configuration)
 	if err == nil {
-		err = c.files.saveConfiguration(configuration)
+		err = c.files.SaveConfiguration(configuration)
 	}
 	if err != nil {
 		err = fmt.Errorf("persist the control configuration: %w", err)

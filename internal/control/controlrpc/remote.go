@@ -1,4 +1,4 @@
-package control
+package controlrpc
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -36,27 +37,27 @@ type Remote struct {
 	// adoptLock orders the calls of onAdopt. It is a channel because its holder can
 	// wait for the log, and waiting for a mutex stops virtual time in tests.
 	adoptLock     chan struct{}
-	onAdopt       func(*Configuration) error
-	configuration atomic.Pointer[Configuration]
+	onAdopt       func(*control.Configuration) error
+	configuration atomic.Pointer[control.Configuration]
 
-	checkAdoptable func(*Configuration) error
+	checkAdoptable func(*control.Configuration) error
 	source         atomic.Uint32 // The NodeID that sent configuration.
 	minRevision    uint64        // The Revision that the node knew before its catalog was damaged, or zero.
 
-	transferLock *semaphore.Weighted // Guards transfer.
-	transfer     *catalogTransfer    // Nil unless one is incomplete.
+	transferLock *semaphore.Weighted      // Guards transfer.
+	transfer     *control.CatalogTransfer // Nil unless one is incomplete.
 
 	refreshes   refreshQueue
 	submissions submissionWindow
 }
 
 // NewRemote returns a Remote that starts from the Configuration known.
-func NewRemote(t *transport.Transport, known *Configuration, now func() time.Time) *Remote {
+func NewRemote(t *transport.Transport, known *control.Configuration, now func() time.Time) *Remote {
 	remote := &Remote{
 		transport:      t,
 		now:            now,
 		adoptLock:      make(chan struct{}, 1),
-		checkAdoptable: (*Configuration).checkFormat,
+		checkAdoptable: (*control.Configuration).CheckFormat,
 		transferLock:   semaphore.NewWeighted(1),
 		refreshes:      refreshQueue{readLock: make(chan struct{}, 1)},
 		submissions:    newSubmissionWindow(),
@@ -66,7 +67,7 @@ func NewRemote(t *transport.Transport, known *Configuration, now func() time.Tim
 }
 
 // GetConfiguration returns the latest known Configuration without blocking.
-func (r *Remote) GetConfiguration() *Configuration { return r.configuration.Load() }
+func (r *Remote) GetConfiguration() *control.Configuration { return r.configuration.Load() }
 
 func (r *Remote) lockAdoption() (unlock func()) {
 	r.adoptLock <- struct{}{}
@@ -75,7 +76,7 @@ func (r *Remote) lockAdoption() (unlock func()) {
 
 // Adopt makes configuration the latest known one, unless it is nil or not
 // newer. It must be committed, or the result of ForceFailover.
-func (r *Remote) Adopt(configuration *Configuration) error {
+func (r *Remote) Adopt(configuration *control.Configuration) error {
 	return r.adoptConfiguration(r.getCatalogSource(), configuration)
 }
 
@@ -87,7 +88,7 @@ func (r *Remote) getCatalogSource() topology.NodeID {
 	return topology.NodeID(r.source.Load())
 }
 
-func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *Configuration) error {
+func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *control.Configuration) error {
 	if configuration == nil {
 		return nil
 	}
@@ -101,7 +102,7 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *Confi
 	}
 	complete := r.attachCatalog(known, configuration)
 	if complete == nil {
-		return fmt.Errorf("%w: node %s did not supply catalog revision %d", ErrUnavailable, source, configuration.CatalogRevision)
+		return fmt.Errorf("%w: node %s did not supply catalog revision %d", control.ErrUnavailable, source, configuration.CatalogRevision)
 	}
 	r.source.Store(uint32(source))
 	r.transport.SetNodes(complete.Nodes)
@@ -118,7 +119,7 @@ func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leade
 	request.Revision = r.GetConfiguration().Revision
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
 	if answer.err != nil {
-		return answer, ErrUnavailable
+		return answer, control.ErrUnavailable
 	}
 	return answer, nil
 }
@@ -126,8 +127,8 @@ func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leade
 // Submit commits command at most once and returns a Configuration that includes
 // it. By then every reachable node has it too. Every
 // error but ErrOutcomeUnknown means that the command had no effect.
-func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, error) {
-	request, err := newSubmission(rand.Text(), command, r.now())
+func (r *Remote) Submit(ctx context.Context, command control.Command) (*control.Configuration, error) {
+	request, err := control.NewSubmission(rand.Text(), command, r.now())
 	if err != nil {
 		return nil, err
 	}
@@ -135,32 +136,32 @@ func (r *Remote) Submit(ctx context.Context, command Command) (*Configuration, e
 	if err != nil {
 		return nil, err
 	}
-	answer := callLeader[*Configuration](ctx, r, methodSubmit, request)
+	answer := callLeader[*control.Configuration](ctx, r, methodSubmit, request)
 	if leaveWindow(); answer.err != nil {
 		return nil, answer.err
 	}
 	if err := r.adoptFrom(ctx, answer.voter, answer.response); err != nil {
-		return nil, fmt.Errorf("%w: %s", ErrOutcomeUnknown, err.Error())
+		return nil, fmt.Errorf("%w: %s", control.ErrOutcomeUnknown, err.Error())
 	}
 	return r.GetConfiguration(), nil
 }
 
 // Exchange asks nodes for their Configurations and adopts the newest. If offer
 // is not nil, the nodes adopt it first. It returns the nodes that answered.
-func (r *Remote) Exchange(ctx context.Context, nodes []topology.NodeID, offer *Configuration) []topology.NodeID {
+func (r *Remote) Exchange(ctx context.Context, nodes []topology.NodeID, offer *control.Configuration) []topology.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	return CallNodes(nodes, func(node topology.NodeID) error { return r.exchangeWith(ctx, node, offer) })
 }
 
-func (r *Remote) exchangeWith(ctx context.Context, node topology.NodeID, offer *Configuration) error {
+func (r *Remote) exchangeWith(ctx context.Context, node topology.NodeID, offer *control.Configuration) error {
 	request := exchangeMessage{Revision: r.GetConfiguration().Revision, Configuration: offer, CatalogSource: r.getCatalogSource()}
 	response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
 	if err != nil {
 		return err
 	}
 	// The node has answered, even if a large catalog takes several exchanges to arrive.
-	if err := r.adoptFrom(ctx, node, response.Configuration); !errors.Is(err, ErrUnavailable) {
+	if err := r.adoptFrom(ctx, node, response.Configuration); !errors.Is(err, control.ErrUnavailable) {
 		return err
 	}
 	return nil
@@ -224,7 +225,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 		search.Reset(hedgeDelay)
 		send(leader)
 	}
-	failure := ErrUnavailable
+	failure := control.ErrUnavailable
 	for {
 		select {
 		case answer := <-answers:
@@ -233,8 +234,8 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 			case isFinalResponse(answer.err):
 				r.leader.Store(uint32(answer.voter))
 				return answer
-			case !errors.Is(answer.err, errNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
-				failure = ErrOutcomeUnknown
+			case !errors.Is(answer.err, control.ErrNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):
+				failure = control.ErrOutcomeUnknown
 			}
 			if answer.voter == leader {
 				leader = 0
@@ -247,7 +248,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 			search.Reset(searchInterval)
 		case <-ctx.Done():
 			if len(outstanding) > 0 {
-				failure = ErrOutcomeUnknown
+				failure = control.ErrOutcomeUnknown
 			}
 			return leaderResponse[Response]{err: failure}
 		}
@@ -257,5 +258,5 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 // isFinalResponse reports whether err is a success or a command's refusal.
 func isFinalResponse(err error) bool {
 	remote, isRemote := errors.AsType[*transport.Error](err)
-	return err == nil || isRemote && remote.Code >= 200 && !errors.Is(err, errNotLeader) && !errors.Is(err, ErrOutcomeUnknown)
+	return err == nil || isRemote && remote.Code >= 200 && !errors.Is(err, control.ErrNotLeader) && !errors.Is(err, control.ErrOutcomeUnknown)
 }

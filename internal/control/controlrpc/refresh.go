@@ -1,8 +1,10 @@
-package control
+package controlrpc
 
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/epochstore/epochstore/internal/control"
 )
 
 // refreshQueue limits a node to one refresh in flight. Any client can cause
@@ -16,7 +18,7 @@ type refreshQueue struct {
 
 // Refresh returns a Configuration that includes every change completed before
 // the call, or ErrUnavailable. Concurrent calls share a read that starts after them.
-func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
+func (r *Remote) Refresh(ctx context.Context) (*control.Configuration, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	queue := &r.refreshes
@@ -25,7 +27,7 @@ func (r *Remote) Refresh(ctx context.Context) (*Configuration, error) {
 	case queue.readLock <- struct{}{}:
 		defer func() { <-queue.readLock }()
 	case <-ctx.Done():
-		return nil, ErrUnavailable
+		return nil, control.ErrUnavailable
 	}
 	if queue.lastNumber <= earlierCount {
 		number := queue.startCount.Add(1)

@@ -1,9 +1,10 @@
-package control
+package controlrpc
 
 import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -75,7 +76,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 func (c *Client) probeVoters(ctx context.Context) (hasQuorum bool) {
 	answered := c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
 	voters := c.GetConfiguration().Voters
-	if silent := subtractNodes(voters, answered); 2*len(silent) >= len(voters) {
+	if silent := control.SubtractNodes(voters, answered); 2*len(silent) >= len(voters) {
 		return false
 	}
 	c.updateLease(func(state *leaseState) {
@@ -112,7 +113,7 @@ func (c *Client) extendLease(answer *renewal) {
 		known, revision := state.configuration, answer.response.Revision
 		if known.Revision >= revision {
 			state.catalogExpiresAt, state.allowsStaleReads = getLaterTime(state.catalogExpiresAt, answer.sentAt.Add(MaxCatalogAge)), false
-		} else if latest := answer.response.Configuration; latest.Epoch != known.Epoch || !latest.grantsLease(c.self) || latest.RevocationRevision > known.CatalogRevision {
+		} else if latest := answer.response.Configuration; latest.Epoch != known.Epoch || !latest.GrantsLease(c.self) || latest.RevocationRevision > known.CatalogRevision {
 			return
 		}
 		expiresAt := answer.sentAt.Add(LeaseDuration)
@@ -136,7 +137,7 @@ func getLaterTime(x, y time.Time) time.Time {
 
 // handleSealNode voids the lease once the admitted writes have ended. Renewals
 // in flight cannot restore it, because the node now knows the pending epoch.
-func (c *Client) handleSealNode(ctx context.Context, from topology.NodeID, configuration *Configuration) (struct{}, error) {
+func (c *Client) handleSealNode(ctx context.Context, from topology.NodeID, configuration *control.Configuration) (struct{}, error) {
 	if err := c.adoptFrom(ctx, from, configuration); err != nil {
 		return struct{}{}, err
 	}

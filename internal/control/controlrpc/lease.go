@@ -1,4 +1,4 @@
-package control
+package controlrpc
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -49,7 +50,7 @@ type RoleStatus struct {
 // leaseState is an immutable view of a node's right to serve.
 type leaseState struct {
 	site          topology.Site
-	configuration *Configuration
+	configuration *control.Configuration
 	epochSeenAt   time.Time
 	// hasData is false for a node that is no member or whose cluster is being rebuilt.
 	hasData bool
@@ -115,20 +116,11 @@ func (c *Client) updateLease(update func(*leaseState)) {
 	close(previous.changed)
 }
 
-func (c *Configuration) hasDataOn(node topology.NodeID) bool {
-	cluster := c.Clusters[node.GetSite()]
-	return cluster != nil && !cluster.Rebuilding && c.IsMember(node)
-}
-
-func (c *Configuration) grantsLease(node topology.NodeID) bool {
-	return c.hasDataOn(node) && c.Pending == nil && (c.GetPrimary() == node.GetSite() || c.Forwarding)
-}
-
-func (c *Client) setLeaseConfiguration(configuration *Configuration) {
+func (c *Client) setLeaseConfiguration(configuration *control.Configuration) {
 	c.updateLease(func(state *leaseState) {
 		previous, wasEligible, now := state.configuration, state.isEligible, time.Now()
 		state.configuration = configuration
-		state.hasData, state.isEligible = configuration.hasDataOn(c.self), configuration.grantsLease(c.self)
+		state.hasData, state.isEligible = configuration.HasDataOn(c.self), configuration.GrantsLease(c.self)
 
 		isNewEpoch := previous == nil || previous.Epoch != configuration.Epoch
 		if isNewEpoch {
@@ -192,7 +184,7 @@ func (c *Client) AcquireWrite(ctx context.Context) (object.Epoch, error) {
 		}
 		c.writesInFlight.Add(-1)
 		if !state.expectsLease(now) || waitForChange(ctx, state) != nil {
-			return 0, ErrNotPrimary
+			return 0, control.ErrNotPrimary
 		}
 	}
 }
@@ -207,7 +199,7 @@ func (c *Client) ConfirmWrite(ctx context.Context, epoch object.Epoch) error {
 			return nil
 		}
 		if !isCurrent || !state.isEligible || !state.expectsLease(now) || waitForChange(ctx, state) != nil {
-			return fmt.Errorf("%w: the lease for epoch %d ended before the write was acknowledged", ErrOutcomeUnknown, epoch)
+			return fmt.Errorf("%w: the lease for epoch %d ended before the write was acknowledged", control.ErrOutcomeUnknown, epoch)
 		}
 	}
 }
@@ -223,7 +215,7 @@ func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
 	for {
 		state, now := c.lease.Load(), time.Now()
 		if !state.hasData {
-			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", ErrNotPrimary)
+			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", control.ErrNotPrimary)
 		}
 		if !state.hasUsableCatalog(now) {
 			// After a start, the first renewal may have to wait for an election.

@@ -1,9 +1,10 @@
-package control
+package controlrpc
 
 import (
 	"context"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
@@ -38,16 +39,16 @@ type readRequest struct {
 }
 
 type readResponse struct {
-	Revision         uint64               `json:"revision"`
-	Configuration    *Configuration       `json:"configuration,omitempty"` // Set if it is newer than the request's.
-	StoredWatermarks multiraft.Watermarks `json:"stored_marks,omitempty"`  // Set if the request had no Watermarks.
+	Revision         uint64                 `json:"revision"`
+	Configuration    *control.Configuration `json:"configuration,omitempty"` // Set if it is newer than the request's.
+	StoredWatermarks multiraft.Watermarks   `json:"stored_marks,omitempty"`  // Set if the request had no Watermarks.
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side
 // adopts the other's Configuration if it is newer.
 type exchangeMessage struct {
-	Revision      uint64         `json:"revision"`
-	Configuration *Configuration `json:"configuration,omitempty"`
+	Revision      uint64                 `json:"revision"`
+	Configuration *control.Configuration `json:"configuration,omitempty"`
 	// CatalogSource, in a request, is a node that has the catalog of Configuration.
 	CatalogSource topology.NodeID `json:"catalog_source,omitempty"`
 }
@@ -67,7 +68,7 @@ type LocalReplicas interface {
 
 // SealNode makes node finish its writes and void its lease. The pending epoch
 // of configuration must be a switchover.
-func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configuration *Configuration) error {
+func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configuration *control.Configuration) error {
 	_, err := transport.CallJSON[struct{}](ctx, r.transport, node, transport.LaneControl, methodSealNode, configuration)
 	return err
 }
@@ -75,4 +76,10 @@ func (r *Remote) SealNode(ctx context.Context, node topology.NodeID, configurati
 // GetInventory describes the replicas on node.
 func (r *Remote) GetInventory(ctx context.Context, node topology.NodeID) (multiraft.Inventory, error) {
 	return transport.CallJSON[multiraft.Inventory](ctx, r.transport, node, transport.LaneControl, methodGetInventory, struct{}{})
+}
+
+// FindUserID asks the control leader for the ID of the named user.
+func (r *Remote) FindUserID(ctx context.Context, name string) (object.UserID, error) {
+	answer := callLeader[object.UserID](ctx, r, methodFindUser, name)
+	return answer.response, answer.err
 }

@@ -1,4 +1,4 @@
-package control
+package controlrpc
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
@@ -43,7 +44,7 @@ type ShardReport struct {
 	Voters  []topology.NodeID `json:"voters"`
 	Version object.Version    `json:"version"`
 	Shipped object.Version    `json:"shipped"`
-	Backlog Backlog           `json:"backlog,omitzero"`
+	Backlog control.Backlog   `json:"backlog,omitzero"`
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
 	// CopiedIncarnation is the incarnation of the other cluster that has a

@@ -1,10 +1,11 @@
-package control
+package controlrpc
 
 import (
 	"context"
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -30,7 +31,7 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (time.Time, error) {
 	})
 	quorum := len(voters)/2 + 1
 	if len(answered) < quorum {
-		return time.Time{}, ErrUnavailable
+		return time.Time{}, control.ErrUnavailable
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	sample := clockSample{majorityTime: times[len(voters)-quorum], receivedAt: time.Now()}

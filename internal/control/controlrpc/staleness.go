@@ -1,10 +1,11 @@
-package control
+package controlrpc
 
 import (
 	"context"
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -18,7 +19,7 @@ const (
 	RevocationDelay = MaxCatalogAge + MaxCatalogAge/10
 )
 
-var errStaleCatalog = fmt.Errorf("%w, so this node cannot tell which keys and grants are revoked", ErrUnavailable)
+var errStaleCatalog = fmt.Errorf("%w, so this node cannot tell which keys and grants are revoked", control.ErrUnavailable)
 
 // hasUsableCatalog reports whether the node may authorize reads at now.
 func (s *leaseState) hasUsableCatalog(now time.Time) bool {

@@ -1,4 +1,4 @@
-package control
+package controlrpc
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
@@ -71,7 +72,7 @@ func (s *Server) CommitWatermarks(ctx context.Context) error {
 	if len(watermarks) == 0 || group == nil {
 		return nil
 	}
-	return proposeEntry(ctx, group, logEntry{Watermarks: watermarks})
+	return proposeEntry(ctx, group, control.LogEntry{Watermarks: watermarks})
 }
 
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
@@ -79,22 +80,22 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	if err != nil {
 		return readResponse{}, err
 	}
-	if request.Report != nil && !getState(group).configuration.IsRetired(from) {
-		s.recordRenewal(from, request, getState(group).watermarks[from])
+	if request.Report != nil && !control.GetState(group).Configuration.IsRetired(from) {
+		s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
 	}
 	if awaitCallback(ctx, group.ReadIndex) != nil {
-		return readResponse{}, errNotLeader
+		return readResponse{}, control.ErrNotLeader
 	}
-	state := getState(group)
-	response := readResponse{Revision: state.configuration.Revision}
+	state := control.GetState(group)
+	response := readResponse{Revision: state.Configuration.Revision}
 	switch {
 	case response.Revision < request.Revision:
-		return readResponse{}, errNotLeader // A forced failover has replaced this group.
+		return readResponse{}, control.ErrNotLeader // A forced failover has replaced this group.
 	case response.Revision > request.Revision:
-		response.Configuration = state.configuration
+		response.Configuration = state.Configuration
 	}
 	if request.Watermarks == nil {
-		response.StoredWatermarks = state.watermarks[from]
+		response.StoredWatermarks = state.Watermarks[from]
 	}
 	return response, nil
 }
@@ -115,51 +116,47 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 func (s *Server) handleFindUser(ctx context.Context, _ topology.NodeID, name string) (object.UserID, error) {
 	group, err := s.getSeededGroup(ctx)
 	if err != nil || awaitCallback(ctx, group.ReadIndex) != nil {
-		return "", errNotLeader
+		return "", control.ErrNotLeader
 	}
-	if user := getState(group).configuration.FindUser(name); user != nil {
+	if user := control.GetState(group).Configuration.FindUser(name); user != nil {
 		return user.ID, nil
 	}
-	return "", fmt.Errorf("%w: %q", ErrNoSuchUser, name)
+	return "", fmt.Errorf("%w: %q", control.ErrNoSuchUser, name)
 }
 
-func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request submission) (*Configuration, error) {
+func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request control.Submission) (*control.Configuration, error) {
 	group, err := s.getSeededGroup(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := getState(group).configuration.validateSubmission(&request); err != nil {
+	if err := control.GetState(group).Configuration.ValidateSubmission(&request); err != nil {
 		return nil, err
 	}
 	leaveWindow, err := s.proposals.admitSubmission(ctx, &request)
 	if err != nil {
-		return nil, errNotLeader // A refusal would be final, but an earlier leader may have logged the request.
+		return nil, control.ErrNotLeader // A refusal would be final, but an earlier leader may have logged the request.
 	}
-	err = proposeEntry(ctx, group, logEntry{Submission: &request})
+	err = proposeEntry(ctx, group, control.LogEntry{Submission: &request})
 	if leaveWindow(); err != nil {
 		return nil, err
 	}
-	configuration := getState(group).configuration
+	configuration := control.GetState(group).Configuration
 	if s.client.Adopt(configuration) != nil {
-		return nil, ErrOutcomeUnknown
+		return nil, control.ErrOutcomeUnknown
 	}
 	s.broadcaster.broadcastConfiguration(ctx, s.client.Remote)
 	return configuration, nil
 }
 
-func getState(group *multiraft.Group) *machineState {
-	return group.GetStateMachine().(*stateMachine).published.Load()
-}
-
-// proposeEntry commits entry and returns its refusal, errNotLeader or ErrOutcomeUnknown.
-func proposeEntry(ctx context.Context, group *multiraft.Group, entry logEntry) error {
+// proposeEntry commits entry and returns its refusal, ErrNotLeader or ErrOutcomeUnknown.
+func proposeEntry(ctx context.Context, group *multiraft.Group, entry control.LogEntry) error {
 	data, err := json.Marshal(entry)
 	if err != nil {
 		return err
 	}
 	err = awaitCallback(ctx, func(done func(error)) {
 		group.Propose(data, func(result any, err error) {
-			if outcome, _ := result.(requestOutcome); outcome.Refusal != nil {
+			if outcome, _ := result.(control.RequestOutcome); outcome.Refusal != nil {
 				err = outcome.Refusal
 			}
 			done(err)
@@ -167,11 +164,11 @@ func proposeEntry(ctx context.Context, group *multiraft.Group, entry logEntry) e
 	})
 	switch {
 	case errors.Is(err, multiraft.ErrNotLeader), errors.Is(err, multiraft.ErrOverloaded):
-		return errNotLeader
+		return control.ErrNotLeader
 	case isFinalResponse(err):
 		return err
 	}
-	return ErrOutcomeUnknown
+	return control.ErrOutcomeUnknown
 }
 
 // awaitCallback runs start and waits for the error that it passes to done.
@@ -184,4 +181,14 @@ func awaitCallback(ctx context.Context, start func(done func(error))) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// CommitBacklogs replaces the replicated Backlogs, and derives their Peaks.
+func (s *Server) CommitBacklogs(ctx context.Context, backlogs control.Backlogs) error {
+	group := s.GetGroup()
+	if group == nil {
+		return control.ErrNotLeader
+	}
+	backlogs.Peaks = backlogs.ComputePeaks(control.GetBacklogs(group).Peaks)
+	return proposeEntry(ctx, group, control.LogEntry{Backlogs: &backlogs})
 }

@@ -1,0 +1,103 @@
+package controlrpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
+func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error {
+	_, err := c.submitAsPrimary(ctx, control.CreateBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership})
+	return err
+}
+
+// SetBucketGrants replaces the ACL of bucket.
+func (c *Client) SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketGrants{Bucket: bucket.GetReference(), Grants: grants})
+	return err
+}
+
+// SetBucketCORS replaces the CORS rules of bucket.
+func (c *Client) SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketCORS{Bucket: bucket.GetReference(), Rules: rules})
+	return err
+}
+
+// BeginBucketDeletion sets Deleting on bucket and returns the updated Bucket. It
+// returns ErrUndrained while an older epoch may still hold objects. A change of
+// epoch clears Deleting, so the caller must fence and inspect the shards of an
+// epoch that it acquires after this call.
+func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error) {
+	configuration, err := c.submitAsPrimary(ctx, control.BeginBucketDeletion{Bucket: bucket.GetReference()})
+	if err != nil {
+		return nil, err
+	}
+	deleting, err := configuration.FindBucket(bucket.GetReference())
+	if err == nil && !deleting.Deleting {
+		return nil, fmt.Errorf("%w: the deletion of bucket %q was aborted", control.ErrConflict, bucket.Name)
+	}
+	return deleting, err
+}
+
+// FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
+// returns ErrConflict if Deleting has been cleared since. unfenced is the cluster
+// in which some shard may lack the fence, or zero.
+func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site) error {
+	_, err := c.Submit(ctx, control.DeleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced})
+	return err
+}
+
+// RecordDeletionFence records that every shard of cluster has logged the catalog revision.
+func (c *Client) RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error {
+	_, err := c.Submit(ctx, control.RecordDeletionFence{Cluster: cluster, Revision: revision})
+	return err
+}
+
+// AbortBucketDeletion clears Deleting on the bucket that BeginBucketDeletion returned.
+func (c *Client) AbortBucketDeletion(ctx context.Context, deleting *control.Bucket) error {
+	_, err := c.Submit(ctx, control.AbortBucketDeletion{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision})
+	return err
+}
+
+// submitAsPrimary submits an S3 user's change, which only the primary accepts.
+func (c *Client) submitAsPrimary(ctx context.Context, command control.Command) (*control.Configuration, error) {
+	if _, err := c.AcquireWrite(ctx); err != nil {
+		return nil, err
+	}
+	c.ReleaseWrite() // The control group orders the change; a switchover need not wait for it.
+	return c.Submit(ctx, command)
+}
+
+// SetBucketPolicy replaces the policy of bucket. A nil replacement removes it.
+func (c *Client) SetBucketPolicy(ctx context.Context, bucket *control.Bucket, replacement *policy.Policy) error {
+	_, err := c.submitAsPrimary(ctx, control.SetBucketPolicy{Bucket: bucket.GetReference(), Policy: replacement})
+	return err
+}
+
+// SetPublicAccessBlock replaces the public access block of bucket.
+func (c *Client) SetPublicAccessBlock(ctx context.Context, bucket *control.Bucket, block control.PublicAccessBlock) error {
+	_, err := c.submitAsPrimary(ctx, control.SetPublicAccessBlock{Bucket: bucket.GetReference(), Block: block})
+	return err
+}
+
+// SetObjectOwnership replaces the ownership controls of bucket.
+func (c *Client) SetObjectOwnership(ctx context.Context, bucket *control.Bucket, ownership control.ObjectOwnership) error {
+	_, err := c.submitAsPrimary(ctx, control.SetObjectOwnership{Bucket: bucket.GetReference(), Ownership: ownership})
+	return err
+}
+
+// SetBucketLifecycle replaces the lifecycle rules of bucket, and returns a configuration that has them.
+func (c *Client) SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules) (*control.Configuration, error) {
+	return c.submitAsPrimary(ctx, control.SetBucketLifecycle{Bucket: bucket.GetReference(), Rules: rules})
+}
+
+// SetBucketVersioning sets the versioning state of bucket, and returns a configuration that has it.
+func (c *Client) SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error) {
+	return c.submitAsPrimary(ctx, control.SetBucketVersioning{Bucket: bucket.GetReference(), Status: status})
+}

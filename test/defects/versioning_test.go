@@ -21,6 +21,12 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 		"the delete of an undrained version does not hold": {patch{
 			"internal/shard/version_write.go", "if w.Versioning == VersioningExact {", "if w.Versioning == VersioningExact { if !row.exists { return StatusApplied, nil }",
 		}, "shows the removed version"},
+		"a delete keeps the null version while versioning is suspended": {patch{
+			"internal/shard/version_write.go", "*result.Target = added", "if *result.Target = added; added.Flags == object.ContentIsDeleteMarker { result.Version = added.Version; return StatusApplied, nil }",
+		}, "shows the removed version null"},
+		"lifecycle ignores its filter": {patch{
+			"internal/maintenance/lifecycle_scan.go", "case rules.FindCurrentExpiry(", "case true, rules.FindCurrentExpiry(",
+		}, "an expiry hides version"},
 		"an edit spares the versions that drain in": {patch{
 			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, base, registers)", "func(object.Registers) error { return nil }(registers)",
 		}, "has the tag"},

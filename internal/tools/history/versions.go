@@ -18,6 +18,11 @@ type VersionedKey struct {
 	unknownVersions []ObjectVersion        // Without an ID until one is observed.
 	unknownTags     []Value
 	hasUnknownPurge bool
+	// mayLoseNullVersion is set by an expiry or a write of unknown outcome, either of which can take effect at any time.
+	mayLoseNullVersion bool
+	hasUnknownAddition bool
+	// expirableCount is the number of versions through the newest one that a lifecycle rule selects.
+	expirableCount int
 }
 
 // ObjectVersion is a version as a client sees it.
@@ -44,24 +49,43 @@ func (k *VersionedKey) GetRecentID(age int) string {
 	if len(k.versions) == 0 {
 		return ""
 	}
-	return k.versions[len(k.versions)-1-age%len(k.versions)].ID
+	if version := k.versions[len(k.versions)-1-age%len(k.versions)]; !version.isNull() {
+		return version.ID
+	}
+	return NullVersionID
 }
 
 // RecordAddition records the reply to a put, or to a delete without a version ID.
 func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion) {
 	if reply.Outcome == Unknown {
 		k.unknownVersions = append(k.unknownVersions, ObjectVersion{ETag: added.ETag})
+		k.hasUnknownAddition, k.mayLoseNullVersion = true, true
 	}
-	if reply.Outcome == Succeeded {
+	if reply.Outcome != Succeeded {
+		return
+	}
+	if added = added.withUniqueID(); added.isNull() {
+		k.RecordRemoval(reply, NullVersionID)
+	}
+	if !added.isNullMarker() {
 		k.versions = append(k.versions, &acknowledgedVersion{ObjectVersion: added, addedIn: []topology.Site{reply.Cluster}})
+	}
+}
+
+// RecordExpiringTag records that the latest addition had tag, for which a lifecycle rule adds a delete marker while the version is current.
+func (k *VersionedKey) RecordExpiringTag(reply *Operation, tag Value) {
+	if reply.Outcome == Unknown || reply.Outcome == Succeeded {
+		k.unknownVersions, k.unknownTags = append(k.unknownVersions, ObjectVersion{}), append(k.unknownTags, tag)
+		k.expirableCount, k.mayLoseNullVersion = len(k.versions), true
 	}
 }
 
 // RecordRemoval records the reply to the delete of version id, or to a purge if id is empty.
 func (k *VersionedKey) RecordRemoval(reply *Operation, id string) {
 	k.hasUnknownPurge = k.hasUnknownPurge || id == "" && reply.Outcome == Unknown
+	k.mayLoseNullVersion = k.mayLoseNullVersion || id == NullVersionID && reply.Outcome == Unknown
 	for _, version := range k.versions {
-		if id != "" && id != version.ID || reply.Outcome == Refused {
+		if isSelected := id == "" || id == version.ID || id == NullVersionID && version.isNull(); !isSelected || reply.Outcome == Refused {
 			continue
 		}
 		if version.mayBeRemoved = true; reply.Outcome == Succeeded {
@@ -88,8 +112,13 @@ func (k *VersionedKey) RecordTag(reply *Operation, id string, isNamed bool, tag 
 // CheckListing checks a listing of all versions of the key.
 func (k *VersionedKey) CheckListing(reply *Operation, listed []ObjectVersion) error {
 	previous := len(k.versions)
+	isBeneathExpiry := false
 	for position, version := range listed {
-		index := k.findIndex(version.ID)
+		index := k.findIndex(version.withUniqueID().ID)
+		if isBeneathExpiry && index >= k.expirableCount {
+			return fmt.Errorf("an expiry hides version %s, which no rule selects", version.ID)
+		}
+		isBeneathExpiry = isBeneathExpiry || index < 0 && !version.isNull() && !k.hasUnknownAddition
 		if index >= previous || version.IsLatest != (position == 0) {
 			return fmt.Errorf("the listing %v is out of order at version %s", listed, version.ID)
 		}
@@ -97,21 +126,24 @@ func (k *VersionedKey) CheckListing(reply *Operation, listed []ObjectVersion) er
 			previous = index
 		}
 	}
-	return k.checkPresence(reply, listed, k.versions)
+	return k.checkPresence(reply, assignUniqueIDs(listed), k.versions)
 }
 
 // CheckRead checks a read of version id, or of the current version if id is empty. shown has at most one element.
 func (k *VersionedKey) CheckRead(reply *Operation, id string, shown []ObjectVersion) error {
 	covered := k.versions
-	if id != "" {
+	switch {
+	case id == NullVersionID:
+		covered = slices.DeleteFunc(slices.Clone(covered), func(version *acknowledgedVersion) bool { return !version.isNull() })
+	case id != "":
 		covered = covered[k.findIndex(id):][:1]
-	} else if len(shown) > 0 {
-		index := k.findIndex(shown[0].ID)
+	case len(shown) > 0:
+		index := k.findIndex(shown[0].withUniqueID().ID)
 		if covered = nil; index >= 0 { // The position of an unacknowledged version is unknown.
 			covered = k.versions[index:]
 		}
 	}
-	return k.checkPresence(reply, shown, covered)
+	return k.checkPresence(reply, assignUniqueIDs(shown), covered)
 }
 
 // checkPresence checks an answer which says that of the covered versions, exactly those in shown exist.
@@ -132,7 +164,7 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 		case isShown:
 			version.addedIn = append(version.addedIn, reply.Cluster)
 		case !mustReflect(version.addedIn):
-		case !version.mayBeRemoved && !k.hasUnknownPurge:
+		case !version.mayBeRemoved && !k.hasUnknownPurge && (!k.mayLoseNullVersion || !version.isNull()):
 			return fmt.Errorf("cluster %s lacks the acknowledged version %s", reply.Cluster, version.ID)
 		default:
 			version.removedIn = append(version.removedIn, reply.Cluster)

@@ -24,6 +24,7 @@ const (
 )
 
 // VersionLoad adds, removes, edits, reads and lists versions in a versioned bucket of its own.
+// It suspends versioning at times, and a lifecycle rule expires some of its uploads.
 type VersionLoad struct {
 	*Driver
 	versionClients [versionClientCount]versionClient
@@ -48,12 +49,16 @@ func NewVersionLoad(options Options) (*VersionLoad, error) {
 	return l, err
 }
 
-// CreateBucket is Driver.CreateBucket that also enables versioning.
+// CreateBucket is Driver.CreateBucket that also enables versioning and sets the lifecycle rule.
 func (l *VersionLoad) CreateBucket(cluster topology.Site) error {
 	current := exchange{driver: l.Driver}
-	current.beginRequest(http.MethodPut, "", "versioning=")
-	current.setXMLBody("<VersioningConfiguration><Status>", "Enabled", "</Status></VersioningConfiguration>")
-	return errors.Join(l.Driver.CreateBucket(cluster), l.clients[cluster][0].Do(&current.request, &current.response), current.response.CheckStatus())
+	sendPrepared := func() error {
+		return errors.Join(l.clients[cluster][0].Do(&current.request, &current.response), current.response.CheckStatus())
+	}
+	current.beginVersioningRequest("Enabled")
+	err := errors.Join(l.Driver.CreateBucket(cluster), sendPrepared())
+	current.beginLifecycleRequest()
+	return errors.Join(err, sendPrepared())
 }
 
 // Run sends requests until ctx ends, and waits for their replies.
@@ -97,6 +102,9 @@ func (c *versionClient) getVersionID() string {
 func (c *versionClient) sendRequest(cluster topology.Site, random *rand.Rand) (isPrimary bool) {
 	clients := c.driver.clients[cluster]
 	c.client = clients[random.IntN(len(clients))]
+	if random.IntN(requestsPerStatusChange) == 0 {
+		c.changeStatus(random)
+	}
 	if len(c.keys) <= int(c.driver.history.GetTime()/newAccountInterval) {
 		c.keys = append(c.keys, new(history.VersionedKey))
 	}
@@ -107,7 +115,7 @@ func (c *versionClient) sendRequest(cluster topology.Site, random *rand.Rand) (i
 	}
 	switch draw := random.IntN(60); {
 	case draw < 20:
-		return c.putVersion(key).IsPrimary
+		return c.putVersion(key, draw < 2).IsPrimary
 	case draw < 30:
 		return c.deleteVersion(key, id).IsPrimary
 	case draw < 42:
@@ -153,11 +161,17 @@ func (c *versionClient) sendPrepared(key int) *history.Operation {
 
 func formatETag(body []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(body)) }
 
-func (c *versionClient) putVersion(key int) *history.Operation {
+func (c *versionClient) putVersion(key int, isExpiring bool) *history.Operation {
 	c.beginVersionRequest(http.MethodPut, key, "", "")
 	c.setObjectBody(history.Value(c.driver.lastWrite.Add(1)))
+	if isExpiring {
+		c.addHeader("x-amz-tagging", "write="+formatValue(expiringTag))
+	}
 	reply := c.sendPrepared(key)
 	c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID(), ETag: formatETag(c.body)})
+	if isExpiring {
+		c.keys[key].RecordExpiringTag(reply, expiringTag)
+	}
 	return reply
 }
 

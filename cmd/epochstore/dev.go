@@ -151,9 +151,9 @@ func newDevFaultCommand(directory *string) *cobra.Command {
 		subcommand := &cobra.Command{
 			Use:   strings.Join(append([]string{fault.Name}, fault.Parameters...), " "),
 			Short: fault.Description,
-			Args:  cobra.ExactArgs(len(fault.Parameters)),
+			Args:  requireArgumentsBeforeFlags(len(fault.Parameters)),
 			RunE: func(command *cobra.Command, arguments []string) error {
-				return devcluster.SendFault(command.Context(), *directory, append([]string{fault.Name}, arguments...))
+				return devcluster.SendFault(command.Context(), *directory, append([]string{fault.Name}, arguments[:len(fault.Parameters)]...))
 			},
 		}
 		// A negative offset is an argument, not a flag.
@@ -161,6 +161,18 @@ func newDevFaultCommand(directory *string) *cobra.Command {
 		command.AddCommand(subcommand)
 	}
 	return command
+}
+
+// requireArgumentsBeforeFlags is cobra.ExactArgs that also parses the flags after the arguments, for a command without interspersed flags.
+func requireArgumentsBeforeFlags(count int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > count {
+			if err := command.Flags().Parse(arguments[count:]); err != nil || command.Flags().NArg() == 0 {
+				return err
+			}
+		}
+		return cobra.ExactArgs(count)(command, arguments)
+	}
 }
 
 // newDevNodeCommand returns the command that the supervisor runs for each node. Only here does a

@@ -28,3 +28,11 @@ func TestUnknownSubcommandFails(t *testing.T) {
 		}
 	}
 }
+
+func TestFlagMayFollowANegativeClockOffset(t *testing.T) {
+	root, directory := newRootCommand(), t.TempDir()
+	root.SetArgs([]string{"dev", "fault", "set-clock-offset", "a", "-30", "--dir", directory})
+	if err := root.Execute(); err == nil || !strings.Contains(err.Error(), directory) {
+		t.Errorf("the command returned %v, expected an error that names the empty directory", err)
+	}
+}

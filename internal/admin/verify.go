@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -20,6 +21,7 @@ const (
 	MaxListedDifferences = 1000
 	// DefaultShippingTimeout is the default of VerifyOptions.ShippingTimeout.
 	DefaultShippingTimeout = 5 * time.Second
+	drainRecordTimeout     = 3 * time.Second
 
 	// One shard is compared at a time for every nodesPerComparison nodes of the deployment, and at least
 	// minVerifyConcurrency. So a node spends about a quarter of a core, whatever the size of its cluster.
@@ -85,6 +87,9 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	if err != nil {
 		return nil, err
 	}
+	if shipped.countUnshippedShards(started) == 0 {
+		c.waitForDrainRecord(ctx, shipped)
+	}
 	buckets, err := c.fetchBucketNames(ctx, shipped)
 	if err != nil {
 		return nil, err
@@ -123,6 +128,17 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	v.result.Agree = v.result.DifferenceCount == v.result.RepairedCount && v.result.UnshippedShardCount == 0 &&
 		(!options.Bodies || v.result.Bodies.UnreadableCount == 0)
 	return &v.result, nil
+}
+
+// waitForDrainRecord gives the control group drainRecordTimeout to record the end of a drain that has
+// shipped everything. Until it has, the status shows an undrained epoch and DeleteBucket is refused.
+func (c *Client) waitForDrainRecord(ctx context.Context, taken *snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, drainRecordTimeout)
+	defer cancel()
+	isUndrained := func(epoch control.EpochRecord) bool { return epoch.State == control.EpochUndrained }
+	for err := error(nil); err == nil && slices.ContainsFunc(taken.deployment.Epochs, isUndrained); {
+		taken, err = c.pollSnapshot(ctx)
+	}
 }
 
 // countPrimaryObjects returns zero if the count is unavailable, as it is soon after an upgrade.

@@ -13,6 +13,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+var errNotRetained = errors.New("retains no copy")
+
 // Restoration names a retained copy and the object that it becomes.
 type Restoration struct {
 	Bucket, Key string
@@ -29,6 +31,9 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 		return WriteResult{}, fmt.Errorf("bucket %q: %w", request.Bucket, err)
 	}
 	retained, err := g.readRetained(ctx, bucket.makeKey(request.Key), request.Epoch)
+	if errors.Is(err, errNotRetained) && bucket.IsVersioned() {
+		err = fmt.Errorf("%w. In a versioned bucket, an overwritten upload drains in as a noncurrent version", err)
+	}
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -51,6 +56,11 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 
 // readRetained reads a retained copy from the cluster that owns epoch.
 func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object.Epoch) (*Object, error) {
+	// A purge that has returned may not have reached that cluster yet.
+	purge, err := g.router.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
+	if err != nil {
+		return nil, fmt.Errorf("read the purges of key %q: %w", key.Name, err)
+	}
 	address := g.findAddress(topology.GetOwner(epoch), key)
 	var record *object.Record
 	body, err := pack.FetchBody(ctx, g.packs, nil, func() ([]byte, *pack.Address, error) {
@@ -61,8 +71,8 @@ func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("read the retained copy from %s: %w", address, err)
-	case record == nil:
-		return nil, fmt.Errorf("cluster %s retains no copy of key %q from epoch %d; \"drain-report %[3]d --list\" shows the retained keys", address.Cluster, key.Name, epoch)
+	case record == nil || purge.After(record.Content.Version):
+		return nil, fmt.Errorf("cluster %s %w of key %q from epoch %d; \"drain-report %[4]d --list\" shows the retained keys", address.Cluster, errNotRetained, key.Name, epoch)
 	case record.Content.IsInline() && object.ComputeCRC(body) != record.Content.InlineCRC:
 		return nil, fmt.Errorf("the retained body from %s does not match its CRC", address)
 	}

@@ -118,3 +118,8 @@ func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte
 		}
 	}
 }
+
+// FindPurgeVersion returns the version of the latest purge of key that has not been collected, or zero.
+func (s *Shard) FindPurgeVersion(key object.Key) (object.Version, error) {
+	return s.getView().findPrefixVersion(key)
+}

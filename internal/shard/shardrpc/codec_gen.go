@@ -1227,8 +1227,8 @@ func (z *nodePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -1236,6 +1236,7 @@ func (z *objectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.MaxBodySize)
 	o = msgp.AppendUint32(o, uint32(z.RetainedEpoch))
+	o = msgp.AppendBool(o, z.SelectsPurge)
 	return
 }
 
@@ -1276,6 +1277,14 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SelectsPurge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SelectsPurge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1290,7 +1299,7 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *objectRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -46,6 +46,9 @@ func (s *Server) handleReadObject(request Request) error {
 	}
 	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
+	if input.SelectsPurge {
+		return replyWithPurge(request, input.Key)
+	}
 	if input.RetainedEpoch != 0 {
 		return replyWithRetained(request, &input, buffer[:])
 	}

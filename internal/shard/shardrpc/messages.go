@@ -36,6 +36,7 @@ type objectRequest struct {
 	Key           object.Key
 	MaxBodySize   int64        // A larger inline body is left out of the reply. Zero also leaves out the address of a packed one.
 	RetainedEpoch object.Epoch // Unless zero, it selects a retained copy, with its whole body.
+	SelectsPurge  bool         // Asks only for the latest purge of Key, as a tombstone.
 }
 
 // ObjectReply is the result of Router.ReadObject.

@@ -19,3 +19,20 @@ func replyWithRetained(request Request, input *objectRequest, buffer []byte) err
 	}
 	return request.replyWithBody(EncodeMessage(&ObjectReply{Record: record, Packed: packed}), body)
 }
+
+// ReadPurgeVersion returns the result of Shard.FindPurgeVersion.
+func (r *Router) ReadPurgeVersion(ctx context.Context, address Address, key object.Key) (object.Version, error) {
+	var reply ObjectReply
+	if _, err := r.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, SelectsPurge: true}, &reply); err != nil {
+		return object.Version{}, err
+	}
+	return reply.Record.Content.Version, nil
+}
+
+func replyWithPurge(request Request, key object.Key) error {
+	version, err := request.Shard.FindPurgeVersion(key)
+	if err != nil {
+		return err
+	}
+	return request.replyWithBody(EncodeMessage(&ObjectReply{Record: new(object.NewTombstone(version))}), nil)
+}

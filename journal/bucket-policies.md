@@ -27,3 +27,7 @@ version IDs under a purge. Dispatch uses the opposite rule to refuse early what 
 **Cost.** On a busy 32-vCPU machine, in three runs each: authorizing an upload without a policy takes 28 to 34 ns and allocates nothing, and
 evaluating one statement with a tag condition takes 152 to 167 ns (`go test -bench 'Authorization|EvaluateRequest' ./internal/s3 ./internal/policy`).
 Wildcard matching is at worst the product of the lengths of pattern and text, and only the 20 KiB limit bounds it.
+
+**Wildcards.** Backtracking to the last `*` took the product of the pattern's and the key's lengths, for each key of a DeleteObjects. Each segment
+between two stars now takes its leftmost match: by substring search, or by shift-and if it has a `?`. In `BenchmarkNearMatch`, a 513-byte segment
+against a 1,024-byte key takes 24 ns as a suffix, 2.3 µs as a literal and 42 µs with 256 question marks, on a busy machine.

@@ -16,7 +16,8 @@ The survivor may have missed commits, which has three consequences:
 - The lost group may have activated later epochs. The forced epoch skips 1,000 numbers, and the skipped ones count as part of the epoch before them, so it
   is not reported as drained early.
 - It may have created buckets, whose objects would drain into an ID that nobody knows. A returning node saves such buckets before it adopts the new
-  configuration, and submits them until they are committed.
+  configuration, and submits them until they are committed. The same command carries revoked keys and bucket settings. Each setting has the revision of
+  its last change, and the higher one wins. The node reports nothing as shipped meanwhile, so a removed lifecycle rule cannot resume first.
 - The lost voters are still a quorum. A starting node asks the voters that it knows for a newer configuration before its first renewal, and the new leader
   offers its configuration to silent nodes every second. Nothing can fence them if they reach only each other; the runbook orders the steps accordingly.
 

@@ -41,6 +41,9 @@ date in turns, so it applies only to content of an epoch that has ended.
 A cluster cannot order its dates after those that it has not seen. So until the drain, and on the standby, only an exact date
 validates, and not even that within a minute of the failover.
 
-Three cases remain. The standby can raise a date during a drain just before the primary overwrites the key and reaches the same
-second. A clock that is set back after a tombstone's collection can repeat a date. And the lead is capped at 15 minutes, which a
+The standby can raise a date during a drain just before the primary overwrites the key and reaches the same second. The standby
+therefore raises that overwrite's date too, and ships it, if the two writes were in different seconds. The lead then grows by at most one
+second per second of writes, so the clusters do not take turns. The date is still shared until that record has made its round trip.
+
+Two cases remain. A clock that is set back after a tombstone's collection can repeat a date. And the lead is capped at 15 minutes, which a
 hot key reaches if the clocks within one cluster are more than a second apart.

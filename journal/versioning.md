@@ -30,3 +30,12 @@ itself, not only the highest: neither cluster knows which is the highest until t
 
 **What failed.** A page that ended in a common prefix gave `null` as its version marker. With an object named like the prefix, the next
 page resumed inside that object and returned the prefix again, forever.
+
+**A delete overtook an upload.** "Upload, then delete the previous version" made the standby answer 404 until the body arrived, because
+deletes ship ahead of bodies. Holding each delete until all earlier changes have shipped would put it behind any video in the shard. Instead
+the tombstone names the sender's current version. The receiver refuses it only if it would make another version current there, and the sender
+then ships its current version and the deletes in between first. A pull of one version by its ID skips this check.
+
+**Dates.** Deleting the current version brings back an earlier date, and two clusters can date two versions in the same second. Each gave a
+wrong 304. Raising a version's date would falsify the history that lifecycle rules and rclone read. So in a versioned bucket a later date
+validates only if it is in the future, and no date validates a version that was written within a minute of a failover.

@@ -8,6 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"github.com/zeebo/xxh3"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -128,7 +129,7 @@ func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (has
 	h.buffer = append(h.buffer, key.Name...)
 	seed := xxh3.Hash(h.buffer)
 	for index, register := range [...]msgp.Marshaler{&record.Content, &record.Headers, &record.Tags, &record.ACL} {
-		h.buffer, _ = register.MarshalMsg(h.buffer[:0]) // Generated encoders fail only on dynamic types.
+		h.buffer = codec.Append(h.buffer[:0], register)
 		hashes[index] = xxh3.HashSeed(h.buffer, seed+uint64(index))
 	}
 	return hashes

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
-	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
@@ -119,7 +119,7 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
 }
 
 func admitsEdit(shortage segmentlog.Shortage, offer *shard.Offer) bool {
-	return shortage == segmentlog.ShortageNone || shortage.AdmitsEdit(len(shardrpc.EncodeMessage(offer)))
+	return shortage == segmentlog.ShortageNone || shortage.AdmitsEdit(len(codec.Encode(offer)))
 }
 
 // moveBodies adds the bodies to target, and makes their offers refer to it.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -51,7 +52,7 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
-	reply, err = w.options.Router.CallWithReceipt(ctx, address, lane, r.method, onReceipt, append([][]byte{shardrpc.EncodeMessage(&sent)}, r.payload...)...)
+	reply, err = w.options.Router.CallWithReceipt(ctx, address, lane, r.method, onReceipt, append([][]byte{codec.Encode(&sent)}, r.payload...)...)
 	if err != nil {
 		if ctx.Err() == nil && (errors.Is(err, shardrpc.ErrUnavailable) || errors.Is(err, shardrpc.ErrOutcomeUnknown)) {
 			w.setPeerDown(true) // A heartbeat finds the next leader at less cost than a batch.

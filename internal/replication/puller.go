@@ -7,6 +7,7 @@ import (
 
 	"github.com/bits-and-blooms/bloom/v3"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -101,7 +102,7 @@ func (p *puller) fetchFilter() error {
 }
 
 func (p *puller) callPeer(ctx context.Context, method transport.Method, query *pullRequest) ([]byte, error) {
-	return p.worker.callPeer(ctx, request{method: method, lane: pullLane, payload: [][]byte{shardrpc.EncodeMessage(query)}})
+	return p.worker.callPeer(ctx, request{method: method, lane: pullLane, payload: [][]byte{codec.Encode(query)}})
 }
 
 // MayBeStale implements shardrpc.Puller.

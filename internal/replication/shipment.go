@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -197,11 +198,7 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 			chunks = append(chunks, missingChunk{StageChunk: shard.StageChunk{Blob: part.Blob, Anchor: parts[0].Blob, Index: index}, size: size})
 		}
 	}
-	encoded, err := query.MarshalMsg(nil)
-	if err != nil {
-		return nil, err
-	}
-	isStored, err := w.callPeer(ctx, request{method: methodFindChunks, payload: [][]byte{encoded}})
+	isStored, err := w.callPeer(ctx, request{method: methodFindChunks, payload: [][]byte{codec.Encode(&query)}})
 	if err != nil {
 		return nil, err
 	}

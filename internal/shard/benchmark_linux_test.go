@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -159,7 +160,7 @@ func (n *testNode) makeOffer(key object.Key, operation Operation) Offer {
 // encodeCommand appends the command to the log only if it has real bodies, because Apply reads none.
 func (n *testNode) encodeCommand(command Command, bodyCount int) multiraft.Command {
 	start := len(n.encoded)
-	n.encoded = appendValue(append(n.encoded, byte(command.getKind())), command)
+	n.encoded = codec.Append(append(n.encoded, byte(command.getKind())), command)
 	for range bodyCount {
 		n.encoded = append(n.encoded, n.body...)
 	}

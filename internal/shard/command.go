@@ -1,10 +1,9 @@
 package shard
 
 import (
-	"fmt"
-
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -139,20 +138,11 @@ func EncodeCommand(command Command, bodies ...[]byte) []byte {
 	for _, body := range bodies {
 		size += len(body)
 	}
-	data := appendValue(append(make([]byte, 0, size), byte(command.getKind())), command)
+	data := codec.Append(append(make([]byte, 0, size), byte(command.getKind())), command)
 	for _, body := range bodies {
 		data = append(data, body...)
 	}
 	return data
-}
-
-// appendValue appends the encoding of value to buffer.
-func appendValue(buffer []byte, value msgp.Marshaler) []byte {
-	buffer, err := value.MarshalMsg(buffer)
-	if err != nil { // Generated encoders fail only on dynamic types, and this package has none.
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	return buffer
 }
 
 // Operation selects what a Write does.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -40,7 +41,7 @@ type queuePage struct {
 }
 
 func (tx *transaction) appendToPage(page *queuePage, entry msgp.Marshaler) {
-	tx.buffers.value = appendValue(tx.buffers.value[:0], entry)
+	tx.buffers.value = codec.Append(tx.buffers.value[:0], entry)
 	page.data = append(binary.AppendUvarint(page.data, uint64(len(tx.buffers.value))), tx.buffers.value...)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -76,7 +77,7 @@ func (tx *transaction) setValue(key []byte, value msgp.Marshaler) {
 }
 
 func (tx *transaction) setRow(key []byte, value msgp.Marshaler, body rowstore.Body) {
-	tx.buffers.value = appendValue(tx.buffers.value[:0], value)
+	tx.buffers.value = codec.Append(tx.buffers.value[:0], value)
 	tx.batch.Set(key, tx.buffers.value, body)
 }
 

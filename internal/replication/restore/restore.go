@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/maintenance"
@@ -81,7 +82,7 @@ func findCollected(request shardrpc.Request) error {
 	}
 	collected, err := request.Shard.FindCollected(&query)
 	if err == nil {
-		request.Reply(shardrpc.EncodeMessage(&collected))
+		request.Reply(codec.Encode(&collected))
 	}
 	return err
 }
@@ -158,7 +159,7 @@ func (r *reconciler) finishRestore(ctx context.Context) (isDone bool, err error)
 
 func (r *reconciler) callPeer(ctx context.Context, method transport.Method, query msgp.Marshaler, reply msgp.Unmarshaler) error {
 	peer := shardrpc.Address{Cluster: r.options.Cluster.GetPeer(), Shard: r.ID}
-	encoded, err := r.options.Router.Call(ctx, peer, transport.LaneBackground, method, shardrpc.EncodeMessage(query))
+	encoded, err := r.options.Router.Call(ctx, peer, transport.LaneBackground, method, codec.Encode(query))
 	if err == nil {
 		_, err = reply.UnmarshalMsg(encoded)
 	}

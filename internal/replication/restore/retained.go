@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
@@ -18,7 +19,7 @@ func findPurged(request shardrpc.Request) error {
 	}
 	purged, err := request.Shard.FindPurged(&query)
 	if err == nil {
-		request.Reply(shardrpc.EncodeMessage(&purged))
+		request.Reply(codec.Encode(&purged))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -37,7 +38,7 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	}
 	var prefix []byte
 	if dependency := findDependency(write, method); dependency != nil {
-		method, prefix = methodProposeDependent, EncodeMessage(dependency)
+		method, prefix = methodProposeDependent, codec.Encode(dependency)
 	}
 	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, prefix, shard.EncodeCommand(write), body)
 	if err != nil {
@@ -70,7 +71,7 @@ func (r *Router) ProposePackCommand(ctx context.Context, address Address, comman
 
 // ReservePacks commits command, in at least the incarnation of the shard's leader.
 func (r *Router) ReservePacks(ctx context.Context, address Address, command *shard.ReservePacks) (shard.PackResult, error) {
-	return r.callForPackResult(ctx, address, methodReservePacks, EncodeMessage(command))
+	return r.callForPackResult(ctx, address, methodReservePacks, codec.Encode(command))
 }
 
 func (r *Router) callForPackResult(ctx context.Context, address Address, method transport.Method, payload []byte) (result shard.PackResult, err error) {
@@ -90,7 +91,7 @@ func (r *Router) Propose(ctx context.Context, address Address, command shard.Com
 // ReadObject reads the record of key linearizably, and an inline body of up to maxBodySize bytes.
 func (r *Router) ReadObject(ctx context.Context, address Address, key object.Key, maxBodySize int64) (reply ObjectReply, err error) {
 	request := objectRequest{Key: key, MaxBodySize: maxBodySize}
-	if reply.Payload, err = r.Call(ctx, address, transport.LaneRequest, methodReadObject, EncodeMessage(&request)); err != nil {
+	if reply.Payload, err = r.Call(ctx, address, transport.LaneRequest, methodReadObject, codec.Encode(&request)); err != nil {
 		return reply, convertReadError(err)
 	}
 	reply.Body, err = reply.UnmarshalMsg(reply.Payload)
@@ -105,7 +106,7 @@ func (r *Router) ReadUpload(ctx context.Context, address Address, request Upload
 
 // LocateChunk returns a verified range of a chunk, or its address if it is packed.
 func (r *Router) LocateChunk(ctx context.Context, address Address, request ChunkRequest) ([]byte, *pack.Address, error) {
-	encoded, err := r.Call(ctx, address, transport.LaneBulk, methodReadChunk, EncodeMessage(&request))
+	encoded, err := r.Call(ctx, address, transport.LaneBulk, methodReadChunk, codec.Encode(&request))
 	if err != nil {
 		return nil, nil, convertReadError(err)
 	}
@@ -119,7 +120,7 @@ func (r *Router) LocateChunk(ctx context.Context, address Address, request Chunk
 
 // callRead decodes the reply into reply and returns the bytes that follow it.
 func (r *Router) callRead(ctx context.Context, address Address, method transport.Method, request msgp.Marshaler, reply msgp.Unmarshaler) ([]byte, error) {
-	encoded, err := r.Call(ctx, address, transport.LaneRequest, method, EncodeMessage(request))
+	encoded, err := r.Call(ctx, address, transport.LaneRequest, method, codec.Encode(request))
 	if err != nil {
 		return nil, convertReadError(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -31,7 +32,7 @@ func (r *Router) handleConnectToStandby(ctx context.Context, _ topology.NodeID, 
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	routes := r.routes[r.getConfiguration().GetPrimary().GetPeer()]
-	request := EncodeMessage(&objectRequest{}) // No object has the zero key.
+	request := codec.Encode(&objectRequest{}) // No object has the zero key.
 	var reads errgroup.Group
 	reads.SetLimit(connectConcurrency)
 	for _, lane := range []transport.Lane{transport.LaneRequest, transport.LaneBulk} {

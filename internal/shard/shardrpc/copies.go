@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -17,7 +18,7 @@ const copyReadTimeout = 10 * time.Second
 // read. An element is nil if that cluster has no intact copy.
 func (r *Router) ReadPeerCopies(ctx context.Context, address Address, bodies ...shard.BodyReference) ([][]byte, error) {
 	peer := Address{Cluster: address.Cluster.GetPeer(), Shard: address.Shard}
-	encoded, err := r.Call(ctx, peer, transport.LaneBackground, methodReadCopies, EncodeMessage(&shard.BodyQuery{Bodies: bodies}))
+	encoded, err := r.Call(ctx, peer, transport.LaneBackground, methodReadCopies, codec.Encode(&shard.BodyQuery{Bodies: bodies}))
 	if err != nil {
 		return nil, convertReadError(err)
 	}
@@ -54,7 +55,7 @@ func handleReadCopies(request Request) error {
 	defer cancel()
 	reply, err := request.Shard.ReadQueriedBodies(ctx, &query)
 	if err == nil {
-		request.Reply(EncodeMessage(&reply))
+		request.Reply(codec.Encode(&reply))
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -21,7 +22,7 @@ func (r Request) replyToProposal(result any, err error) {
 	} else if writeResult, isWrite := result.(shard.WriteResult); isWrite {
 		r.replyToWrite(&writeResult)
 	} else if packResult, isPack := result.(shard.PackResult); isPack {
-		r.Reply(EncodeMessage(&packResult))
+		r.Reply(codec.Encode(&packResult))
 	} else {
 		r.Reply()
 	}
@@ -61,7 +62,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
-	header := EncodeMessage(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
+	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}
@@ -85,7 +86,7 @@ func handleReadChunk(request Request) error {
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(EncodeMessage(&chunkReply{Packed: packed, CRC: object.ComputeCRC(data)}), data)
+	return request.replyWithBody(codec.Encode(&chunkReply{Packed: packed, CRC: object.ComputeCRC(data)}), data)
 }
 
 func handleReadUpload(request Request) (err error) {
@@ -98,6 +99,6 @@ func handleReadUpload(request Request) (err error) {
 		return err
 	}
 	reply.Revision = request.Shard.GetRevision()
-	request.Reply(EncodeMessage(&reply))
+	request.Reply(codec.Encode(&reply))
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -168,7 +169,7 @@ func (r *Router) listNode(ctx context.Context, node topology.NodeID, routes []*r
 		request.Shards = append(request.Shards, r.getReference(target.address))
 	}
 	call := attempt{node: node, lane: transport.LaneRequest, method: methodList, deadline: deadline}
-	encoded, err := r.runAttempt(ctx, call, routes, [][]byte{EncodeMessage(&request)})
+	encoded, err := r.runAttempt(ctx, call, routes, [][]byte{codec.Encode(&request)})
 	if err != nil {
 		if failure := classifyFailure(err); failure.isRefusal {
 			return nil, nil, failure.refusal

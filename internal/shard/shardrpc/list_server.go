@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -113,7 +114,7 @@ func (l *nodeListing) sendPages(request Request) (err error) {
 		}
 	}
 	return l.server.replyOnceShipped(request, observed, func() error {
-		request.Reply(EncodeMessage(&l.reply))
+		request.Reply(codec.Encode(&l.reply))
 		return nil
 	})
 }

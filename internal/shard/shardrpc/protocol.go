@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -69,13 +67,4 @@ func decodeHeader(payload []byte) (shardReference, []byte, error) {
 	}
 	reference := shardReference{ID: topology.ShardID(binary.BigEndian.Uint32(payload)), Incarnation: binary.BigEndian.Uint32(payload[4:])}
 	return reference, payload[headerSize:], nil
-}
-
-// EncodeMessage returns the MessagePack encoding of message.
-func EncodeMessage(message msgp.Marshaler) []byte {
-	encoded, err := message.MarshalMsg(nil)
-	if err != nil { // Generated encoders fail only on dynamic types.
-		panic(fmt.Sprintf("encode %T: %v", message, err))
-	}
-	return encoded
 }

@@ -3,6 +3,7 @@ package shardrpc
 import (
 	"context"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -17,7 +18,7 @@ func replyWithRetained(request Request, input *objectRequest, buffer []byte) err
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(EncodeMessage(&ObjectReply{Record: record, Packed: packed}), body)
+	return request.replyWithBody(codec.Encode(&ObjectReply{Record: record, Packed: packed}), body)
 }
 
 // ReadPurgeVersion returns the result of Shard.FindPurgeVersion.
@@ -34,5 +35,5 @@ func replyWithPurge(request Request, key object.Key) error {
 	if err != nil {
 		return err
 	}
-	return request.replyWithBody(EncodeMessage(&ObjectReply{Record: new(object.NewTombstone(version))}), nil)
+	return request.replyWithBody(codec.Encode(&ObjectReply{Record: new(object.NewTombstone(version))}), nil)
 }

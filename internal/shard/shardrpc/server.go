@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -123,7 +124,7 @@ func (r Request) replyToWrite(result *shard.WriteResult) {
 		r.ReplyError(ErrOutcomeUnknown)
 		return
 	}
-	r.Reply(msgp.AppendUint8(msgp.AppendDuration(EncodeMessage(result), time.Since(r.receivedAt)), uint8(r.pull)))
+	r.Reply(msgp.AppendUint8(msgp.AppendDuration(codec.Encode(result), time.Since(r.receivedAt)), uint8(r.pull)))
 }
 
 // hasOutlivedTerm reports whether a read may have seen entries of a later leader.

@@ -3,8 +3,7 @@
 package snapshot
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
@@ -27,7 +26,7 @@ func (r *Row) MatchesBody(data []byte) bool {
 }
 
 // Encode returns the MessagePack encoding of r.
-func (r *Row) Encode() []byte { return encodeMessage(r) }
+func (r *Row) Encode() []byte { return codec.Encode(r) }
 
 // request asks for the bodies at BodyKeys or, if there are none, for the
 // page of rows that begins at StartKey.
@@ -40,10 +39,4 @@ type reply struct {
 	Rows    []Row
 	HasMore bool
 	Bodies  [][]byte // Empty for a body that is lost.
-}
-
-func encodeMessage(message msgp.Marshaler) []byte {
-	// Marshaling fails only for field types that these messages do not have.
-	encoded, _ := message.MarshalMsg(nil)
-	return encoded
 }

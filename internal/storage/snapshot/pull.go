@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/codec"
 )
 
 const (
@@ -40,7 +42,7 @@ func Pull(ctx context.Context, call Caller, target Target) (err error) {
 }
 
 func (call Caller) sendRequest(ctx context.Context, input *request) (output reply, err error) {
-	encodedReply, err := call(ctx, encodeMessage(input))
+	encodedReply, err := call(ctx, codec.Encode(input))
 	if err == nil {
 		_, err = output.UnmarshalMsg(encodedReply)
 	}

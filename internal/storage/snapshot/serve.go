@@ -1,6 +1,10 @@
 package snapshot
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/codec"
+)
 
 const pageBytes = 512 << 10
 
@@ -32,5 +36,5 @@ func Serve(source Source, encodedRequest []byte) (encodedReply []byte, err error
 			return !output.HasMore
 		})
 	}
-	return encodeMessage(&output), err
+	return codec.Encode(&output), err
 }

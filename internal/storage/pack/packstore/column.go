@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -177,7 +178,7 @@ func (s *Store) fetchRange(ctx context.Context, request *readRequest) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	data, err := s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, encodeMessage(request))
+	data, err := s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, codec.Encode(request))
 	credit.Release(err)
 	switch {
 	case err != nil && ctx.Err() == nil:

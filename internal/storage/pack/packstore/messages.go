@@ -1,8 +1,6 @@
 package packstore
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -66,11 +64,6 @@ type diskReport struct {
 	IsRetiring     bool
 	TotalBytes     uint64
 	AvailableBytes uint64
-}
-
-func encodeMessage(message msgp.Marshaler) []byte {
-	encoded, _ := message.MarshalMsg(nil) // It fails only above the array limit.
-	return encoded
 }
 
 // selectLane returns the lane for a transfer of size bytes.

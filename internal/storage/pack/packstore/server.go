@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -75,5 +76,5 @@ func (s *Store) handleReport(request *transport.Request) {
 			})
 		}
 	}
-	request.Reply(encodeMessage(&report))
+	request.Reply(codec.Encode(&report))
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
@@ -49,7 +50,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 		} else {
 			replies <- reply
 		}
-	}, encodeMessage(&write))
+	}, codec.Encode(&write))
 
 	for offset := 0; offset < len(cell) && ctx.Err() == nil; offset += disk.PieceSize {
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
@@ -61,7 +62,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			if credit.Release(err); err != nil {
 				cancel(err)
 			}
-		}, encodeMessage(&pieceHeader{Stream: write.Stream, Offset: int64(offset)}), piece)
+		}, codec.Encode(&pieceHeader{Stream: write.Stream, Offset: int64(offset)}), piece)
 	}
 	select {
 	case reply := <-replies:
@@ -72,7 +73,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 		cancel(errStreamTimeout)
 	case <-ctx.Done():
 	}
-	s.options.Transport.Send(target.node, lane, methodAbort, encodeMessage(&pieceHeader{Stream: write.Stream}))
+	s.options.Transport.Send(target.node, lane, methodAbort, codec.Encode(&pieceHeader{Stream: write.Stream}))
 	return 0, context.Cause(ctx)
 }
 
@@ -126,7 +127,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece); err != nil {
 			return translateDiskError(err)
 		}
-		request.Reply(encodeMessage(&diskReport{ID: id}))
+		request.Reply(codec.Encode(&diskReport{ID: id}))
 		return nil
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -165,7 +166,7 @@ func (s *Store) Delete(layout *pack.Layout) { s.DeleteReplaced(layout, new(pack.
 func (s *Store) DeleteReplaced(previous, successor *pack.Layout) {
 	for index, fragment := range previous.Fragments {
 		if id := previous.GetFragmentID(index); !fragment.IsMissing() && !successor.Contains(fragment.Disk, id) {
-			s.options.Transport.Send(fragment.Disk.GetNode(), transport.LaneBackground, methodDelete, encodeMessage(&deleteRequest{Disk: fragment.Disk, Fragment: id}))
+			s.options.Transport.Send(fragment.Disk.GetNode(), transport.LaneBackground, methodDelete, codec.Encode(&deleteRequest{Disk: fragment.Disk, Fragment: id}))
 		}
 	}
 }

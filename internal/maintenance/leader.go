@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -50,14 +51,7 @@ func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader
 
 // WaitForReadIndex returns once Shard reflects every command that was committed before the call.
 func (l *Leader) WaitForReadIndex(ctx context.Context) error {
-	completed := make(chan error, 1)
-	l.Group.ReadIndex(func(err error) { completed <- err })
-	select {
-	case err := <-completed:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return wait.ForCallback(ctx, l.Group.ReadIndex)
 }
 
 // Propose commits an encoded command and returns its result.
@@ -69,6 +63,11 @@ func (l *Leader) Propose(ctx context.Context, data []byte) (any, error) {
 func (l *Leader) Commit(ctx context.Context, command shard.Command) error {
 	_, err := l.Propose(ctx, shard.EncodeCommand(command))
 	return err
+}
+
+// AdvanceEpoch logs epoch, unless the shard has reached it.
+func (l *Leader) AdvanceEpoch(ctx context.Context, epoch object.Epoch) error {
+	return shard.CommitEpoch(ctx, l.Group, l.Term, epoch)
 }
 
 // Task is work that a leader repeats.

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
-	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -60,7 +59,7 @@ func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s,
 // Run runs each task on a goroutine of its own.
 func (w *worker) Run(ctx context.Context) {
 	// A restored shard has forgotten which versions of its logged epoch it issued, and some tasks issue versions.
-	for !w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) && w.Commit(ctx, &shard.AdvanceEpoch{Epoch: w.options.GetConfiguration().Epoch}) != nil {
+	for !w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) && w.AdvanceEpoch(ctx, w.options.GetConfiguration().Epoch) != nil {
 		if wait.Sleep(ctx, readIndexRetryDelay) != nil {
 			return
 		}

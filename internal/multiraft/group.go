@@ -97,6 +97,9 @@ func (g *Group) Propose(data []byte, done func(result any, err error)) {
 	g.submitProposal(proposal{data: data, done: done})
 }
 
+// AnyTerm lets Commit succeed in whichever term the replica leads.
+const AnyTerm = 0
+
 // Commit is Propose for a caller that waits, in the scheduler class of ctx. Commands of the
 // background classes enter the log in small slices, behind those of users. It fails with
 // ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
@@ -143,7 +146,7 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.leaderTerm == 0 || next.term != 0 && next.term != g.leaderTerm {
+	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {
 		return false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)

@@ -39,7 +39,7 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 			w.Logger.Error("cannot list deferred objects", "error", err)
 		}
 		for _, entry := range entries {
-			if acquireSlot(ctx, slots) != nil {
+			if wait.AcquireSlot(ctx, slots) != nil {
 				return
 			}
 			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
@@ -75,7 +75,7 @@ func (w *worker) requestPromotion(key object.Key) {
 func (w *worker) runPromotions(ctx context.Context) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
-	for slots := make(chan struct{}, maxShipmentsInFlight); acquireSlot(ctx, slots) == nil; {
+	for slots := make(chan struct{}, maxShipmentsInFlight); wait.AcquireSlot(ctx, slots) == nil; {
 		select {
 		case <-ctx.Done():
 			return
@@ -104,7 +104,7 @@ func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.De
 		for _, deferred := range entries {
 			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: w.Shard.ComputeResult(&deferred.Entry, record, outcome)})
 		}
-		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || acquireSlot(ctx, slots) != nil {
+		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || wait.AcquireSlot(ctx, slots) != nil {
 			return
 		}
 	}
@@ -152,12 +152,12 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		if backoff == maxShipmentBackoff {
 			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
 		}
-		if acquireSlot(ctx, w.retrySlots) != nil {
+		if wait.AcquireSlot(ctx, w.retrySlots) != nil {
 			break
 		}
 		<-slots
 		if err = wait.Sleep(ctx, backoff); err == nil {
-			err = acquireSlot(ctx, slots)
+			err = wait.AcquireSlot(ctx, slots)
 		}
 		<-w.retrySlots
 		if err != nil {

@@ -71,7 +71,7 @@ func (w *worker) logPeerEpoch(ctx context.Context, reply []byte) ([]byte, error)
 	if length < 0 {
 		return nil, fmt.Errorf("the peer's reply of %d bytes has no epoch", len(reply))
 	}
-	return reply[:length], w.advanceEpoch(ctx, object.Epoch(binary.BigEndian.Uint32(reply[length:])))
+	return reply[:length], w.AdvanceEpoch(ctx, object.Epoch(binary.BigEndian.Uint32(reply[length:])))
 }
 
 // encodeMerge completes merge, whose offers have been read, and returns its encoding followed by bodies.
@@ -137,7 +137,7 @@ func (w *worker) waitForPeer(ctx context.Context) error {
 	if err := w.waitUntilReconciled(ctx); err != nil {
 		return err
 	}
-	if err := acquireSlot(ctx, w.peerProbe); err != nil {
+	if err := wait.AcquireSlot(ctx, w.peerProbe); err != nil {
 		return err
 	}
 	defer func() { <-w.peerProbe }()

@@ -24,7 +24,7 @@ func (w *worker) acceptPullRequest(ctx context.Context, payload []byte) (*pullRe
 	if !w.mayOffer() {
 		return nil, shardrpc.ErrUnavailable
 	}
-	return query, w.advanceEpoch(ctx, query.Epoch)
+	return query, w.AdvanceEpoch(ctx, query.Epoch)
 }
 
 // serveFilter returns the filter of the objects in the backlog. A prefix tombstone changes keys

@@ -92,23 +92,5 @@ func (w *worker) applySettings(context.Context) error {
 
 // logEpoch logs the current epoch, which ends the older ones on this shard.
 func (w *worker) logEpoch(ctx context.Context) error {
-	return w.advanceEpoch(ctx, w.options.GetConfiguration().Epoch)
-}
-
-// advanceEpoch logs epoch, unless the shard has reached it.
-func (w *worker) advanceEpoch(ctx context.Context, epoch object.Epoch) error {
-	if epoch > w.Shard.GetEpoch() {
-		return w.Commit(ctx, &shard.AdvanceEpoch{Epoch: epoch})
-	}
-	return nil
-}
-
-// acquireSlot takes one slot of a counting semaphore.
-func acquireSlot(ctx context.Context, slots chan<- struct{}) error {
-	select {
-	case slots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return w.AdvanceEpoch(ctx, w.options.GetConfiguration().Epoch)
 }

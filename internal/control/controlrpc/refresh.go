@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // refreshQueue limits a node to one refresh in flight. Any client can cause
@@ -23,12 +24,10 @@ func (r *Remote) Refresh(ctx context.Context) (*control.Configuration, error) {
 	defer cancel()
 	queue := &r.refreshes
 	earlierCount := queue.startCount.Load()
-	select {
-	case queue.readLock <- struct{}{}:
-		defer func() { <-queue.readLock }()
-	case <-ctx.Done():
+	if wait.AcquireSlot(ctx, queue.readLock) != nil {
 		return nil, control.ErrUnavailable
 	}
+	defer func() { <-queue.readLock }()
 	if queue.lastNumber <= earlierCount {
 		number := queue.startCount.Add(1)
 		answer, err := r.readFromLeader(ctx, readRequest{})

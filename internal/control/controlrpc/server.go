@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -83,7 +84,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	if request.Report != nil && !control.GetState(group).Configuration.IsRetired(from) {
 		s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
 	}
-	if awaitCallback(ctx, group.ReadIndex) != nil {
+	if wait.ForCallback(ctx, group.ReadIndex) != nil {
 		return readResponse{}, control.ErrNotLeader
 	}
 	state := control.GetState(group)
@@ -115,7 +116,7 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 
 func (s *Server) handleFindUser(ctx context.Context, _ topology.NodeID, name string) (object.UserID, error) {
 	group, err := s.getSeededGroup(ctx)
-	if err != nil || awaitCallback(ctx, group.ReadIndex) != nil {
+	if err != nil || wait.ForCallback(ctx, group.ReadIndex) != nil {
 		return "", control.ErrNotLeader
 	}
 	if user := control.GetState(group).Configuration.FindUser(name); user != nil {
@@ -154,7 +155,7 @@ func proposeEntry(ctx context.Context, group *multiraft.Group, entry control.Log
 	if err != nil {
 		return err
 	}
-	err = awaitCallback(ctx, func(done func(error)) {
+	err = wait.ForCallback(ctx, func(done func(error)) {
 		group.Propose(data, func(result any, err error) {
 			if outcome, _ := result.(control.RequestOutcome); outcome.Refusal != nil {
 				err = outcome.Refusal
@@ -169,18 +170,6 @@ func proposeEntry(ctx context.Context, group *multiraft.Group, entry control.Log
 		return err
 	}
 	return control.ErrOutcomeUnknown
-}
-
-// awaitCallback runs start and waits for the error that it passes to done.
-func awaitCallback(ctx context.Context, start func(done func(error))) error {
-	result := make(chan error, 1)
-	start(func(err error) { result <- err })
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // CommitBacklogs replaces the replicated Backlogs, and derives their Peaks.

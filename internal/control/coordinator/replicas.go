@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,19 +62,10 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 }
 
 func (r localReplicas) AdvanceEpoch(ctx context.Context, epoch object.Epoch) {
-	var proposals []chan struct{}
-	for group, replica := range r.iterateLedShards() {
-		if replica.GetEpoch() < epoch {
-			done := make(chan struct{})
-			// The caller learns the outcome from the shard's next report.
-			group.Propose(shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: epoch}), func(any, error) { close(done) })
-			proposals = append(proposals, done)
-		}
+	var commits sync.WaitGroup
+	for group := range r.iterateLedShards() {
+		// The caller learns the outcome from the shard's next report.
+		commits.Go(func() { _ = shard.CommitEpoch(ctx, group, multiraft.AnyTerm, epoch) })
 	}
-	for _, done := range proposals {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
-	}
+	commits.Wait()
 }

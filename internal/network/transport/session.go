@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -113,10 +114,7 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 				return
 			}
 			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
-			select {
-			case <-t.context.Done():
-			case <-time.After(acceptRetryDelay):
-			}
+			_ = wait.Sleep(t.context, acceptRetryDelay)
 			continue
 		}
 		c := newConnection(t, nil)

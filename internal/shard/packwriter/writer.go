@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -61,10 +62,8 @@ func New(options Options) *Writer { return &Writer{options: options, lock: make(
 
 // Reserve returns an unused number for a pack or a repair. It normally needs no round trip.
 func (w *Writer) Reserve(ctx context.Context) (uint64, error) {
-	select {
-	case w.lock <- struct{}{}:
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	if err := wait.AcquireSlot(ctx, w.lock); err != nil {
+		return 0, err
 	}
 	defer func() { <-w.lock }()
 	if time.Since(w.reservedAt) > maxReservationAge || w.isOutdated.Swap(false) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/rawsocket"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -27,10 +28,8 @@ type Network struct {
 func (n Network) Dial(ctx context.Context, node topology.Node) (net.Conn, error) {
 	remoteSite := node.ID.GetSite()
 	for n.Table.isCut(n.Node.GetSite(), remoteSite) || n.Table.isCut(remoteSite, n.Node.GetSite()) {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(pollInterval):
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
 		}
 	}
 	socket, err := transport.DialTCP(ctx, node)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 )
@@ -21,7 +22,6 @@ const (
 	maxWaitingUploads = 256
 
 	minBufferSize = 4 << 10
-	maxSmallBody  = 64 << 10
 	// manifestSize is the spare capacity of a larger buffer, for the manifest of the pack that is built in it.
 	manifestSize = 4 << 10
 
@@ -148,7 +148,7 @@ func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBuf
 func (a *admission) reserveBuffer(ctx context.Context, size int) (*semaphore.Weighted, error) {
 	byteCount := int64(minBufferSize) << findSizeClass(size)
 	switch {
-	case size <= maxSmallBody:
+	case size <= object.MaxSmallBodySize:
 		return a.smallUploads, a.reserveMemory(ctx, a.smallUploads, byteCount, memoryTimeout)
 	case a.uploads.IsFull():
 		return nil, a.refuseRequest()
@@ -188,7 +188,7 @@ func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buff
 	pooled := a.pools[class].Get()
 	if pooled == nil {
 		size, capacity := minBufferSize<<class, minBufferSize<<class
-		if size > maxSmallBody {
+		if size > object.MaxSmallBodySize {
 			capacity += manifestSize
 		}
 		pooled = &buffer{data: make([]byte, size, capacity)}

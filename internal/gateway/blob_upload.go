@@ -106,7 +106,7 @@ func (u *blobUpload) readChunk() (err error) {
 // fillBatch adds the current chunk to batch, and as many more as fit.
 func (u *blobUpload) fillBatch(ctx context.Context, batch *chunkBatch) (err error) {
 	// A gateway that forwards to the other cluster cannot write that cluster's packs.
-	if g := u.gateway; u.address.Cluster == g.site && len(u.chunk) > maxSmallBody {
+	if g := u.gateway; u.address.Cluster == g.site && len(u.chunk) > object.MaxSmallBodySize {
 		if batch.pack, err = g.packTargets[u.address.Shard].Open(ctx, batch.buffer.data); err != nil {
 			return convertStagingError(err)
 		}

@@ -93,14 +93,14 @@ func (s *chunkSource) getRemainingSize(limit int) int {
 }
 
 // readFirstChunk is readChunk into a new buffer, which is reserved in budget. It takes one of
-// the largest size only after maxSmallBody bytes, so a client that stalls early occupies little memory.
+// the largest size only after object.MaxSmallBodySize bytes, so a client that stalls early occupies little memory.
 func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (target *buffer, chunk []byte, err error) {
 	class, start := findSizeClass(s.getNextSize()), time.Now()
 	var prefix []byte
 	if class == findSizeClass(object.ChunkSize) {
-		small := a.borrowBuffer(maxSmallBody)
+		small := a.borrowBuffer(object.MaxSmallBodySize)
 		defer a.recycleBuffer(small)
-		prefix, err = s.extendChunk(small.data[:0], maxSmallBody)
+		prefix, err = s.extendChunk(small.data[:0], object.MaxSmallBodySize)
 	}
 	target = a.getPooledBuffer(class, budget)
 	if chunk = target.data[:copy(target.data, prefix)]; err == nil {

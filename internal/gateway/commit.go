@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -46,7 +47,7 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 // commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
 func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
-	if body != nil && body.size > maxSmallBody {
+	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}
 	if err := g.admission.beginRequest(); err != nil {
@@ -54,7 +55,7 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.W
 	}
 	defer g.admission.endRequest()
 	id := topology.FindShard(write.Key, g.shardCount)
-	if body == nil || len(body.inline) <= maxSmallBody {
+	if body == nil || len(body.inline) <= object.MaxSmallBodySize {
 		return g.sendUntilFinal(ctx, bucket, id, write, body)
 	}
 	return g.sendLargeBody(ctx, bucket, id, write, body)
@@ -158,7 +159,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if err != nil {
 		return WriteResult{}, convertError(err)
 	}
-	if len(inline) > maxSmallBody && shardTime > congestedLogLatency {
+	if len(inline) > object.MaxSmallBodySize && shardTime > congestedLogLatency {
 		g.packTargets[id].markLogCongested()
 	}
 	if reply.Status == shard.StatusMissingChunks && write.Packed != nil {

@@ -35,7 +35,7 @@ func TestLocalReplicaSuppliesLargeBodies(t *testing.T) {
 			sentBefore := leader.transport.GetStatistics().BytesSent
 			h.requireRange(name, data, 0, size)
 			h.requireRange(name, data, size/3, size/2)
-			if sentBytes := leader.transport.GetStatistics().BytesSent - sentBefore; sentBytes > maxSmallBody {
+			if sentBytes := leader.transport.GetStatistics().BytesSent - sentBefore; sentBytes > object.MaxSmallBodySize {
 				t.Errorf("the leader sent %d bytes for reads of %q, expected only records", sentBytes, name)
 			}
 		}

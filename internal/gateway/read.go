@@ -28,7 +28,7 @@ type Object struct {
 // GetSmallBody returns the whole body if it is small enough to be held outside
 // the memory budget. Any other body is read with OpenRange.
 func (o *Object) GetSmallBody() (body []byte, isSmall bool) {
-	return o.inline, o.Record.Content.IsInline() && len(o.inline) <= maxSmallBody
+	return o.inline, o.Record.Content.IsInline() && len(o.inline) <= object.MaxSmallBodySize
 }
 
 // OpenRange returns a reader of length bytes from offset, which must lie
@@ -105,7 +105,7 @@ func (g *Gateway) GetVersion(ctx context.Context, bucket Bucket, name string, id
 		reservedSize = object.ChunkSize
 	}
 	for isRepeated := false; ; isRepeated = true {
-		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, maxSmallBody))
+		found, err := g.readObject(ctx, bucket, name, id, max(reservedSize, object.MaxSmallBodySize))
 		if reservedSize > 0 {
 			fetches.Release(reservedSize)
 		}
@@ -165,7 +165,7 @@ func (g *Gateway) readObject(ctx context.Context, bucket Bucket, name string, id
 func (o *Object) readPackedBody(ctx context.Context, packed *pack.Address) (err error) {
 	admission, size := o.gateway.admission, int64(packed.Length)
 	var target []byte
-	if size > maxSmallBody {
+	if size > object.MaxSmallBodySize {
 		if err := admission.reserveMemory(ctx, admission.downloads, size, memoryTimeout); err != nil {
 			return err
 		}

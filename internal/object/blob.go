@@ -6,6 +6,10 @@ import "hash/crc32"
 // largest inline body.
 const ChunkSize = 1 << 20
 
+// MaxSmallBodySize is the largest body that is handled like a request without one. Larger
+// bodies have their own memory budgets and connections, so that they delay no small request.
+const MaxSmallBodySize = 64 << 10
+
 // BlobID is the random name of an immutable sequence of chunks. A blob has the
 // same ID in both clusters, which lets an interrupted transfer resume.
 type BlobID [16]byte

@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/scheduler"
 )
@@ -80,7 +81,7 @@ func getConnection(http *fasthttp.RequestCtx) *clientConnection {
 
 // Write fails if less than progressSize bytes are sent within the timeout.
 func (c *clientConnection) Write(data []byte) (int, error) {
-	if size := int64(len(data)); size > progressSize {
+	if size := int64(len(data)); size > object.MaxSmallBodySize {
 		c.set.bufferedBytes.Add(size)
 		defer c.set.bufferedBytes.Add(-size)
 	}
@@ -136,7 +137,7 @@ type connectionSet struct {
 // checkMemory refuses to buffer size more bytes for a client if slow clients
 // already hold maxBufferedBytes. It never refuses a small request.
 func (s *connectionSet) checkMemory(size int64) error {
-	if size > progressSize && s.bufferedBytes.Load() > maxBufferedBytes {
+	if size > object.MaxSmallBodySize && s.bufferedBytes.Load() > maxBufferedBytes {
 		return gateway.ErrOverloaded
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -55,7 +56,7 @@ func (r *request) readText(maxSize int64) (string, error) {
 	if size > maxSize {
 		return "", newDocumentSizeError(maxSize)
 	}
-	if size > progressSize {
+	if size > object.MaxSmallBodySize {
 		connections := &r.server.connections
 		if err := connections.checkMemory(size); err != nil {
 			return "", err

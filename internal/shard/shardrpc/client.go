@@ -15,10 +15,6 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
-// maxRequestLaneBody is the largest body that travels on transport.LaneRequest.
-// A larger one would delay the small requests behind it.
-const maxRequestLaneBody = 64 << 10
-
 // WriteReply is the result of Router.Write.
 type WriteReply struct {
 	shard.WriteResult
@@ -33,7 +29,7 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 		method = methodProposePacked
 	}
 	var gracePeriod time.Duration
-	if len(body) > maxRequestLaneBody {
+	if len(body) > object.MaxSmallBodySize {
 		lane, gracePeriod = transport.LaneBulk, largeWriteGracePeriod
 	}
 	var prefix []byte

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// minLargeCommandSize exceeds a command with a body of maxRequestLaneBody bytes and typical metadata.
-	minLargeCommandSize = maxRequestLaneBody + 4<<10
+	// minLargeCommandSize exceeds a command with a body of object.MaxSmallBodySize bytes and typical metadata.
+	minLargeCommandSize = object.MaxSmallBodySize + 4<<10
 	// maxUploadBacklog bounds the bytes of one shard's waiting and proposed uploads.
 	maxUploadBacklog = 32 << 20
 	// creditTimeout is below defaultTimeout, so that the caller learns of the refusal.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func requireEqualCatalogs(t rapid.TB, actual, expected *Configuration) {
@@ -62,9 +63,9 @@ func TestPagesOfChangingSourcesAddUpToTheLastSource(t *testing.T) {
 				source = min(source+rapid.IntRange(0, 4).Draw(t, "changesBetweenPages"), len(history)-1)
 				var page CatalogPage
 				encoded, err := json.Marshal(history[source].ReadCatalogPage(transfer.Cursor, 1))
-				requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &page)))
+				require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &page)))
 				fetched, err = transfer.AddPage(page)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			requireEqualCatalogs(t, fetched, history[source])
 		}
@@ -92,7 +93,7 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		history := drawHistory(t, rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 0, 200 << 10}).Draw(t, "settingsSize"))
 		disk := vfs.NewCrashableMem()
-		requireNoError(t, (&ConfigurationStore{fileStore: fileStore{disk, "/"}}).SaveConfiguration(history[0]))
+		require.NoError(t, (&ConfigurationStore{fileStore: fileStore{disk, "/"}}).SaveConfiguration(history[0]))
 		remainingOperations := rapid.IntRange(10, 300).Draw(t, "operationsBeforeCrash")
 		store := ConfigurationStore{fileStore: fileStore{errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 			if remainingOperations--; remainingOperations < 0 {
@@ -111,7 +112,7 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 			survivor = disk.CrashClone(vfs.CrashCloneCfg{})
 		}
 		loaded, loadErr := (&ConfigurationStore{fileStore: fileStore{survivor, "/"}}).LoadConfiguration()
-		requireNoError(t, loadErr)
+		require.NoError(t, loadErr)
 		if err != nil && loaded.Revision < history[attempted].Revision {
 			attempted--
 		}
@@ -122,10 +123,10 @@ func TestInterruptedSaveLeavesTheOldOrTheNewConfiguration(t *testing.T) {
 func TestCorruptCatalogFileIsDetected(t *testing.T) {
 	s, store := newTestState(t), ConfigurationStore{fileStore: fileStore{vfs.NewMem(), "/"}}
 	s.createBucket("photos")
-	requireNoError(t, store.SaveConfiguration(s.Configuration))
+	require.NoError(t, store.SaveConfiguration(s.Configuration))
 	path := store.getPath(store.saved.CatalogFile.getName())
 	content, err := atomicfile.Read(store.fileSystem, path)
-	requireNoError(t, errors.Join(err, atomicfile.Write(store.fileSystem, path, []byte(strings.Replace(string(content), "photos", "phot0s", 1)))))
+	require.NoError(t, errors.Join(err, atomicfile.Write(store.fileSystem, path, []byte(strings.Replace(string(content), "photos", "phot0s", 1)))))
 	if _, err := store.LoadConfiguration(); !errors.Is(err, ErrDamagedCatalog) || !strings.Contains(err.Error(), "CRC") {
 		t.Errorf("loadConfiguration returned %v, expected a CRC mismatch", err)
 	}
@@ -159,7 +160,7 @@ func TestCountLimits(t *testing.T) {
 func TestLargeSettingsNeverTakeAnotherBucketsAllowance(t *testing.T) {
 	s := newTestState(t)
 	large, small := s.createBucket("large").GetReference(), s.createBucket("small").GetReference()
-	requireNoError(t, SetBucketCORS{large, makeCORSRules(MaxExcessSettingsSize)}.apply(s.Configuration, time.Time{}))
+	require.NoError(t, SetBucketCORS{large, makeCORSRules(MaxExcessSettingsSize)}.apply(s.Configuration, time.Time{}))
 	s.expectResult(SetBucketCORS{small, makeCORSRules(2 * BucketSettingsAllowance)}, ErrInvalid)
 	s.expectResult(SetBucketCORS{small, makeCORSRules(BucketSettingsAllowance / 2)}, nil)
 	s.expectResult(SetBucketCORS{Bucket: large}, nil)
@@ -173,7 +174,7 @@ func BenchmarkCreateBucket(b *testing.B) {
 			command := CreateBucket{Name: "photos", Owner: s.FindUser(RootUserName).ID}
 			for b.Loop() {
 				_, err := s.Apply(command, time.Time{})
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}
@@ -181,9 +182,9 @@ func BenchmarkCreateBucket(b *testing.B) {
 
 func BenchmarkLoadCatalog(b *testing.B) {
 	files := fileStore{vfs.NewMem(), "/"}
-	requireNoError(b, (&ConfigurationStore{fileStore: files}).SaveConfiguration(newLargeState(b, 100_000).Configuration))
+	require.NoError(b, (&ConfigurationStore{fileStore: files}).SaveConfiguration(newLargeState(b, 100_000).Configuration))
 	for b.Loop() {
 		_, err := (&ConfigurationStore{fileStore: files}).LoadConfiguration()
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

@@ -9,20 +9,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
-
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // testReplica reloads its state machine from the table after every entry.
 type testReplica struct {
@@ -34,19 +27,19 @@ type testReplica struct {
 func newTestReplica(t *testing.T) *testReplica {
 	disk, onFatal := vfs.NewMem(), func(err error) { t.Error(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: slog.New(slog.DiscardHandler), OnFatal: onFatal})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, errors.Join(store.Close(), log.Close())) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(store.Close(), log.Close())) })
 	r := &testReplica{stateMachine: stateMachine{onPublish: func(*Configuration) {}}, t: t, table: store.OpenTable(1)}
-	requireNoError(t, r.Load(r.table))
+	require.NoError(t, r.Load(r.table))
 	return r
 }
 
 func (r *testReplica) applyEntry(entry LogEntry) RequestOutcome {
 	data, err := json.Marshal(entry)
 	batch, commands := r.table.NewBatch(), []multiraft.Command{{Data: data}}
-	requireNoError(r.t, errors.Join(err, r.Apply(batch, commands), batch.Commit(), r.Load(r.table)))
+	require.NoError(r.t, errors.Join(err, r.Apply(batch, commands), batch.Commit(), r.Load(r.table)))
 	outcome, _ := commands[0].Result.(RequestOutcome)
 	return outcome
 }
@@ -72,7 +65,7 @@ func TestRepeatedSubmissionKeepsItsOutcome(t *testing.T) {
 		{"3", DeleteUser{Name: "ann"}, false}, {"2", create, true}, {"1", create, false},
 	} {
 		request, err := NewSubmission(step.requestID, step.command, time.Time{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if outcome := replica.applyEntry(LogEntry{Submission: &request}); (outcome.Refusal != nil) != step.isRefused {
 			t.Fatalf("%+v has the outcome %+v", step, outcome)
 		}

@@ -14,16 +14,11 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestOnlyCopyOutlastsServerTimeout(t *testing.T) {
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	slowNode := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
 			time.Sleep(2 * time.Second)
@@ -31,33 +26,33 @@ func TestOnlyCopyOutlastsServerTimeout(t *testing.T) {
 	}))
 	defer slowNode.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(err)
+	require.NoError(t, err)
 	defer listener.Close()
 	socket, err := listener.(*net.TCPListener).File()
-	requireNoError(err)
+	require.NoError(t, err)
 	defer socket.Close()
 
 	directory := t.TempDir()
-	requireNoError(WriteFiles(&config.File{
+	require.NoError(t, WriteFiles(&config.File{
 		S3:    config.S3{LoadBalancerAddress: "fd@3"},
 		Nodes: []config.Node{{Name: topology.NewNodeID(topology.ClusterA, 0), S3Address: slowNode.Listener.Addr().String()}},
 	}, directory))
 	edits := strings.NewReplacer("user haproxy", "", "group haproxy", "", "timeout server 60s", "timeout server 200ms")
 	path := filepath.Join(directory, HAProxyFileName)
-	requireNoError(os.WriteFile(path, []byte(edits.Replace(readFile(t, directory, HAProxyFileName))), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(edits.Replace(readFile(t, directory, HAProxyFileName))), 0o600))
 	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path)
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, t.Output()
-	requireNoError(command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 
 	client := http.Client{Timeout: time.Minute}
 	for header, expected := range map[string]int{"x-amz-copy-source": http.StatusOK, "x-amz-meta-title": http.StatusGatewayTimeout} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+listener.Addr().String()+"/photos/copy", http.NoBody)
-		requireNoError(err)
+		require.NoError(t, err)
 		request.Header.Set(header, "photos/source")
 		response, err := client.Do(request)
-		requireNoError(err)
-		requireNoError(response.Body.Close())
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 		if response.StatusCode != expected {
 			t.Errorf("a slow PUT with %s got status %d, expected %d", header, response.StatusCode, expected)
 		}

@@ -8,14 +8,15 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestDeleteBucketSeesWriteThatRacesItsStart(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.control.afterDeletionBegins = func() { requireValue(h.putData("raced", nil, Condition{})) }
+		h.control.afterDeletionBegins = func() { require.Value(h.putData("raced", nil, Condition{})) }
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
-		requireValue(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
 	})
 }
 
@@ -23,7 +24,7 @@ func TestDeleteBucketRefusesUndrainedEpoch(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.control.update(func(next *control.Configuration) { next.Epoch = 3 })
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrUndrained)
-		requireValue(h.putData("key", nil, Condition{}))
+		require.Value(h.putData("key", nil, Condition{}))
 	})
 }
 
@@ -68,7 +69,7 @@ func TestStandbyFencesDeletionBeforeRevealingIt(t *testing.T) {
 				if test.successor != nil {
 					h.control.setBucket(test.successor)
 				}
-				requireValue(h.control.Refresh(h.ctx))
+				require.Value(h.control.Refresh(h.ctx))
 
 				router := shardrpc.NewRouter(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
 				standby := New(Options{Node: peerGatewayNode, Control: h.control, Router: router, Now: time.Now})

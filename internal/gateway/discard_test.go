@@ -8,13 +8,14 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestFailedUploadLeavesNoChunks(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		data, errDigest := makeData(maxUploadPackSize+2*object.ChunkSize), errors.New("wrong digest")
-		requireValue(h.putData("key", data, Condition{}))
+		require.Value(h.putData("key", data, Condition{}))
 
 		truncated := newBody(data, nil)
 		truncated.Size++
@@ -26,7 +27,7 @@ func TestFailedUploadLeavesNoChunks(t *testing.T) {
 		time.Sleep(time.Second) // For the followers.
 		for _, node := range h.nodes {
 			replica := node.host.GetGroup(multiraft.GroupID(topology.FindShard(h.bucket.makeKey("key"), testShardCount))).GetStateMachine()
-			if blobs := requireValue(replica.(*shard.Shard).ListUnreferencedBlobs()); len(blobs) > 0 {
+			if blobs := require.Value(replica.(*shard.Shard).ListUnreferencedBlobs()); len(blobs) > 0 {
 				t.Fatalf("a replica has %d unreferenced blobs, expected none", len(blobs))
 			}
 		}

@@ -28,6 +28,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -84,7 +85,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 		endpoint := h.network.StartTransport(gatewayNode)
 		router := shardrpc.NewRouter(endpoint, h.control.GetConfiguration)
 		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, Router: router, Packs: h.startPackStore(endpoint, nil), Now: time.Now})
-		h.bucket = requireValue(h.ResolveBucket(h.ctx, testBucketName))
+		h.bucket = require.Value(h.ResolveBucket(h.ctx, testBucketName))
 		time.Sleep(5 * time.Second) // For the elections.
 		test(h)
 		time.Sleep(time.Second) // For abandoned chunk reads.
@@ -100,7 +101,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID) {
 	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
 	h.disks = append(h.disks, files)
-	endpoint := requireValue(transport.New(h.network.NewOptions(node)))
+	endpoint := require.Value(transport.New(h.network.NewOptions(node)))
 	device := make(chan struct{}, 1) // The log and the packs share it.
 	slowFiles := errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpFileWrite {
@@ -110,9 +111,9 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		}
 		return nil
 	}))
-	log := requireValue(segmentlog.Open(segmentlog.Options{FS: slowFiles, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
-	store := requireValue(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
-	host := requireValue(multiraft.Open(multiraft.Options{
+	log := require.Value(segmentlog.Open(segmentlog.Options{FS: slowFiles, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
+	store := require.Value(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	host := require.Value(multiraft.Open(multiraft.Options{
 		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
@@ -253,11 +254,11 @@ func (h *harness) putData(name string, data []byte, condition Condition) (WriteR
 
 func (h *harness) requireRange(name string, data []byte, offset, length int) {
 	h.t.Helper()
-	reader := requireValue(requireValue(h.GetObject(h.ctx, h.bucket, name)).OpenRange(h.ctx, int64(offset), int64(length)))
+	reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, name)).OpenRange(h.ctx, int64(offset), int64(length)))
 	defer reader.Close()
 	var actual bytes.Buffer
-	requireValue(io.CopyN(&actual, reader, int64(length/3))) // Covers both Read and WriteTo.
-	requireValue(io.Copy(&actual, reader))
+	require.Value(io.CopyN(&actual, reader, int64(length/3))) // Covers both Read and WriteTo.
+	require.Value(io.Copy(&actual, reader))
 	if !bytes.Equal(actual.Bytes(), data[offset:offset+length]) {
 		h.t.Fatalf("%d bytes at offset %d of %q differ from those stored; got %d bytes", length, offset, name, actual.Len())
 	}
@@ -276,10 +277,3 @@ func (h *harness) requireError(actual, expected error) {
 }
 
 func getError[T any](_ T, err error) error { return err }
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func (h *harness) listAll(query ListQuery) (names []string) {
 	for {
-		page := requireValue(h.ListObjects(h.ctx, h.bucket, query))
+		page := require.Value(h.ListObjects(h.ctx, h.bucket, query))
 		pageNames := page.CommonPrefixes
 		for _, listed := range page.Objects {
 			pageNames = append(pageNames, listed.Name)
@@ -36,10 +37,10 @@ func TestListingPagesOverSkewedShardsAndLostNode(t *testing.T) {
 			name := fmt.Sprintf("%d/%05d", len(names)/50, index)
 			if len(names) >= 150 || topology.FindShard(h.bucket.makeKey(name), testShardCount) == 0 {
 				names = append(names, name)
-				requireValue(h.putData(name, nil, Condition{}))
+				require.Value(h.putData(name, nil, Condition{}))
 			}
 		}
-		requireValue(h.DeleteObject(h.ctx, h.bucket, "4/tombstone", Condition{}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "4/tombstone", Condition{}))
 		for _, isNodeLost := range []bool{false, true} {
 			if nodes := h.control.GetConfiguration().GetReplicas(topology.ClusterA, 0); isNodeLost {
 				h.network.Partition(nodes[:1], []topology.NodeID{nodes[1], nodes[2], gatewayNode})
@@ -69,7 +70,7 @@ func TestConcurrentListingsSeeTheirOwnWrites(t *testing.T) {
 				var expected []string
 				for index := range 8 {
 					expected = append(expected, fmt.Sprint(query.Prefix, index))
-					requireValue(h.putData(expected[index], nil, Condition{}))
+					require.Value(h.putData(expected[index], nil, Condition{}))
 					if actual := h.listAll(query); !slices.Equal(actual, expected) {
 						t.Errorf("query %+v lists %q, expected %q", query, actual, expected)
 					}
@@ -83,13 +84,13 @@ func TestUploadsListByKeyAndStartTime(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var expected, actual []string
 		for _, name := range []string{"a", "a", "a", "ab", "b/1", "b/2", "c"} {
-			id := requireValue(h.CreateUpload(h.ctx, h.bucket, name, Metadata{}, object.Checksum{}, Condition{}))
+			id := require.Value(h.CreateUpload(h.ctx, h.bucket, name, Metadata{}, object.Checksum{}, Condition{}))
 			expected = append(expected, fmt.Sprint(name, id))
 			time.Sleep(time.Millisecond)
 		}
 		expected = slices.Replace(expected, 4, 6, "b/")
 		for query, isTruncated := (ListQuery{Delimiter: "/", Limit: 1}), true; isTruncated; {
-			page := requireValue(h.ListUploads(h.ctx, h.bucket, query))
+			page := require.Value(h.ListUploads(h.ctx, h.bucket, query))
 			actual = append(actual, page.CommonPrefixes...)
 			for _, upload := range page.Uploads {
 				actual = append(actual, fmt.Sprint(upload.Name, upload.ID))

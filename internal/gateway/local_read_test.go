@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -30,7 +31,7 @@ func TestLocalReplicaSuppliesLargeBodies(t *testing.T) {
 		for name, size := range localReadSizes {
 			leader, _, _ := h.attachFollower(name)
 			data := makeData(size)
-			requireValue(h.putData(name, data, Condition{}))
+			require.Value(h.putData(name, data, Condition{}))
 			time.Sleep(time.Second) // For the followers to apply it.
 			sentBefore := leader.transport.GetStatistics().BytesSent
 			h.requireRange(name, data, 0, size)
@@ -47,11 +48,11 @@ func TestStaleLocalReplicaIsBypassed(t *testing.T) {
 		runHarness(t, func(h *harness) {
 			_, follower, _ := h.attachFollower(name)
 			data := makeData(size)
-			requireValue(h.putData(name, data, Condition{}))
+			require.Value(h.putData(name, data, Condition{}))
 			time.Sleep(time.Second)
 			_ = follower.transport.Close()
 			slices.Reverse(data)
-			requireValue(h.putData(name, data, Condition{}))
+			require.Value(h.putData(name, data, Condition{}))
 			h.requireRange(name, data, 0, size)
 		})
 	}
@@ -61,16 +62,16 @@ func TestLongLocalReadKeepsItsReplacedBlobOnTheLeader(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		leader, _, id := h.attachFollower("video")
 		data := makeData(2 * maxChunksInFlight * object.ChunkSize)
-		requireValue(h.putData("video", data, Condition{}))
+		require.Value(h.putData("video", data, Condition{}))
 		time.Sleep(time.Second)
-		reader := requireValue(requireValue(h.GetObject(h.ctx, h.bucket, "video")).OpenRange(h.ctx, 0, int64(len(data))))
+		reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, "video")).OpenRange(h.ctx, 0, int64(len(data))))
 		defer reader.Close()
-		requireValue(h.DeleteObject(h.ctx, h.bucket, "video", Condition{}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "video", Condition{}))
 		time.Sleep(leaderReadInterval)
-		if !bytes.Equal(requireValue(io.ReadAll(reader)), data) {
+		if !bytes.Equal(require.Value(io.ReadAll(reader)), data) {
 			t.Error("the body differs from the stored one")
 		}
-		blobs := requireValue(leader.host.GetGroup(id).GetStateMachine().(*shard.Shard).ListUnreferencedBlobs())
+		blobs := require.Value(leader.host.GetGroup(id).GetStateMachine().(*shard.Shard).ListUnreferencedBlobs())
 		if len(blobs) != 1 || !blobs[0].WasUsed {
 			t.Errorf("the leader's unreferenced blobs are %+v, expected one that was read", blobs)
 		}

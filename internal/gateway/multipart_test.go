@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestMultipartUpload(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		id := requireValue(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}, Condition{}))
+		id := require.Value(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}, Condition{}))
 		uploadPart := func(number uint16, data []byte) PartReference {
-			return PartReference{Number: number, MD5: requireValue(h.UploadPart(h.ctx, h.bucket, "key", id, number, newBody(data, nil))).MD5}
+			return PartReference{Number: number, MD5: require.Value(h.UploadPart(h.ctx, h.bucket, "key", id, number, newBody(data, nil))).MD5}
 		}
 		complete := func(parts ...PartReference) (WriteResult, error) {
 			computeChecksum := func(*Upload, []UploadedPart) (object.Checksum, error) { return object.Checksum{}, nil }
@@ -21,7 +22,7 @@ func TestMultipartUpload(t *testing.T) {
 		firstData, lastData := makeData(MinPartSize+3), makeData(100)
 		replaced := uploadPart(1, lastData)
 		first, empty, last := uploadPart(1, firstData), uploadPart(2, nil), uploadPart(9, lastData)
-		if page := requireValue(h.ListParts(h.ctx, h.bucket, "key", id, 1, 1)); !page.IsTruncated || len(page.Parts) != 1 || page.Parts[0].Number != 2 {
+		if page := require.Value(h.ListParts(h.ctx, h.bucket, "key", id, 1, 1)); !page.IsTruncated || len(page.Parts) != 1 || page.Parts[0].Number != 2 {
 			t.Fatalf("page after part 1 is %+v, expected part 2 and more", page)
 		}
 
@@ -30,8 +31,8 @@ func TestMultipartUpload(t *testing.T) {
 		h.requireError(getError(complete(first, empty, last)), ErrPartTooSmall)
 		h.requireAbsent("key")
 
-		result := requireValue(complete(first, last))
-		if repeated := requireValue(complete(first, last)); repeated.Version != result.Version || repeated.ETag != result.ETag || !strings.HasSuffix(result.ETag, "-2") {
+		result := require.Value(complete(first, last))
+		if repeated := require.Value(complete(first, last)); repeated.Version != result.Version || repeated.ETag != result.ETag || !strings.HasSuffix(result.ETag, "-2") {
 			t.Fatalf("completion gives %+v and then %+v, expected equal results for two parts", result, repeated)
 		}
 		h.requireError(getError(complete(first)), ErrNoSuchUpload)
@@ -41,7 +42,7 @@ func TestMultipartUpload(t *testing.T) {
 		h.requireRange("key", data, 0, len(data))
 		h.requireRange("key", data, len(firstData)-5, 10)
 		h.requireRange("key", data, len(firstData)+1, 10)
-		if tags := requireValue(h.HeadObject(h.ctx, h.bucket, "key")).Tags.Values; len(tags) != 1 {
+		if tags := require.Value(h.HeadObject(h.ctx, h.bucket, "key")).Tags.Values; len(tags) != 1 {
 			t.Fatalf("object has tags %v, expected the one given at creation", tags)
 		}
 	})

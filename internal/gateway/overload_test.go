@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 // loadModel is an open-loop load on a node that completes no request during an initial stall.
@@ -152,6 +153,6 @@ func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 		expectRefusal(memoryTimeout)
 
 		a.largeUploads.Release(object.ChunkSize)
-		requireValue(a.reserveBuffer(t.Context(), object.ChunkSize))
+		require.Value(a.reserveBuffer(t.Context(), object.ChunkSize))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -30,7 +31,7 @@ func (h *harness) startPackStore(endpoint *transport.Transport, files vfs.FS) *p
 	}))
 	disks := disk.NewSet(options)
 	if files != nil {
-		requireValue(disks.Open("/packs", true))
+		require.Value(disks.Open("/packs", true))
 	}
 	store, members := packstore.New(packstore.Options{Transport: endpoint, Disks: disks, Scheduler: nodeScheduler, Logger: logger}), packstore.Members{RepairDelay: time.Hour}
 	for _, id := range h.control.GetConfiguration().GetReplicas(node.GetSite(), 0) {
@@ -52,7 +53,7 @@ func TestLargeUploadBypassesLog(t *testing.T) {
 			heldBytes := map[string]int64{"no spare memory": pipelineBudget}[name]
 			h.admission.pipelines.TryAcquire(heldBytes)
 			previousCount := h.packs.GetStatistics().WrittenPacks
-			requireValue(h.putData(name, data, Condition{}))
+			require.Value(h.putData(name, data, Condition{}))
 			h.admission.pipelines.Release(heldBytes)
 			if count := h.packs.GetStatistics().WrittenPacks - previousCount; count != expectedCount {
 				t.Errorf("with %s the upload wrote %d packs, expected %d", name, count, expectedCount)
@@ -70,7 +71,7 @@ func TestLargeUploadUsesLogWhilePackDisksFail(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.arePackDisksFailing.Store(true)
 		data := makeData(3*object.ChunkSize + 100)
-		requireValue(h.putData("key", data, Condition{}))
+		require.Value(h.putData("key", data, Condition{}))
 		h.requireRange("key", data, 0, len(data))
 	})
 }
@@ -85,14 +86,14 @@ func TestPhotosOfHotKeyBypassLog(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 			uploads.Go(func() {
 				data := fmt.Append(makeData(200<<10), index)
-				bodies.Store(requireValue(h.putData("hot", data, Condition{})).Version, data)
+				bodies.Store(require.Value(h.putData("hot", data, Condition{})).Version, data)
 			})
 		}
 		uploads.Wait()
 		if count := h.packs.GetStatistics().WrittenPacks; count < uploadCount/4 {
 			t.Errorf("%d of %d uploads bypassed the log, expected at least a quarter", count, uploadCount)
 		}
-		latest, _ := bodies.Load(requireValue(h.HeadObject(h.ctx, h.bucket, "hot")).Content.Version)
+		latest, _ := bodies.Load(require.Value(h.HeadObject(h.ctx, h.bucket, "hot")).Content.Version)
 		h.requireRange("hot", latest.([]byte), 0, len(latest.([]byte)))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -39,10 +40,10 @@ func TestListingContinuesPastMoreTombstonesThanOneRequestReads(t *testing.T) {
 			h.mergeTombstones(prefix, shard.MaxSkippedRecords+10)
 		}
 		for _, name := range []string{"a", "c/last", "d"} {
-			requireValue(h.putData(name, nil, Condition{}))
+			require.Value(h.putData(name, nil, Condition{}))
 		}
 		for range 2 { // The second listing skips the ranges that the first has read.
-			page := requireValue(h.ListObjects(h.ctx, h.bucket, ListQuery{Delimiter: "/", Limit: 2}))
+			page := require.Value(h.ListObjects(h.ctx, h.bucket, ListQuery{Delimiter: "/", Limit: 2}))
 			if len(page.Objects) != 1 || !slices.Equal(page.CommonPrefixes, []string{"c/"}) || !page.IsTruncated {
 				t.Fatalf("page = %+v, expected a, c/ and more", page)
 			}
@@ -59,11 +60,11 @@ func TestPartIsCopiedToNewPrimary(t *testing.T) {
 		h.requireError(h.router.Propose(h.ctx, h.findAddress(topology.ClusterB, key), shipped), nil)
 
 		data := makeData(object.ChunkSize + 1)
-		part := requireValue(h.UploadPart(h.ctx, h.bucket, key.Name, id, 1, newBody(data, func() error {
+		part := require.Value(h.UploadPart(h.ctx, h.bucket, key.Name, id, 1, newBody(data, func() error {
 			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
 			return getError(h.control.Refresh(h.ctx))
 		})))
-		if stored := requireValue(h.ListParts(h.ctx, h.bucket, key.Name, id, 0, 1)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
+		if stored := require.Value(h.ListParts(h.ctx, h.bucket, key.Name, id, 0, 1)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
 			t.Fatalf("the new primary has the parts %+v, expected %+v", stored, part)
 		}
 	})

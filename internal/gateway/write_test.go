@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -23,7 +24,7 @@ func TestBodiesAndRangesRoundTrip(t *testing.T) {
 				name, data := fmt.Sprint(size, "/", declaredSize), makeData(size)
 				body := newBody(data, nil)
 				body.Size = declaredSize
-				requireValue(h.PutObject(h.ctx, h.bucket, name, body, Metadata{}, Condition{}))
+				require.Value(h.PutObject(h.ctx, h.bucket, name, body, Metadata{}, Condition{}))
 				h.requireRange(name, data, 0, size)
 				h.requireRange(name, data, size/3, size/2)
 				h.requireRange(name, data, size-min(size, 1), min(size, 1))
@@ -57,15 +58,15 @@ func TestConditionIsEvaluatedAtCommit(t *testing.T) {
 		})
 		h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", racing, Metadata{}, Condition{IfAbsent: true})), ErrPreconditionFailed)
 
-		observed := requireValue(h.HeadObject(h.ctx, h.bucket, "key"))
+		observed := require.Value(h.HeadObject(h.ctx, h.bucket, "key"))
 		edit := Edit{Registers: object.ACLRegister}
-		requireValue(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed}))
+		require.Value(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed}))
 		h.requireError(getError(h.EditObject(h.ctx, h.bucket, "key", edit, Condition{Observed: &observed})), ErrRecordChanged)
 
 		results := h.DeleteObjects(h.ctx, h.bucket, []Deletion{{Name: "key", Condition: Condition{IfMatch: "other"}}, {Name: "absent", Condition: Condition{}}})
 		h.requireError(results[0].Err, ErrPreconditionFailed)
 		h.requireError(results[1].Err, nil)
-		requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{IfMatch: first.ETag}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{IfMatch: first.ETag}))
 		h.requireAbsent("key")
 	})
 }
@@ -87,7 +88,7 @@ func TestLeaseIsCheckedBeforeAndAfterWrite(t *testing.T) {
 
 func TestWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		previous := requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+		previous := require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
 		leader := h.router.GetLeader(h.findAddress(topology.ClusterA, h.bucket.makeKey("key")))
 		h.network.Cut(leader, gatewayNode)
 		time.AfterFunc(200*time.Millisecond, func() { // The write has committed, and its leader disappears.
@@ -108,7 +109,7 @@ func TestBodyIsRestagedAfterChangeOfPrimary(t *testing.T) {
 			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
 			return getError(h.control.Refresh(h.ctx))
 		})
-		if result := requireValue(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})); result.Version.Epoch != 2 {
+		if result := require.Value(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})); result.Version.Epoch != 2 {
 			t.Fatalf("write has version %v, expected epoch 2", result.Version)
 		}
 		// A forwarded read waits for replication, which the harness lacks, so a node of b reads.
@@ -120,7 +121,7 @@ func TestBodyIsRestagedAfterChangeOfPrimary(t *testing.T) {
 func TestFullDiskRefusesOnlyUploads(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		data := makeData(2 * object.ChunkSize)
-		requireValue(h.putData("key", data, Condition{}))
+		require.Value(h.putData("key", data, Condition{}))
 		for _, disk := range h.disks {
 			disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 29}) // A quarter of the reserve.
 		}
@@ -129,8 +130,8 @@ func TestFullDiskRefusesOnlyUploads(t *testing.T) {
 		h.requireError(getError(h.putData("refused", data, Condition{})), ErrDiskFull)
 		h.requireAbsent("refused")
 		h.requireRange("key", data, 0, len(data))
-		requireValue(h.EditObject(h.ctx, h.bucket, "key", Edit{Registers: object.ACLRegister}, Condition{}))
-		requireValue(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+		require.Value(h.EditObject(h.ctx, h.bucket, "key", Edit{Registers: object.ACLRegister}, Condition{}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
 	})
 }
 
@@ -155,7 +156,7 @@ func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 		if count := refusalCount.Load(); count != excess-maxWaitingUploads {
 			t.Errorf("%d uploads were refused at once, expected %d", count, excess-maxWaitingUploads)
 		}
-		requireValue(h.putData("small", data[:100], Condition{}))
+		require.Value(h.putData("small", data[:100], Condition{}))
 		if uploads.Wait(); refusalCount.Load() != excess {
 			t.Fatalf("%d uploads were refused, expected %d", refusalCount.Load(), excess)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func (s *maintainedShard) collectNow() {
@@ -32,15 +33,15 @@ func TestCollectNowDropsPartsOfDeletedObject(t *testing.T) {
 func TestCollectNowDropsIdleTransferButNotPausedUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, blob, chunk := startMaintainedShard(t), object.BlobID{2}, []byte("chunk")
-		requireValue(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: blob, Anchor: blob, CRC: object.ComputeCRC(chunk)}, chunk)))
+		require.Value(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: blob, Anchor: blob, CRC: object.ComputeCRC(chunk)}, chunk)))
 		s.requireChunkAfter(cleanupTimeout, true)
-		if !requireValue(s.Shard.HasChunk(blob, 0)) {
+		if !require.Value(s.Shard.HasChunk(blob, 0)) {
 			t.Fatalf("the transfer's chunk is gone after %v, expected it to remain for %v", cleanupTimeout, stagedBlobTimeout)
 		}
 		time.AfterFunc(shard.BlobRenewalInterval, func() { s.Shard.RecordBlobUse(videoPart.Blob) }) // As its gateway does.
 		s.collectNow()
 		s.requireChunkAfter(0, true)
-		if requireValue(s.Shard.HasChunk(blob, 0)) {
+		if require.Value(s.Shard.HasChunk(blob, 0)) {
 			t.Error("the transfer's chunk remains after CollectNow")
 		}
 	})

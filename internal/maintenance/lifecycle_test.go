@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 var temporaryTags = []object.Pair{{Name: "temporary", Value: "true"}}
@@ -72,7 +73,7 @@ func (f *lifecycleFixture) applyWrite(name string, write shard.Write) shard.Writ
 		body = make([]byte, write.Record.Content.Size)
 		write.Record.Content.InlineCRC = object.ComputeCRC(body)
 	}
-	return requireValue(f.Propose(f.t.Context(), shard.EncodeCommand(&write, body))).(shard.WriteResult)
+	return require.Value(f.Propose(f.t.Context(), shard.EncodeCommand(&write, body))).(shard.WriteResult)
 }
 
 func (f *lifecycleFixture) putObject(name string, size int64, tags ...object.Pair) shard.WriteResult {
@@ -83,7 +84,7 @@ func (f *lifecycleFixture) putObject(name string, size int64, tags ...object.Pai
 func (f *lifecycleFixture) requireVersions(expected string) {
 	f.t.Helper()
 	var versions []string
-	cursor := requireValue(f.Shard.NewVersionCursor(object.Key{Bucket: f.bucket.ID}))
+	cursor := require.Value(f.Shard.NewVersionCursor(object.Key{Bucket: f.bucket.ID}))
 	for isValid := cursor.Seek(object.Key{Bucket: f.bucket.ID}); isValid; isValid = cursor.Next() {
 		if cursor.Record != nil && cursor.Record.HasContent() {
 			versions = append(versions, fmt.Sprint(cursor.Key.Name, ":", cursor.Record.Content.Size))
@@ -188,7 +189,7 @@ func TestExpiryNeedsTheLeaseAndTheCurrentRules(t *testing.T) {
 			f.advanceToDay(2)
 			f.requireVersions("k:1")
 		}
-		requireValue(f.Propose(f.t.Context(), shard.EncodeCommand(&shard.FenceBucket{Bucket: f.bucket.ID, Revision: f.bucket.LifecycleRevision})))
+		require.Value(f.Propose(f.t.Context(), shard.EncodeCommand(&shard.FenceBucket{Bucket: f.bucket.ID, Revision: f.bucket.LifecycleRevision})))
 		f.leaseEpoch.Store(1)
 		f.advanceToDay(2)
 		f.requireVersions("k:1")

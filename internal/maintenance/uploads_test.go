@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -41,20 +42,13 @@ type maintainedShard struct {
 	configuration atomic.Pointer[control.Configuration]
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // startMaintainedShard returns a shard in epoch 1 on which videoPart is staged.
 func startMaintainedShard(t *testing.T) *maintainedShard {
 	node, files := topology.NewNodeID(topology.ClusterA, 0), vfs.NewMem()
 	logger, onFatal := slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
-	log := requireValue(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20}))
-	store := requireValue(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
-	host := requireValue(multiraft.Open(multiraft.Options{
+	log := require.Value(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20}))
+	store := require.Value(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	host := require.Value(multiraft.Open(multiraft.Options{
 		Node: node, Log: log, Store: store, Transport: transporttest.NewNetwork(t, node).StartTransport(node), OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
@@ -78,7 +72,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	time.Sleep(5 * time.Second) // For the election.
 	s.service, s.Leader = service, service.runner.GetWorker(0).Leader
 	chunk := make([]byte, videoPart.Size)
-	requireValue(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: videoPart.Blob, Anchor: videoPart.Blob, CRC: object.ComputeCRC(chunk)}, chunk)))
+	require.Value(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: videoPart.Blob, Anchor: videoPart.Blob, CRC: object.ComputeCRC(chunk)}, chunk)))
 	return s
 }
 
@@ -90,14 +84,14 @@ func (s *maintainedShard) commitWrite(write shard.Write) {
 	s.t.Helper()
 	s.sequence++
 	write.Request.Sequence, write.Epoch, write.Time, write.Key, write.UploadID = s.sequence, 1, time.Now().UnixMilli(), videoKey, &videoID
-	if result := requireValue(s.Propose(s.t.Context(), shard.EncodeCommand(&write))).(shard.WriteResult); result.Status != shard.StatusApplied {
+	if result := require.Value(s.Propose(s.t.Context(), shard.EncodeCommand(&write))).(shard.WriteResult); result.Status != shard.StatusApplied {
 		s.t.Fatalf("operation %d gave status %d", write.Operation, result.Status)
 	}
 }
 
 func (s *maintainedShard) requireChunkAfter(duration time.Duration, expected bool) {
 	s.t.Helper()
-	if time.Sleep(duration); requireValue(s.Shard.HasChunk(videoPart.Blob, 0)) != expected {
+	if time.Sleep(duration); require.Value(s.Shard.HasChunk(videoPart.Blob, 0)) != expected {
 		s.t.Fatalf("after %v the shard has the chunk: %t, expected %t", duration, !expected, expected)
 	}
 }
@@ -116,7 +110,7 @@ func TestPartIsDroppedOnlyWhenNothingNeedsIt(t *testing.T) {
 			configuration := *s.configuration.Load()
 			configuration.Epoch, configuration.Epochs = 3, []control.EpochRecord{{Epoch: 2, State: control.EpochUndrained}, {Epoch: 3, State: control.EpochActive}}
 			s.configuration.Store(&configuration)
-			requireValue(s.Propose(s.t.Context(), shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: configuration.Epoch})))
+			require.Value(s.Propose(s.t.Context(), shard.EncodeCommand(&shard.AdvanceEpoch{Epoch: configuration.Epoch})))
 			s.clockOffset.Store(int64(uploadTimeout))
 		}},
 		"completed": {true, func(s *maintainedShard) {

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -80,12 +81,12 @@ func (h *harness) revokeGrants(name string) object.Version {
 
 // readObject is a user's read, which may pull.
 func (h *harness) readObject(site topology.Site, name string) shardrpc.ObjectReply {
-	return requireValue(h.clients[site].ReadObject(h.t.Context(), shardrpc.Address{Cluster: site}, makeKey(name), object.ChunkSize))
+	return require.Value(h.clients[site].ReadObject(h.t.Context(), shardrpc.Address{Cluster: site}, makeKey(name), object.ChunkSize))
 }
 
 // hasVersion reports whether the record of name on site has reached version. It does not pull.
 func (h *harness) hasVersion(site topology.Site, name string, version object.Version) bool {
-	record := requireValue(h.getWorker(site).Shard.GetRecord(makeKey(name)))
+	record := require.Value(h.getWorker(site).Shard.GetRecord(makeKey(name)))
 	return record != nil && !version.After(record.GetLatestVersion())
 }
 
@@ -99,7 +100,7 @@ func (h *harness) requireShippedWithin(timeout time.Duration, name string, versi
 }
 
 func (h *harness) getBacklog(site topology.Site) int64 {
-	return requireValue(h.getWorker(site).Shard.GetStatus()).BacklogObjects
+	return require.Value(h.getWorker(site).Shard.GetStatus()).BacklogObjects
 }
 
 // storedObject describes a record and its body.

@@ -25,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -99,14 +100,14 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	node.setAvailableBytes(diskBytes)
 	logger, nodeScheduler, onFatal := slog.New(slog.DiscardHandler), scheduler.New(), func(err error) { h.t.Errorf("node %s: %v", id, err) }
 	endpoint := h.newTransport(id)
-	node.log = requireValue(segmentlog.Open(segmentlog.Options{FS: node.files, Directory: "log", OnFatal: onFatal, SegmentSize: 4 << 20, ReserveBytes: reserveBytes}))
-	rows := requireValue(rowstore.Open(rowstore.Options{FS: node.files, Directory: "index", Log: node.log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	node.log = require.Value(segmentlog.Open(segmentlog.Options{FS: node.files, Directory: "log", OnFatal: onFatal, SegmentSize: 4 << 20, ReserveBytes: reserveBytes}))
+	rows := require.Value(rowstore.Open(rowstore.Options{FS: node.files, Directory: "index", Log: node.log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
 
 	disks := disk.NewSet(disk.Options{
 		FS: node.files, Node: id, DeploymentID: "test", Now: time.Now, Scheduler: nodeScheduler, Logger: logger,
 		GetReserveBytes: func(uint64) (uint64, uint64) { return 1, 1 },
 	})
-	requireValue(disks.Open("/packs", true))
+	require.Value(disks.Open("/packs", true))
 	node.packs = packstore.New(packstore.Options{Transport: endpoint, Disks: disks, Scheduler: nodeScheduler, Logger: logger})
 	replicas, members := listReplicas(id.GetSite()), packstore.Members{RepairDelay: time.Hour}
 	for _, replica := range replicas {
@@ -114,7 +115,7 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	}
 	node.packs.SetMembers(members)
 
-	host := requireValue(multiraft.Open(multiraft.Options{
+	host := require.Value(multiraft.Open(multiraft.Options{
 		Node: id, Log: node.log, Store: rows, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine {
 			return shard.New(id.GetSite()).WithPackReader(node.packs)
@@ -151,7 +152,7 @@ func (h *harness) newTransport(id topology.NodeID) *transport.Transport {
 		}
 		return dialed, err
 	}
-	return requireValue(transport.New(options))
+	return require.Value(transport.New(options))
 }
 
 // linkConnection counts its writes and limits their rate.
@@ -267,11 +268,4 @@ func (h *harness) requireNoError(err error) {
 	if err != nil {
 		h.t.Fatal(err)
 	}
-}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

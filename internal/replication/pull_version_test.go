@@ -6,6 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func (h *harness) uploadVersion(name string) object.VersionID {
@@ -40,7 +41,7 @@ func TestReadPullsTheCurrentVersion(t *testing.T) {
 			{"reverted", object.CurrentVersionID, kept, shardrpc.PullMerged},
 		} {
 			key := makeKey(read.name).MakeVersionKey(read.id)
-			reply := requireValue(h.clients[clusterB].ReadObject(h.t.Context(), shardrpc.Address{Cluster: clusterB}, key, 0))
+			reply := require.Value(h.clients[clusterB].ReadObject(h.t.Context(), shardrpc.Address{Cluster: clusterB}, key, 0))
 			if reply.Record == nil || reply.Record.GetVersionID() != read.expected || reply.Pull != read.expectedPull {
 				h.t.Errorf("a read returned %+v with pull result %d, expected %+v", reply.Record, reply.Pull, read)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -82,7 +83,7 @@ func TestReadPullsOnceThroughTheLog(t *testing.T) {
 		if reads.Wait(); h.getWorker(clusterB).GetStatistics().Pulls != 2 {
 			h.t.Errorf("two objects took %d pulls", h.getWorker(clusterB).GetStatistics().Pulls)
 		}
-		backlogBytes := h.getWorker(clusterA).Shard.GetBacklogBytes() + requireValue(h.getWorker(clusterA).Shard.GetStatus()).Counters[0].SettledBytes
+		backlogBytes := h.getWorker(clusterA).Shard.GetBacklogBytes() + require.Value(h.getWorker(clusterA).Shard.GetStatus()).Counters[0].SettledBytes
 		h.finishDrain()
 		if sent := h.getWorker(clusterA).GetStatistics().BodyBytesSent; sent != uint64(backlogBytes) {
 			h.t.Errorf("a has sent %d bytes of bodies for a backlog of %d", sent, backlogBytes)

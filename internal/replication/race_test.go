@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -48,7 +49,7 @@ func TestEntryStaysDirtyUntilItsReplyArrives(t *testing.T) {
 			}
 		}
 		h.requireLinkBytesBelow(videoSize + photoSize) // The repeated offer needs no chunk.
-		if counters := requireValue(h.getWorker(clusterA).Shard.GetStatus()).Counters[0]; counters.SettledObjects != 3 || counters.SupersededObjects != 0 {
+		if counters := require.Value(h.getWorker(clusterA).Shard.GetStatus()).Counters[0]; counters.SettledObjects != 3 || counters.SupersededObjects != 0 {
 			h.t.Errorf("the counters are %+v, expected 3 applied objects", counters)
 		}
 	})
@@ -63,7 +64,7 @@ func TestDuplicateOfferDoesNotUndoLaterDelete(t *testing.T) {
 		h.deleteObject("key")
 		h.requireConvergence()
 		duplicate := &shard.Merge{Offers: []shard.Offer{{Key: makeKey("key"), Record: *record, HasBody: true}}}
-		if outcomes := requireValue(sender.sendOffers(h.t.Context(), request{}, duplicate, [][]byte{body})); outcomes[0] == shard.OutcomeNeedContent {
+		if outcomes := require.Value(sender.sendOffers(h.t.Context(), request{}, duplicate, [][]byte{body})); outcomes[0] == shard.OutcomeNeedContent {
 			h.t.Error("the receiver asks for the deleted content")
 		}
 		h.requireConvergence()
@@ -85,10 +86,10 @@ func TestStableVersionWaitsForBothClusters(t *testing.T) {
 		h.network.Heal()
 		h.waitUntil("b has shipped", func() bool { return h.getBacklog(clusterB) == 0 })
 		time.Sleep(2 * heartbeatInterval)
-		if stable := requireValue(h.getWorker(clusterB).GetStableVersion(0)); !unshipped.After(stable) {
+		if stable := require.Value(h.getWorker(clusterB).GetStableVersion(0)); !unshipped.After(stable) {
 			h.t.Errorf("the stable version is %v while %v is unshipped", stable, unshipped)
 		}
-		h.waitUntil("the delete is stable", func() bool { return requireValue(h.getWorker(clusterB).GetStableVersion(0)) == latest })
+		h.waitUntil("the delete is stable", func() bool { return require.Value(h.getWorker(clusterB).GetStableVersion(0)) == latest })
 	})
 }
 

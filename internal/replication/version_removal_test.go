@@ -6,6 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func (h *harness) deleteVersion(name string, id object.VersionID) {
@@ -16,7 +17,7 @@ func (h *harness) deleteVersion(name string, id object.VersionID) {
 func (h *harness) requireDirectTransition(name string, from, to object.Version) {
 	h.t.Helper()
 	h.waitUntil("the standby has the current version", func() bool {
-		shown := requireValue(h.getWorker(clusterB).getCurrentVersion(makeKey(name))).Version
+		shown := require.Value(h.getWorker(clusterB).getCurrentVersion(makeKey(name))).Version
 		if shown != from && shown != to {
 			h.t.Fatalf("the standby regressed to version %v between %v and %v", shown, from, to)
 		}

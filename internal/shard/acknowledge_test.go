@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestResultIncludesRegistersThatThePeerOverwroteBeforeTheOffer(t *testing.T) {
@@ -35,7 +36,7 @@ func TestResultIncludesRegistersThatThePeerOverwroteBeforeTheOffer(t *testing.T)
 		link.b.shipKey(testKey)
 
 		record, err := link.a.GetRecord(testKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := link.a.ComputeResult(&entry, record, 0); actual != test.expected {
 			t.Errorf("%s has the result %+v, expected %+v", name, actual, test.expected)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -129,7 +130,7 @@ func evictPageCache(ctx context.Context, directory string) {
 func BenchmarkListAlbum(b *testing.B) {
 	n := newTestNode(b)
 	for range 8 {
-		requireNoError(b, n.store.Flush())
+		require.NoError(b, n.store.Flush())
 		for range 20 {
 			batches, _ := n.makeRound(testOffersPerMerge, (*testNode).makeMerge)
 			for _, batch := range batches {
@@ -144,11 +145,11 @@ func BenchmarkListAlbum(b *testing.B) {
 	for b.Loop() {
 		start, prefix, kind := time.Now(), makeAlbumPrefix(n.random.Uint64()), 0
 		cursor, err := n.shards[n.random.IntN(testShardCount/3)].NewCursor(prefix)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		for isValid := cursor.Seek(prefix); isValid; isValid = cursor.Next() {
 			kind = 1
 		}
-		requireNoError(b, cursor.Close())
+		require.NoError(b, cursor.Close())
 		elapsed := time.Since(start)
 		latencies, durations[kind], counts[kind] = append(latencies, elapsed), durations[kind]+elapsed, counts[kind]+1
 	}
@@ -162,7 +163,7 @@ func BenchmarkScanRecords(b *testing.B) {
 	n := newTestNode(b)
 	start, startTime, recordCount := time.Now(), n.getCPUTime(), 0
 	for b.Loop() {
-		requireNoError(b, n.shards[0].ScanRecords(object.Key{}, func(object.Key, *object.Record) bool {
+		require.NoError(b, n.shards[0].ScanRecords(object.Key{}, func(object.Key, *object.Record) bool {
 			recordCount++
 			return true
 		}))

@@ -23,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -72,10 +73,10 @@ func newTestNode(b *testing.B) *testNode {
 	n := &testNode{b: b, random: rand.New(rand.NewPCG(1, 0)), body: make([]byte, 1)}
 	var err error
 	n.log, err = segmentlog.Open(segmentlog.Options{FS: vfs.Default, Directory: filepath.Join(directory, "log"), OnFatal: onFatal})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	n.storeOptions = rowstore.Options{FS: vfs.Default, Directory: filepath.Join(directory, "rows"), Log: n.log, OnFatal: onFatal, MemoryBytes: *testMemoryBytes}
 	n.openStore()
-	b.Cleanup(func() { requireNoError(b, errors.Join(n.store.Close(), n.log.Close())) })
+	b.Cleanup(func() { require.NoError(b, errors.Join(n.store.Close(), n.log.Close())) })
 
 	if n.shards[0].GetEpoch() == 0 {
 		n.fillArchive()
@@ -90,7 +91,7 @@ func newTestNode(b *testing.B) *testNode {
 	n.waitUntilIdle()
 	b.Cleanup(func() {
 		n.store.SetMetadata(testSequenceKey, binary.BigEndian.AppendUint64(nil, n.sequence))
-		requireNoError(b, n.store.Flush())
+		require.NoError(b, n.store.Flush())
 	})
 	if *testIsUncached {
 		go evictPageCache(b.Context(), n.storeOptions.Directory)
@@ -103,16 +104,16 @@ func (n *testNode) openStore() {
 	defer func() { n.openDuration, n.openTime = time.Since(start), n.getCPUTime()-startTime }()
 	var err error
 	n.store, err = rowstore.Open(n.storeOptions)
-	requireNoError(n.b, err)
+	require.NoError(n.b, err)
 	for index := range n.shards {
 		n.shards[index] = New(topology.GetOwner(1))
-		requireNoError(n.b, n.shards[index].Load(n.store.OpenTable(uint32(index))))
+		require.NoError(n.b, n.shards[index].Load(n.store.OpenTable(uint32(index))))
 	}
 }
 
 // waitUntilIdle flushes the store and gives its compactions up to testIdleTimeout to end.
 func (n *testNode) waitUntilIdle() {
-	requireNoError(n.b, n.store.Flush())
+	require.NoError(n.b, n.store.Flush())
 	deadline := time.Now().Add(testIdleTimeout)
 	for previous := time.Duration(0); n.getCPUTime()-previous > 20*time.Millisecond && time.Now().Before(deadline); time.Sleep(time.Second) {
 		previous = n.getCPUTime()
@@ -213,15 +214,15 @@ func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
 
 func (n *testNode) apply(applied testBatch) {
 	batch := applied.shard.table.Load().NewBatch()
-	requireNoError(n.b, applied.shard.Apply(batch, applied.commands))
+	require.NoError(n.b, applied.shard.Apply(batch, applied.commands))
 	batch.Set([]byte("\x00applied"), make([]byte, 16), rowstore.Body{})
-	requireNoError(n.b, batch.Commit())
+	require.NoError(n.b, batch.Commit())
 	applied.shard.Publish()
 }
 
 func (n *testNode) getCPUTime() time.Duration {
 	var usage unix.Rusage
-	requireNoError(n.b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	require.NoError(n.b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -230,13 +231,13 @@ func (n *testNode) makeRound(batchLength int, makeCommands func(*testNode, int) 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var start, end unix.Timespec
-	requireNoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+	require.NoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
 	n.encoded = n.encoded[:0]
 	batches := make([]testBatch, testRoundLength/batchLength)
 	for index := range batches {
 		batches[index] = testBatch{n.shards[n.random.IntN(testShardCount)], makeCommands(n, batchLength)}
 	}
-	requireNoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	require.NoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
 	return batches, time.Duration(end.Nano() - start.Nano())
 }
 
@@ -247,9 +248,9 @@ func waitForSchedule(start time.Time, changeCount int) {
 
 func (n *testNode) reportCost(cpuTime time.Duration, changeCount int, latencies []time.Duration) {
 	process, err := procfs.Self()
-	requireNoError(n.b, err)
+	require.NoError(n.b, err)
 	status, err := process.NewStatus()
-	requireNoError(n.b, err)
+	require.NoError(n.b, err)
 	slices.Sort(latencies)
 	n.b.ReportMetric(0, "ns/op")
 	n.b.ReportMetric(float64(cpuTime)/float64(changeCount), "cpu-ns/change")
@@ -291,7 +292,7 @@ func BenchmarkApply(b *testing.B) {
 					latencies = append(latencies, time.Since(batchStart))
 				}
 				if changeCount += testRoundLength; changeCount%testChangesPerCheckpoint < testRoundLength {
-					requireNoError(b, n.store.Flush())
+					require.NoError(b, n.store.Flush())
 				}
 				waitForSchedule(start, changeCount)
 			}
@@ -311,10 +312,10 @@ func BenchmarkReadBacklog(b *testing.B) {
 		for _, batch := range batches {
 			n.apply(batch)
 		}
-		requireNoError(b, n.log.WaitDurable())
+		require.NoError(b, n.log.WaitDurable())
 	}
 	n.waitUntilIdle()
-	requireNoError(b, n.store.Close())
+	require.NoError(b, n.store.Close())
 	n.openStore()
 
 	var latencies []time.Duration
@@ -325,7 +326,7 @@ func BenchmarkReadBacklog(b *testing.B) {
 			for reader := shard.NewDirtyReader(from, tail); from < tail; {
 				batchStart := time.Now()
 				objects, err := reader.Read(b.Context(), batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })
-				requireNoError(b, err)
+				require.NoError(b, err)
 				latencies, objectCount, from = append(latencies, time.Since(batchStart)), objectCount+len(objects), from+uint64(len(objects))
 				waitForSchedule(start, objectCount)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -19,7 +20,7 @@ func (r *testReplica) stagePart(id byte, number uint16, data string) object.Part
 func (r *testReplica) removeObsoleteParts(stable object.Version) {
 	for from := new(object.Key); from != nil; {
 		parts, next, err := r.ListObsoleteParts(*from, stable)
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		r.run(&RemoveParts{Stable: stable, Parts: parts})
 		from = next
 	}

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -17,7 +18,7 @@ func (r *testReplica) requireUsage(expected map[object.BucketID]BucketUsage) {
 	r.t.Helper()
 	for {
 		command, err := r.PlanCount()
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		if command == nil {
 			break
 		}
@@ -29,7 +30,7 @@ func (r *testReplica) requireUsage(expected map[object.BucketID]BucketUsage) {
 	actual := map[object.BucketID]BucketUsage{}
 	for from := object.BucketID(1); from != 0; {
 		page, err := r.ReadUsage(from, 1)
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		maps.Copy(actual, page.Usages)
 		from = page.Next
 	}
@@ -83,7 +84,7 @@ func TestUsageCoversOldRecordsAndFollowsPrefixDelete(t *testing.T) {
 		replica.write(&Write{Operation: OperationDeletePrefix, Key: object.Key{Bucket: 1, Name: "user/"}})
 		for {
 			steps, err := replica.PlanSweep(object.Key{})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(steps) == 0 {
 				break
 			}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -40,7 +41,7 @@ func (p *testPair) runStep(step string) {
 		p.epoch++
 	case "deliver", "acknowledge":
 		index, err := strconv.Atoi(argument)
-		requireNoError(p.t, err)
+		require.NoError(p.t, err)
 		if name == "deliver" {
 			p.deliver(index)
 		} else {
@@ -48,7 +49,7 @@ func (p *testPair) runStep(step string) {
 		}
 	default:
 		cluster, err := topology.ParseCluster(argument)
-		requireNoError(p.t, err)
+		require.NoError(p.t, err)
 		clusterSteps[name](p, cluster)
 	}
 	p.checkReads()

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -34,11 +35,11 @@ func TestCursorDoesNotCacheRangeThatGainedAnObject(t *testing.T) {
 		replica, created := newTestReplica(t, topology.ClusterA), makeNamedKey("a/050")
 		replica.writeMany(OperationDelete, "a/%03d", 2*minEmptyRangeLength)
 		cursor, err := replica.NewCursor(makeNamedKey("a/"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		replica.put(created, "")
 		replica.writeMany(OperationPut, "b/%d", laterCount)
 		cursor.Seek(makeNamedKey("a/"))
-		requireNoError(t, cursor.Close())
+		require.NoError(t, cursor.Close())
 		if keys, _ := replica.listKeys(makeNamedKey("a/")); !slices.Equal(keys, []object.Key{created}) {
 			t.Errorf("after %d later creations the listing is %v, expected %v", laterCount, keys, created)
 		}

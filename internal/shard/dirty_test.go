@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -29,7 +30,7 @@ func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	replica.put(testKey, "small")
 	replica.run(&Acknowledge{From: 1, To: 1})
 	entries, err := replica.ListDirty(1, 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	acknowledge := &Acknowledge{From: 1, To: 3, Deferred: []DeferredEntry{{Priority: PriorityNormal, Entry: entries[0]}}}
 	record, _ := replica.read(testKey)
 	acknowledge.AddResult(&entries[1], replica.ComputeResult(&entries[1], record, Outcome(object.AllRegisters)))
@@ -62,7 +63,7 @@ func TestCopyMarksEveryRecordAndWithholdsShippedVersion(t *testing.T) {
 	replica.run(merge)
 	for {
 		command, err := replica.PlanCopy(2, 2)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if command == nil {
 			break
 		}

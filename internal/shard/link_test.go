@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,7 +44,7 @@ func (l *testLink) listEndpoints() []*testEndpoint { return []*testEndpoint{l.a,
 func (e *testEndpoint) listBacklog() []DirtyEntry {
 	for head, claimed, tail := e.GetDirtyRange(); head < tail; head, claimed, tail = e.GetDirtyRange() {
 		entries, err := e.ListDirty(head, claimed)
-		requireNoError(e.t, err)
+		require.NoError(e.t, err)
 		command := &Acknowledge{From: head, To: claimed}
 		for _, entry := range entries {
 			command.Deferred = append(command.Deferred, DeferredEntry{Priority: PriorityNormal, Entry: entry})
@@ -51,7 +52,7 @@ func (e *testEndpoint) listBacklog() []DirtyEntry {
 		e.run(command)
 	}
 	entries, err := e.ListDeferred(PriorityNormal, 0, int(e.GetDeferredCount()))
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return entries
 }
 
@@ -88,9 +89,9 @@ func (o *testOffer) deliver() {
 func (e *testEndpoint) sendMissingChunks(parts []object.Part) {
 	for _, part := range parts {
 		isStored, err := e.peer.HasChunk(part.Blob, 0)
-		if requireNoError(e.t, err); !isStored {
+		if require.NoError(e.t, err); !isStored {
 			chunk, crc, err := e.ReadChunk(context.Background(), part.Blob, part.Blob, 0, nil)
-			requireNoError(e.t, err)
+			require.NoError(e.t, err)
 			e.peer.run(&StageChunk{Blob: part.Blob, Anchor: parts[0].Blob, CRC: crc}, chunk)
 			e.sentChunkCount++
 		}
@@ -115,7 +116,7 @@ func (e *testEndpoint) getStable() object.Version {
 
 func (e *testEndpoint) planSweep() *SweepPrefixes {
 	steps, err := e.PlanSweep(object.Key{})
-	requireNoError(e.t, err)
+	require.NoError(e.t, err)
 	return &SweepPrefixes{Stable: e.getStable(), Steps: steps}
 }
 
@@ -130,7 +131,7 @@ func (e *testEndpoint) collectTombstones() {
 		e.run(&CollectTombstones{Stable: e.getStable()})
 		var err error
 		found, err = e.HasCollectableTombstones(&CollectTombstones{Stable: e.getStable()})
-		requireNoError(e.t, err)
+		require.NoError(e.t, err)
 	}
 }
 
@@ -157,7 +158,7 @@ func (l *testLink) finishMaintenance() {
 
 // listStoredKeys returns the keys of all records, of every namespace and with tombstones.
 func (r *testReplica) listStoredKeys() (keys []object.Key) {
-	requireNoError(r.t, r.ScanRecords(object.Key{}, func(key object.Key, _ *object.Record) bool {
+	require.NoError(r.t, r.ScanRecords(object.Key{}, func(key object.Key, _ *object.Record) bool {
 		keys = append(keys, key)
 		return true
 	}))
@@ -168,12 +169,12 @@ func (r *testReplica) listStoredKeys() (keys []object.Key) {
 func (r *testReplica) listKeys(prefix object.Key) (keys []object.Key, skippedCount int) {
 	for from, hasMore := prefix, true; hasMore; {
 		cursor, err := r.NewCursor(prefix)
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		for hasMore = cursor.Seek(from); hasMore && cursor.Record != nil; hasMore = cursor.Next() {
 			keys = append(keys, cursor.Key)
 		}
 		from, skippedCount = cursor.Key, skippedCount+cursor.skippedCount
-		requireNoError(r.t, cursor.Close())
+		require.NoError(r.t, cursor.Close())
 	}
 	return keys, skippedCount
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestTrimmedManifestReplacesTheOriginalAndEndsWithItsPack(t *testing.T) {
@@ -18,7 +19,7 @@ func TestTrimmedManifestReplacesTheOriginalAndEndsWithItsPack(t *testing.T) {
 	p.run(&ReleasePacks{Numbers: []uint64{relocation.Pack}})
 	listUsages := func() (usages []*PackUsage) {
 		p.requireCountersMatchRows()
-		requireNoError(t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
+		require.NoError(t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
 			usages = append(usages, usage)
 			return true
 		}))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -44,15 +45,15 @@ func (p *testPacker) writePack(bodies ...[]byte) (commit *CommitPack, extents []
 
 func (p *testPacker) listBodies() (bodies []StoredBody) {
 	iterator, err := p.table.Load().NewIterator(nil, nil)
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		if !iterator.Row().Body.IsEmpty() {
 			body, err := describeBody([]byte(string(iterator.Key())), iterator.Row())
-			requireNoError(p.t, err)
+			require.NoError(p.t, err)
 			bodies = append(bodies, body)
 		}
 	}
-	requireNoError(p.t, iterator.Close())
+	require.NoError(p.t, iterator.Close())
 	return bodies
 }
 
@@ -60,7 +61,7 @@ func (p *testPacker) listBodies() (bodies []StoredBody) {
 func (p *testPacker) planRelocation() (*CommitPack, *RelocateBodies) {
 	bodies := p.listBodies()
 	contents, err := p.ReadStoredBodies(context.Background(), bodies)
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 	commit, extents := p.writePack(contents...)
 	command := &RelocateBodies{Pack: commit.Layout.ID.Number}
 	for index := range bodies {
@@ -77,9 +78,9 @@ func (p *testPacker) requireCountersMatchRows() {
 		}
 	}
 	totals, err := p.GetPackTotals()
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 	sums := PackTotals{LastNumber: totals.LastNumber}
-	requireNoError(p.t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
+	require.NoError(p.t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
 		sums.PackCount, sums.BodyBytes, sums.LiveBytes = sums.PackCount+1, sums.BodyBytes+usage.GetBodyBytes(), sums.LiveBytes+usage.LiveBytes
 		if usage.ReferenceCount != 0 || !usage.IsOpen {
 			actual[usage.Number] = [2]int64{usage.ReferenceCount, usage.LiveBytes}
@@ -165,7 +166,7 @@ func TestNothingAttachesToAbortedPack(t *testing.T) {
 	commit, extents := p.writePack([]byte("body"))
 	isOrphan := func() bool {
 		isOrphan, err := p.IsOrphan(1, commit.Layout.GetFragmentID(0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return isOrphan
 	}
 	wasOrphan := isOrphan()
@@ -200,7 +201,7 @@ func TestLargeBlobIsDroppedInStepsWithItsPack(t *testing.T) {
 		}
 	}
 	blobs, err := p.ListUnreferencedBlobs()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, command := range PlanBlobDrops(blobs) {
 		p.run(command)
 		p.requireCountersMatchRows()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -91,7 +92,7 @@ func (p *testPair) send(cluster topology.Site) {
 	message := &testMessage{sender: cluster, merge: Merge{Epoch: side.GetEpoch()}, shipped: side.getStatus().Shipped}
 	if head < claimed {
 		entries, err := side.ListDirty(head, claimed)
-		requireNoError(p.t, err)
+		require.NoError(p.t, err)
 		message.acknowledge = &Acknowledge{From: head, To: claimed}
 		message.entries = entries
 		if record, body := side.read(testKey); record != nil {

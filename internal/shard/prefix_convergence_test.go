@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 // The prefixes are nested, and one of them equals a key.
@@ -153,7 +154,7 @@ func (h *testPrefixHistory) checkReads(endpoint *testEndpoint) {
 			}
 		}
 	}
-	requireNoError(h.t, endpoint.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
+	require.NoError(h.t, endpoint.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
 		if record.IsVisible() {
 			scanned = append(scanned, key)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -60,7 +61,7 @@ func TestPurgedObjectShipsAsTombstone(t *testing.T) {
 	a.run(&Acknowledge{From: 1, To: 1})
 	for _, phase := range []string{"before", "after"} {
 		objects, err := a.NewDirtyReader(1, 2).Read(t.Context(), 1, 1, func(*DirtyEntry, *object.Record) bool { return true })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if record := objects[0].Record; record == nil || !record.Content.Deleted || record.Content.Version != purge.Version || objects[0].Body != nil {
 			t.Fatalf("%s the sweep the dirty object is %+v, expected a tombstone at %v", phase, objects[0], purge.Version)
 		}
@@ -73,12 +74,12 @@ func TestOpenCursorKeepsPrefixTombstoneThatIsCollected(t *testing.T) {
 	link.a.put(testKey, "purged")
 	link.a.purgePrefix(testKey.Name)
 	cursor, err := link.a.NewCursor(makeNamedKey(""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	link.finishMaintenance()
 	if cursor.Seek(makeNamedKey("")) {
 		t.Errorf("the cursor returned the purged key %v", cursor.Key)
 	}
-	requireNoError(t, cursor.Close())
+	require.NoError(t, cursor.Close())
 }
 
 func TestPurgeRemovesRetainedCopiesOnThePeer(t *testing.T) {
@@ -91,7 +92,7 @@ func TestPurgeRemovesRetainedCopiesOnThePeer(t *testing.T) {
 	requireCopyCount := func(expected int) {
 		t.Helper()
 		page, err := a.ListRetained(1, KeyFilter{}, nil)
-		if requireNoError(t, err); len(page.Keys) != expected {
+		if require.NoError(t, err); len(page.Keys) != expected {
 			t.Fatalf("retained copies = %v, expected %d", page.Keys, expected)
 		}
 	}
@@ -119,11 +120,11 @@ func BenchmarkPendingPrefixes(b *testing.B) {
 			"write": func(key object.Key) { replica.put(key, "") },
 			"list-100": func(key object.Key) {
 				cursor, err := replica.NewCursor(makeNamedKey(""))
-				requireNoError(b, err)
+				require.NoError(b, err)
 				for count, isValid := 1, cursor.Seek(key); isValid && count < 100; count++ {
 					isValid = cursor.Next()
 				}
-				requireNoError(b, cursor.Close())
+				require.NoError(b, cursor.Close())
 			},
 		} {
 			b.Run(fmt.Sprintf("%s/prefixes=%d", name, prefixCount), func(b *testing.B) {

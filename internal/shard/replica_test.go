@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -31,25 +32,18 @@ type testReplica struct {
 	sequence uint64
 }
 
-func requireNoError(t testingT, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 	fileSystem, onFatal := vfs.NewMem(), func(err error) { panic(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: fileSystem, Directory: "log", OnFatal: onFatal, CacheBytes: 1 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: fileSystem, Directory: "rows", Log: log, OnFatal: onFatal, Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
-		requireNoError(t, store.Close())
-		requireNoError(t, log.Close())
+		require.NoError(t, store.Close())
+		require.NoError(t, log.Close())
 	})
 	replica := &testReplica{Shard: New(cluster), t: t, log: log}
-	requireNoError(t, replica.Load(store.OpenTable(0)))
+	require.NoError(t, replica.Load(store.OpenTable(0)))
 	replica.run(&AdvanceEpoch{Epoch: 1})
 	return replica
 }
@@ -59,7 +53,7 @@ func (r *testReplica) run(command Command, bodies ...[]byte) any {
 	r.t.Helper()
 	encoded := EncodeCommand(command, bodies...)
 	if write, isWrite := command.(*Write); !isWrite || write.Operation != operationCreateLocalUpload { // That one is only replayed.
-		requireNoError(r.t, ValidateCommand(encoded, release.MaxClusterVersion))
+		require.NoError(r.t, ValidateCommand(encoded, release.MaxClusterVersion))
 	}
 	return r.runBatch(encoded)[0].Result
 }
@@ -72,8 +66,8 @@ func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command)
 	}
 	batch := r.table.Load().NewBatch()
 	func() {
-		defer func() { requireNoError(r.t, batch.Commit()) }() // An open batch would block the cleanup of a failed test.
-		requireNoError(r.t, r.Apply(batch, commands))
+		defer func() { require.NoError(r.t, batch.Commit()) }() // An open batch would block the cleanup of a failed test.
+		require.NoError(r.t, r.Apply(batch, commands))
 	}()
 	r.Publish()
 	return commands
@@ -83,7 +77,7 @@ func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command)
 func (r *testReplica) reload() {
 	table := r.table.Load()
 	r.Shard = New(r.cluster)
-	requireNoError(r.t, r.Load(table))
+	require.NoError(r.t, r.Load(table))
 }
 
 // write applies w as a new request in the logged epoch, on testKey by default.
@@ -112,13 +106,13 @@ func makeInlineRecord(body string) *object.Record {
 func (r *testReplica) read(key object.Key) (*object.Record, []byte) {
 	r.t.Helper()
 	record, body, err := r.ReadObject(context.Background(), key, func(*object.Record) bool { return true })
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return record, body
 }
 
 func (r *testReplica) getStatus() Status {
 	r.t.Helper()
 	status, err := r.GetStatus()
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return status
 }

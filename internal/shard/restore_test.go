@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -15,7 +16,7 @@ func TestCollectedDeletesSpareUnshippedObjectsAndPrefixTombstones(t *testing.T) 
 	r.put(makeKey("ann/deleted"), "body")
 	deletes := &ApplyCollectedDeletes{Stable: r.put(makeKey("ann/shipped-last"), "body").Version}
 	r.put(makeKey("ann/unshipped"), "body")
-	requireNoError(t, r.ScanRecords(object.Key{}, func(key object.Key, _ *object.Record) bool {
+	require.NoError(t, r.ScanRecords(object.Key{}, func(key object.Key, _ *object.Record) bool {
 		if key.Name != "ann/shipped" && key.Name != "ann/shipped-last" {
 			deletes.Keys = append(deletes.Keys, key)
 		}

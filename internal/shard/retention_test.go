@@ -8,16 +8,17 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func (r *testReplica) countRows(prefix byte) (count int) {
 	iterator, err := r.table.Load().NewIterator([]byte{prefix}, []byte{prefix + 1})
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		count++
 	}
-	requireNoError(r.t, iterator.Close())
+	require.NoError(r.t, iterator.Close())
 	return count
 }
 
@@ -25,7 +26,7 @@ func (r *testReplica) expireEpoch(epoch object.Epoch) {
 	r.run(&StartRetention{Epoch: epoch, Time: 1})
 	for from := []byte(nil); ; {
 		command, next, err := r.PlanExpiry(RetentionPeriod{Epoch: epoch, StartedAt: 1}, from)
-		if requireNoError(r.t, err); command == nil {
+		if require.NoError(r.t, err); command == nil {
 			return
 		}
 		r.run(command)
@@ -82,7 +83,7 @@ func TestCoalescedUploadIsRetained(t *testing.T) {
 	link.a.put(testKey, "second")
 	link.a.run(&Acknowledge{From: 2, To: 2})
 	entries, err := link.a.ListDirty(2, 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command := &Acknowledge{From: 2, To: 3}
 	command.AddCoalesced(&entries[0], 1)
 	link.a.run(command)
@@ -127,7 +128,7 @@ func TestAdditionRestartsRetentionPeriod(t *testing.T) {
 	link.b.shipKey(testKey)
 	link.a.run(&StartRetention{Epoch: 1, Time: 1})
 	outdated, _, err := link.a.PlanExpiry(RetentionPeriod{Epoch: 1, StartedAt: 1}, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	link.b.put(other, "newer")
 	link.b.shipKey(other)
 	link.a.run(outdated)
@@ -139,7 +140,7 @@ func (r *testReplica) planAcknowledge(count uint64, outcome Outcome, isDeferred 
 	head, claimed, _ := r.GetDirtyRange()
 	command := &Acknowledge{From: head, To: min(head+count, claimed)}
 	entries, err := r.ListDirty(command.From, command.To)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	for _, entry := range entries {
 		if record, _ := r.read(entry.Key); isDeferred(entry) {
 			command.Deferred = append(command.Deferred, DeferredEntry{Priority: PriorityNormal, Entry: entry})
@@ -153,7 +154,7 @@ func (r *testReplica) planAcknowledge(count uint64, outcome Outcome, isDeferred 
 func (r *testReplica) listDrainedNames(epoch object.Epoch, filter KeyFilter) (names []string) {
 	for from, hasMore := uint64(0), true; hasMore; {
 		page, err := r.ReadDrainLog(epoch, filter, from)
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		for _, key := range page.Keys {
 			names = append(names, key.Key.Name)
 		}
@@ -187,7 +188,7 @@ func TestDrainLogHoldsExactlyTheEntriesClearedAfterTheirEpoch(t *testing.T) {
 			"acknowledge": acknowledge, "acknowledge again": acknowledge,
 			"settle": func(t *rapid.T) {
 				entries, err := replica.ListDeferred(PriorityNormal, 0, 3)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				var command SettleDeferred
 				for _, entry := range entries {
 					command.Entries = append(command.Entries, SettledEntry{Priority: PriorityNormal, Position: entry.Position, Result: EntryResult{Applied: object.AllRegisters}})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 var (
@@ -38,14 +39,14 @@ func (r *testReplica) completeUpload(parts ...object.Part) WriteResult {
 func (r *testReplica) requireUpload(isOpen bool, expectedBlobs ...byte) {
 	r.t.Helper()
 	upload, parts, err := r.ReadUpload(testKey, testUploadID, 0, 100)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	var blobs []byte
 	for _, part := range parts {
 		blobs = append(blobs, part.Part.Blob[0])
 	}
 	listed, _ := r.listKeys(testKey.MakeUploadPrefix())
 	local, err := r.ListLocalUploads(&testKey)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	isValid := upload != nil && upload.CreatedAt == 1000 && upload.Record.Content.Owner == "owner" && !upload.Record.Content.Deleted
 	if (upload != nil) != isOpen || isValid != isOpen || (len(listed)+len(local) == 1) != isOpen || !slices.Equal(blobs, expectedBlobs) {
 		r.t.Fatalf("cluster %s has upload %+v with blobs %v and lists %v, expected open = %t with blobs %v", r.cluster, upload, blobs, listed, isOpen, expectedBlobs)

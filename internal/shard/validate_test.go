@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -76,12 +77,12 @@ func TestShorterTupleInheritsNothingFromThePreviousCommand(t *testing.T) {
 		&Merge{Epoch: 7, Offers: []Offer{{Key: testKey, Record: *makeInlineRecord("body")}}},
 	} {
 		_, _, err := decoder.decode(EncodeCommand(previous))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		empty := msgp.AppendArrayHeader([]byte{byte(previous.getKind())}, 0)
 		actual, _, err := decoder.decode(empty)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected, _, err := DecodeCommand(empty)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if string(EncodeCommand(actual)) != string(EncodeCommand(expected)) {
 			t.Errorf("the reused decoder returned %+v, expected %+v", actual, expected)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -31,10 +32,10 @@ func BenchmarkVersionedKey(b *testing.B) {
 		measure(fmt.Sprint("read/versions=", count), func() { replica.read(key.MakeVersionKey(object.CurrentVersionID)) })
 		measure(fmt.Sprint("list/versions=", count), func() {
 			cursor, err := replica.NewVersionCursor(makeNamedKey(""))
-			if requireNoError(b, err); !cursor.Seek(key) || !cursor.NextKey() {
+			if require.NoError(b, err); !cursor.Seek(key) || !cursor.NextKey() {
 				b.Errorf("no key follows %q", key.Name)
 			}
-			requireNoError(b, cursor.Close())
+			require.NoError(b, cursor.Close())
 		})
 	}
 	measure("put/unversioned", func() { replica.put(testKey, "body") })

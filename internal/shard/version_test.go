@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -23,7 +24,7 @@ type testVersion struct {
 func (r *testReplica) listVersions() (versions []testVersion, stopCount int) {
 	for from, hasMore := makeNamedKey(""), true; hasMore; stopCount++ {
 		cursor, err := r.NewVersionCursor(makeNamedKey(""))
-		requireNoError(r.t, err)
+		require.NoError(r.t, err)
 		for hasMore = cursor.Seek(from); hasMore && cursor.Record != nil; hasMore = cursor.Next() {
 			if isFirst := len(versions) == 0 || versions[len(versions)-1].name != cursor.Key.Name; isFirst != cursor.IsLatest {
 				r.t.Fatalf("IsLatest = %t for %q after %v", cursor.IsLatest, cursor.Key.Name, versions)
@@ -31,7 +32,7 @@ func (r *testReplica) listVersions() (versions []testVersion, stopCount int) {
 			versions = append(versions, testVersion{cursor.Key.Name, cursor.Record.Content.GetVersionInfo(), cursor.Record.Tags.Version})
 		}
 		from = cursor.Key
-		requireNoError(r.t, cursor.Close())
+		require.NoError(r.t, cursor.Close())
 	}
 	return versions, stopCount - 1
 }

@@ -10,38 +10,40 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 // writeArchive stores the content of directory at path, as a tar archive compressed with zstd.
 func writeArchive(t *testing.T, path, directory string) {
 	var compressed bytes.Buffer
 	compressor, err := zstd.NewWriter(&compressed, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	archive := tar.NewWriter(compressor)
-	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), compressor.Close()))
-	requireNoError(t, os.WriteFile(path, compressed.Bytes(), 0o644))
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), compressor.Close()))
+	require.NoError(t, os.WriteFile(path, compressed.Bytes(), 0o644))
 }
 
 // extractArchive reverses writeArchive. The zeros at the end of a log segment take no disk space.
 func extractArchive(t *testing.T, path, directory string) {
 	compressed, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	decompressor, err := zstd.NewReader(bytes.NewReader(compressed))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer decompressor.Close()
 	for archive := tar.NewReader(decompressor); ; {
 		header, err := archive.Next()
 		if err == io.EOF {
 			return
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		outputPath := filepath.Join(directory, header.Name)
 		if header.Typeflag == tar.TypeDir {
-			requireNoError(t, os.MkdirAll(outputPath, 0o700))
+			require.NoError(t, os.MkdirAll(outputPath, 0o700))
 			continue
 		}
 		content := make([]byte, header.Size)
 		_, err = io.ReadFull(archive, content)
-		requireNoError(t, errors.Join(err, os.WriteFile(outputPath, bytes.TrimRight(content, "\x00"), 0o600), os.Truncate(outputPath, header.Size)))
+		require.NoError(t, errors.Join(err, os.WriteFile(outputPath, bytes.TrimRight(content, "\x00"), 0o600), os.Truncate(outputPath, header.Size)))
 	}
 }

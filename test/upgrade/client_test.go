@@ -11,6 +11,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -48,7 +49,7 @@ func (c client) withKey(key accessKey) client { return client{c.t, c.endpoint, k
 func (c client) sendRequest(method, target, body string, headers ...string) response {
 	c.t.Helper()
 	request, err := http.NewRequestWithContext(c.t.Context(), method, c.endpoint+"/"+target, strings.NewReader(body))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	request.Close = true
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
@@ -58,10 +59,10 @@ func (c client) sendRequest(method, target, body string, headers ...string) resp
 		request = signer.SignV4(*request, c.key.ID, c.key.Secret, "", "us-east-1")
 	}
 	received, err := http.DefaultTransport.RoundTrip(request)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	defer received.Body.Close()
 	content, err := io.ReadAll(received.Body)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return response{received.StatusCode, received.Header, string(content)}
 }
 
@@ -110,17 +111,10 @@ func listElements(t *testing.T, document, name string) []string {
 		if err == io.EOF {
 			return texts
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if start, isStart := token.(xml.StartElement); isStart && start.Name.Local == name {
 			texts = append(texts, "")
-			requireNoError(t, decoder.DecodeElement(&texts[len(texts)-1], &start))
+			require.NoError(t, decoder.DecodeElement(&texts[len(texts)-1], &start))
 		}
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

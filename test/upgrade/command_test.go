@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -26,20 +27,20 @@ func TestInvalidCommandsStopNoReplica(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{ShardCount: 1})
 	file, sender := cluster.GetConfig(), topology.NewNodeID(clusterB, 2)
 	remote, err := operator.Dial(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer remote.Close()
 	if _, err := remote.Submit(t.Context(), control.FinishRebuild{Cluster: topology.Witness}); err == nil || !strings.Contains(err.Error(), "malformed") {
 		t.Errorf("a control command for a site that is no cluster returned %v, expected a refusal", err)
 	}
 	_, err = remote.Refresh(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	// The test stands in for a node of another release.
 	cluster.KillNode(sender)
 	tlsConfig, err := file.LoadTLS(sender.String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	network, err := transport.New(transport.Options{Self: sender, Nodes: file.GetNodes(), TLS: tlsConfig})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer network.Close()
 	router := shardrpc.NewRouter(network, remote.GetConfiguration)
 	withoutBody := object.Record{Content: object.Content{Size: 4}}

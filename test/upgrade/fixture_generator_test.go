@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
@@ -40,15 +41,15 @@ func TestGenerateFixture(t *testing.T) {
 	c.runScenario(m)
 
 	entries, err := os.ReadDir(c.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		if !slices.Contains([]string{"data", "dev.json", config.FileName}, entry.Name()) {
-			requireNoError(t, os.RemoveAll(filepath.Join(c.directory, entry.Name())))
+			require.NoError(t, os.RemoveAll(filepath.Join(c.directory, entry.Name())))
 		}
 	}
 	encoded, err := json.Marshal(m)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(c.directory, manifestName), encoded, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(c.directory, manifestName), encoded, 0o600))
 	writeArchive(t, fixturePath, c.directory)
 }
 
@@ -63,7 +64,7 @@ func (c *releasedCluster) runScenario(m *manifest) {
 	defer c.runCommand("dev", "down", "--dir", c.directory)
 	var err error
 	c.file, err = config.Load(filepath.Join(c.directory, config.FileName))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	a, b := newRootClient(c.t, c.file, clusterA), newRootClient(c.t, c.file, clusterB)
 
 	m.Keys["revoked"], m.Keys["ann"] = c.issueKey("create", "ann"), c.issueKey("rotate", "ann")
@@ -97,7 +98,7 @@ func (c *releasedCluster) sumMetric(name string) (sum int) {
 		metrics := client{t: c.t, endpoint: "http://" + node.AdminAddress}.requireSuccess(http.MethodGet, "metrics", "", "Authorization", authorization)
 		for _, match := range regexp.MustCompile(`(?m)^`+name+`\S* (\d+)$`).FindAllStringSubmatch(metrics.body, -1) {
 			value, err := strconv.Atoi(match[1])
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			sum += value
 		}
 	}
@@ -105,7 +106,7 @@ func (c *releasedCluster) sumMetric(name string) (sum int) {
 }
 
 func (c *releasedCluster) issueKey(subcommand, user string) (key accessKey) {
-	requireNoError(c.t, json.Unmarshal(c.runCommand("user", subcommand, user, "--json"), &key))
+	require.NoError(c.t, json.Unmarshal(c.runCommand("user", subcommand, user, "--json"), &key))
 	return key
 }
 

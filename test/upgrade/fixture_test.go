@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -99,16 +100,16 @@ func extractFixture(t *testing.T) (directory string, m manifest) {
 	directory = t.TempDir()
 	extractArchive(t, fixturePath, directory)
 	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
-	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &m)))
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &m)))
 
 	file, err := config.Load(filepath.Join(directory, config.FileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	authority, err := pki.NewAuthority(file.DeploymentID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificates := file.GetCertificateDirectory()
-	requireNoError(t, errors.Join(os.Mkdir(certificates, 0o700), authority.Save(certificates), authority.SaveIdentity(certificates, pki.Operator)))
+	require.NoError(t, errors.Join(os.Mkdir(certificates, 0o700), authority.Save(certificates), authority.SaveIdentity(certificates, pki.Operator)))
 	for _, node := range file.Nodes {
-		requireNoError(t, authority.SaveIdentity(certificates, node.Name.String()))
+		require.NoError(t, authority.SaveIdentity(certificates, node.Name.String()))
 	}
 	return directory, m
 }
@@ -119,7 +120,7 @@ func lockFixturePorts(t *testing.T) {
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
 		lock, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(fixtureBasePort-1)))
 		if err == nil {
-			t.Cleanup(func() { requireNoError(t, lock.Close()) })
+			t.Cleanup(func() { require.NoError(t, lock.Close()) })
 			return
 		}
 		if time.Now().After(deadline) {

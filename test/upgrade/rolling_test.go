@@ -18,6 +18,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -71,11 +72,11 @@ func buildNextRelease(t *testing.T) (binary string) {
 			}
 		}
 		replacements[path] = filepath.Join(directory, filepath.Base(path))
-		requireNoError(t, os.WriteFile(replacements[path], []byte(strings.NewReplacer(pairs...).Replace(string(source))), 0o600))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(strings.NewReplacer(pairs...).Replace(string(source))), 0o600))
 	}
 	binary, overlayPath := filepath.Join(directory, "epochstore"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	requireNoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)))
+	require.NoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600)))
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-C", repositoryRoot, "-overlay", overlayPath, "-o", binary, "./cmd/epochstore").CombinedOutput(); err != nil {
 		t.Fatalf("build the next release: %v\n%s", err, output)
 	}
@@ -86,7 +87,7 @@ func TestNodesUpgradeOneAtATimeAndRollBackUntilTheLast(t *testing.T) {
 	t.Parallel()
 	current, next, installed := testcluster.GetBinary(t), buildNextRelease(t), filepath.Join(t.TempDir(), "epochstore")
 	installBinary := func(binary string) {
-		requireNoError(t, errors.Join(os.RemoveAll(installed), os.Symlink(binary, installed)))
+		require.NoError(t, errors.Join(os.RemoveAll(installed), os.Symlink(binary, installed)))
 	}
 	installBinary(current)
 	cluster := testcluster.Start(t, devcluster.Options{Binary: installed, ManualFailover: true})
@@ -100,16 +101,16 @@ func TestNodesUpgradeOneAtATimeAndRollBackUntilTheLast(t *testing.T) {
 	restartNode := func(id topology.NodeID, binary string) {
 		installBinary(binary)
 		if cluster.GetPID(id) != 0 {
-			requireNoError(t, cluster.TerminateNode(cluster.NewContext(), id))
+			require.NoError(t, cluster.TerminateNode(cluster.NewContext(), id))
 		}
-		requireNoError(t, errors.Join(cluster.StartNode(id), cluster.WaitUntilWritable(cluster.NewContext(), clusterA)))
+		require.NoError(t, errors.Join(cluster.StartNode(id), cluster.WaitUntilWritable(cluster.NewContext(), clusterA)))
 		cluster.WaitUntilHealthy()
 		for _, endpoint := range cluster.GetEndpoints(clusterA) {
 			putObject(client{t, endpoint, a.key}, fmt.Sprint("photos/", len(expected)))
 		}
 	}
 	getStatus := func() (status admin.Status) {
-		requireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("status", "--json")), &status))
+		require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("status", "--json")), &status))
 		return status
 	}
 
@@ -133,7 +134,7 @@ func TestNodesUpgradeOneAtATimeAndRollBackUntilTheLast(t *testing.T) {
 			t.Fatalf("a write of the new kind returned status %d while node %s cannot apply it, expected 503", received.status, last)
 		}
 	}
-	requireNoError(t, cluster.TerminateNode(cluster.NewContext(), last))
+	require.NoError(t, cluster.TerminateNode(cluster.NewContext(), last))
 	time.Sleep(3 * time.Second)
 	if version := getStatus().ClusterVersion; version != release.MaxClusterVersion {
 		t.Fatalf("the cluster version is %d while node %s is down, expected %d", version, last, release.MaxClusterVersion)

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/disksearch"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -24,9 +25,9 @@ import (
 // findFilesWithText returns the files that contain text, at or below the paths that match pattern.
 func findFilesWithText(t *testing.T, pattern, text string) (paths []string) {
 	roots, err := filepath.Glob(pattern)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, root := range roots {
-		requireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 			var content []byte
 			if err == nil && entry.Type().IsRegular() {
 				content, err = os.ReadFile(path)
@@ -58,7 +59,7 @@ func TestNoDataDirectoryHoldsASecretKey(t *testing.T) {
 	directory := t.TempDir()
 	cluster := testcluster.Start(t, devcluster.Options{Directory: directory})
 	file, ann := cluster.GetConfig(), accessKey{}
-	requireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("user", "create", "ann", "--json")), &ann))
+	require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("user", "create", "ann", "--json")), &ann))
 	newRootClient(t, file, clusterB).withKey(ann).requireSuccess(http.MethodGet, "", "")
 	waitUntilSecretsAreEncrypted(t, cluster, directory, ann)
 	if paths := findFilesWithText(t, directory, ann.Secret); len(paths) > 0 {
@@ -77,11 +78,11 @@ func TestNoDataDirectoryHoldsASecretKey(t *testing.T) {
 		}
 	}
 	expectRefusal(config.WitnessFileName, "root.secret_key is missing")
-	requireNoError(t, os.Remove(filepath.Join(file.GetCertificateDirectory(), pki.SecretsKeyFile)))
+	require.NoError(t, os.Remove(filepath.Join(file.GetCertificateDirectory(), pki.SecretsKeyFile)))
 	expectRefusal(config.FileName, pki.SecretsKeyFile)
 	other := *file
 	other.SecretsKeyID, other.Path = "", filepath.Join(directory, "other.toml")
-	requireNoError(t, other.CreateSecretsKey())
+	require.NoError(t, other.CreateSecretsKey())
 	expectRefusal(config.FileName, "but secrets_key_id is "+file.SecretsKeyID)
 	expectRefusal("other.toml", "but the deployment uses")
 }
@@ -89,7 +90,7 @@ func TestNoDataDirectoryHoldsASecretKey(t *testing.T) {
 // findStoredSecrets returns the files at or below root that hold the secret of one of keys, even in a deleted row.
 func findStoredSecrets(t *testing.T, root string, keys ...accessKey) (paths []string) {
 	files, err := disksearch.ReadFiles(vfs.Default, root)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, key := range keys {
 		paths = append(paths, files.FindPaths([]byte(key.Secret))...)
 	}

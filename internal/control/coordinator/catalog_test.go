@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func TestIsolatedNodeServesReadsForMaxCatalogAge(t *testing.T) {
 		expectReadResult(t, node, "after a restart", control.ErrUnavailable)
 
 		_, err := d.AllowClusterStaleReads(t.Context(), a)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectReadResult(t, node, "with the operator's exemption", nil)
 		expectRefusal(t, node)
 
@@ -50,14 +51,14 @@ func TestIsolatedNodeServesReadsForMaxCatalogAge(t *testing.T) {
 func TestRevokeOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		key, err := d.CreateUser(t.Context(), "ann", nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		id := topology.NewNodeID(a, 3)
 		for _, other := range append(d.initial.ListNodeIDs(a, b, witness), 0) {
 			d.network.Cut(id, other)
 			d.network.Cut(other, id)
 		}
 		revocation, err := d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		node := d.getNode(a, 3)
 		if role := node.GetRole().Role; role != controlrpc.RoleFenced || !slices.Equal(revocation.UnreachableNodes, []topology.NodeID{id}) {
 			t.Errorf("Revoke returned %+v while node %s is %s, expected it to be unreachable and fenced", revocation, id, role)
@@ -70,7 +71,7 @@ func TestRevokeOutlastsTheLeaseOfAnUnreachableNode(t *testing.T) {
 func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		key, err := d.CreateUser(t.Context(), "ann", nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		slow, resume := d.getNode(a, 3), make(chan struct{})
 		defer close(resume)
 		slow.Subscribe(func(c *control.Configuration) {
@@ -80,7 +81,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 		})
 		stopWrites := d.watchWrites(a, 3)
 		for _, name := range []string{"first", "second"} {
-			requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil, ""))
+			require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), name, key.User, nil, ""))
 		}
 		time.Sleep(controlrpc.MaxCatalogAge / 2)
 		stopWrites()
@@ -88,7 +89,7 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 			t.Fatal("the listener did not block the adoption")
 		}
 		_, err = d.Revoke(t.Context(), control.RevokeAccessKey{ID: key.ID})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if role := slow.GetRole().Role; role != controlrpc.RoleFenced {
 			t.Errorf("the node that lacks the revocation is %s, expected %s", role, controlrpc.RoleFenced)
 		}
@@ -98,9 +99,9 @@ func TestLeaseOutlastsASlowAdoptionButNotARevocation(t *testing.T) {
 func TestDamagedCatalogIsFetchedAgain(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		id := topology.NewNodeID(a, 3)
-		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
+		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
 		for _, name := range []string{"/catalog-0.jsonl", "/catalog-1.jsonl"} {
-			requireNoError(t, atomicfile.Write(d.disks[id], name, []byte("damage")))
+			require.NoError(t, atomicfile.Write(d.disks[id], name, []byte("damage")))
 		}
 		node := d.restartNode(id)
 		expectReadResult(t, node, "after the repair", nil)
@@ -122,13 +123,13 @@ func TestForcedFailoverKeepsALargeCatalog(t *testing.T) {
 		d.stopNodes(lagging...)
 		for index := range bucketCount {
 			name := fmt.Sprint("bucket", index)
-			requireNoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil, ""))
-			requireNoError(t, writer.SetBucketCORS(t.Context(), writer.GetConfiguration().GetBucket(name), []control.CORSRule{{ID: strings.Repeat("x", 60<<10)}}))
+			require.NoError(t, writer.CreateBucket(t.Context(), name, d.initial.FindUser(control.RootUserName).ID, nil, ""))
+			require.NoError(t, writer.SetBucketCORS(t.Context(), writer.GetConfiguration().GetBucket(name), []control.CORSRule{{ID: strings.Repeat("x", 60<<10)}}))
 		}
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))...)
 		d.startNodes(lagging...)
 		_, err := d.ForceFailover(t.Context(), b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, id := range listNodes(b, testNodeCount) {
 			buckets := slices.Collect(d.restartNode(id).GetConfiguration().IterateBuckets())
 			if len(buckets) != bucketCount || slices.ContainsFunc(buckets, func(bucket *control.Bucket) bool { return len(bucket.CORS) == 0 }) {

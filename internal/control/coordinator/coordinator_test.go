@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,7 +44,7 @@ func isDrained(c *control.Configuration) bool { return !c.HasUndrainedEpoch() }
 func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
 		_, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonFailover})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		configuration, err := d.Failover(t.Context(), b)
 		if err != nil || configuration.Epoch != 2 {
 			t.Fatalf("a repeated failover returned %+v, %v", configuration, err)
@@ -57,7 +58,7 @@ func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
 		}
 		start := time.Now()
 		_, err = d.Failover(t.Context(), a)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectWithin(t, "the failover", time.Since(start), 5*time.Second)
 		expectRefusal(t, d.getNode(b, 0))
 		if role := d.getNode(b, 0).GetRole().Role; role != controlrpc.RoleFenced {
@@ -71,9 +72,9 @@ func TestFailoverFencesAnIsolatedPrimary(t *testing.T) {
 func TestSwitchoverWaitsForTheLeaseOfAnUnreachableNode(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		// The node refuses connections, so its seal fails at once, but it keeps its lease.
-		requireNoError(t, d.getNode(a, testNodeCount-1).transport.Close())
+		require.NoError(t, d.getNode(a, testNodeCount-1).transport.Close())
 		_, err := d.Submit(t.Context(), control.BeginEpoch{Cluster: b, Reason: control.ReasonSwitchover})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		d.waitUntil("b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
 	})
 }
@@ -87,7 +88,7 @@ func TestOppositeFailoversAgreeOnOnePrimary(t *testing.T) {
 		}()
 		d.waitUntil("epoch 2 is pending", func(c *control.Configuration) bool { return c.Pending != nil })
 		configuration, err := d.Failover(t.Context(), a)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if err := <-first; !errors.Is(err, control.ErrConflict) || configuration.Epoch != 3 {
 			t.Errorf("the first failover returned %v, and the epoch is %d", err, configuration.Epoch)
 		}
@@ -133,7 +134,7 @@ func TestSwitchoverHoldsAndForwardsWrites(t *testing.T) {
 				t.Errorf("the old primary has the role %+v and passes its health check: %t", node.GetRole(), node.IsPrimary())
 			}
 			expectWithin(t, "the longest hold", stopWrites(), time.Second)
-			requireNoError(t, <-done)
+			require.NoError(t, <-done)
 			expectRefusal(t, d.getNode(source, 0))
 		}
 	})
@@ -158,7 +159,7 @@ func TestPendingSwitchoverAdmitsReadsUntilTheNodeIsSealed(t *testing.T) {
 			t.Errorf("a write was admitted in epoch %d during the drain", epoch)
 		}
 		begun, err := node.BeginRead(noWait)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if role := node.ConfirmRead(begun); role.Role != controlrpc.RolePrimary || role.Cluster != a {
 			t.Errorf("a read during the drain has the role %+v, expected primary on cluster a", role)
 		}
@@ -233,7 +234,7 @@ func TestCatalogChangeReachesEveryNodeBeforeItReturns(t *testing.T) {
 		if err := d.getNode(b, 0).CreateBucket(t.Context(), "photos", owner, nil, ""); !errors.Is(err, control.ErrNotPrimary) {
 			t.Errorf("CreateBucket on the standby returned %v", err)
 		}
-		requireNoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil, ""))
+		require.NoError(t, d.getNode(a, 3).CreateBucket(t.Context(), "photos", owner, nil, ""))
 		for id, node := range d.running {
 			if id.GetSite() != witness && node.GetConfiguration().GetBucket("photos") == nil {
 				t.Errorf("node %s lacks the bucket", id)
@@ -243,7 +244,7 @@ func TestCatalogChangeReachesEveryNodeBeforeItReturns(t *testing.T) {
 			t.Errorf("a second CreateBucket returned %v", err)
 		}
 		_, err := d.getNode(a, 3).BeginBucketDeletion(t.Context(), d.getNode(a, 3).GetConfiguration().GetBucket("photos"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		d.waitUntil("the abandoned deletion is lifted", func(*control.Configuration) bool {
 			return !d.getNode(a, 3).GetConfiguration().GetBucket("photos").Deleting
 		})
@@ -298,7 +299,7 @@ func TestReplaceAVoterAndTheWitness(t *testing.T) {
 		removed := slices.Concat(listNodes(b, 1), listNodes(witness, 1))
 		stopWrites := d.watchWrites(a)
 		d.startNodes(added...)
-		requireNoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added...), removed))
+		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added...), removed))
 		configuration := d.waitUntilSettled()
 		if !haveSameNodes(configuration.Retired, removed) || !slices.Contains(configuration.Voters, added[1]) {
 			t.Errorf("the retired nodes are %v and the voters %v", configuration.Retired, configuration.Voters)
@@ -306,14 +307,14 @@ func TestReplaceAVoterAndTheWitness(t *testing.T) {
 		stopWrites()
 		d.stopNodes(slices.Concat(removed, listNodes(a, testNodeCount))...)
 		_, err := d.Failover(t.Context(), b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }
 
 func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		d.cutSites(b, a, witness)
-		requireNoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
+		require.NoError(t, d.getNode(a, 0).CreateBucket(t.Context(), "photos", d.initial.FindUser(control.RootUserName).ID, nil, ""))
 		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
 		d.stopNodes(lost...)
 		if _, err := d.Failover(t.Context(), b); !errors.Is(err, control.ErrUnavailable) {
@@ -322,7 +323,7 @@ func TestForcedFailoverFencesTheReturningGroup(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := d.ForceFailover(ctx, b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		stopWrites := d.watchWrites(b)
 		d.network.Heal()
@@ -340,7 +341,7 @@ func TestStartingNodeFindsTheNewGroupWithoutItsLeader(t *testing.T) {
 		lost := slices.Concat(listNodes(a, testNodeCount), listNodes(witness, 1))
 		d.stopNodes(lost...)
 		_, err := d.ForceFailover(t.Context(), b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		// The replaced group has a quorum, and the new one has none.
 		d.stopNodes(listNodes(b, testNodeCount)[1:]...)
@@ -354,7 +355,7 @@ func TestMemberNeverAdoptsTheConfigurationOfARetiredNode(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		member, retired := topology.NewNodeID(b, testNodeCount-2), topology.NewNodeID(b, testNodeCount-1)
 		d.stopNodes(retired)
-		requireNoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{retired}))
+		require.NoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{retired}))
 		d.waitUntil("the node is retired", func(c *control.Configuration) bool { return c.IsRetired(retired) })
 		d.startNodes(retired)
 		time.Sleep(time.Second)
@@ -362,7 +363,7 @@ func TestMemberNeverAdoptsTheConfigurationOfARetiredNode(t *testing.T) {
 		// The member has missed the removal, and asks the retired node before it exits.
 		d.stopNodes(member)
 		network, err := transport.New(d.network.NewOptions(member))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer network.Close()
 		network.SetNodes(d.initial.Nodes)
 		stale := controlrpc.NewRemote(network, d.initial, time.Now)
@@ -379,11 +380,11 @@ func TestRetiredNodeChangesNothingAndGetsNoSecret(t *testing.T) {
 	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
 		id := topology.NewNodeID(b, testNodeCount-1)
 		d.stopNodes(id)
-		requireNoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{id}))
+		require.NoError(t, d.ChangeNodes(t.Context(), nil, []topology.NodeID{id}))
 		d.waitUntil("the node is retired", func(c *control.Configuration) bool { return c.IsRetired(id) })
 		key := control.GenerateAccessKey()
 		_, err := d.Submit(t.Context(), control.CreateUser{Name: "ann", Key: key})
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		d.startNodes(id)
 		retired := d.getNode(b, testNodeCount-1)
@@ -395,7 +396,7 @@ func TestRetiredNodeChangesNothingAndGetsNoSecret(t *testing.T) {
 			t.Error("the control group accepted a command from a retired node")
 		}
 		forced, err := retired.GetConfiguration().ForceFailover(b, d.describeNodes(listNodes(b, testNodeCount-1)...))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		retired.Exchange(t.Context(), listNodes(a, 1), forced)
 		if generation := d.getNode(a, 0).GetConfiguration().GetGeneration(); generation != 0 {
 			t.Errorf("node a0 adopted generation %d from a retired node", generation)

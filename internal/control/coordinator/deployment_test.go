@@ -23,6 +23,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -63,13 +64,6 @@ func listNodes(site topology.Site, count int) []topology.NodeID {
 	return ids
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startDeployment returns when cluster a serves. The network also knows one spare node at each site.
 func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
 	d := &deployment{t: t, disks: map[topology.NodeID]vfs.FS{}, running: map[topology.NodeID]*testNode{}}
@@ -78,13 +72,13 @@ func startDeployment(t *testing.T, options control.InitialOptions) *deployment {
 	options.Nodes, options.ShardCount, options.RootKey = d.describeNodes(members...), testShardCount, control.GenerateAccessKey()
 	var err error
 	d.initial, err = control.NewInitialConfiguration(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { d.stopNodes(slices.Collect(maps.Keys(d.running))...) })
 	d.startNodes(members...)
 
 	operatorTransport, err := transport.New(d.network.NewOptions(transport.Operator))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, operatorTransport.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, operatorTransport.Close()) })
 	d.Operator = operator.New(operatorTransport, options.Nodes)
 	go func() {
 		for wait.Sleep(t.Context(), 5*time.Millisecond) == nil {
@@ -128,13 +122,13 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		}
 	}
 	network, err := transport.New(d.network.NewOptions(id))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(group multiraft.GroupID) multiraft.StateMachine {
@@ -144,9 +138,9 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 			return shard.New(id.GetSite())
 		},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
-	requireNoError(t, network.Listen(id.String()))
+	require.NoError(t, network.Listen(id.String()))
 	// In a full node, the replication service logs the active epoch.
 	ctx, stopLogging := context.WithCancel(t.Context())
 	var logging sync.WaitGroup
@@ -161,7 +155,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		err := network.Close()
 		coordinator.Close()
 		host.Close()
-		requireNoError(t, errors.Join(err, store.Close(), log.Close()))
+		require.NoError(t, errors.Join(err, store.Close(), log.Close()))
 	}}
 }
 
@@ -245,7 +239,7 @@ func (d *deployment) waitUntilSettled() *control.Configuration {
 	ctx, cancel := context.WithTimeout(d.t.Context(), time.Minute)
 	defer cancel()
 	configuration, err := d.WaitUntilSettled(ctx)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return configuration
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -20,7 +21,7 @@ func TestSilentPeerIsDetectedThenFailsFast(t *testing.T) {
 			runInBubble(t, func(t *testing.T, network *transporttest.Network) {
 				caller := startNode(network, a0)
 				startNode(network, a1)
-				requireNoError(t, callEcho(caller, a1, transport.LaneRequest))
+				require.NoError(t, callEcho(caller, a1, transport.LaneRequest))
 				network.Cut(cut[0], cut[1])
 				start := time.Now()
 				requireUnknownOutcome(t, callEcho(caller, a1, transport.LaneRequest))
@@ -37,7 +38,7 @@ func TestSilentPeerIsDetectedThenFailsFast(t *testing.T) {
 				network.Heal()
 				_ = callEcho(caller, a1, transport.LaneRequest) // Starts a dial if none is in progress.
 				synctest.Wait()
-				requireNoError(t, callEcho(caller, a1, transport.LaneRequest))
+				require.NoError(t, callEcho(caller, a1, transport.LaneRequest))
 			})
 		})
 	}
@@ -47,10 +48,10 @@ func TestReplicationOutlastsAStalledLink(t *testing.T) {
 	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
 		caller := startNode(network, a0)
 		startNode(network, b0)
-		requireNoError(t, callEcho(caller, b0, transport.LaneReplication))
+		require.NoError(t, callEcho(caller, b0, transport.LaneReplication))
 		network.Cut(a0, b0)
 		time.AfterFunc(10*time.Second, network.Heal)
-		requireNoError(t, callEcho(caller, b0, transport.LaneReplication))
+		require.NoError(t, callEcho(caller, b0, transport.LaneReplication))
 
 		network.Cut(a0, b0)
 		start := time.Now()
@@ -66,8 +67,8 @@ func TestRestartedPeerIsReachedWithoutBackoff(t *testing.T) {
 			time.Sleep(time.Second)
 			requireErrorIs(t, callEcho(caller, b0, transport.LaneReplication), transport.ErrNotSent)
 		}
-		requireNoError(t, callEcho(startNode(network, b0), a0, transport.LaneControl))
-		requireNoError(t, callEcho(caller, b0, transport.LaneReplication))
+		require.NoError(t, callEcho(startNode(network, b0), a0, transport.LaneControl))
+		require.NoError(t, callEcho(caller, b0, transport.LaneReplication))
 	})
 }
 
@@ -104,7 +105,7 @@ func TestFullLaneRefusesAndDelaysNoOther(t *testing.T) {
 			}
 		}
 		requireErrorIs(t, callEcho(caller, a1, transport.LaneBulk), transport.ErrQueueFull)
-		requireNoError(t, callEcho(caller, a1, transport.LaneRequest))
+		require.NoError(t, callEcho(caller, a1, transport.LaneRequest))
 	})
 }
 
@@ -113,7 +114,7 @@ func TestWitnessRelaysOnlyControlTraffic(t *testing.T) {
 		caller, relay := startNode(network, a0), startNode(network, witness)
 		messages := make(chan topology.NodeID, 1)
 		startNode(network, b0).Handle(methodUnderTest, func(request *transport.Request) { messages <- request.From })
-		requireNoError(t, callEcho(caller, b0, transport.LaneControl))
+		require.NoError(t, callEcho(caller, b0, transport.LaneControl))
 
 		network.Partition([]topology.NodeID{a0}, []topology.NodeID{b0})
 		caller.Send(b0, transport.LaneControl, methodIgnore)
@@ -138,10 +139,10 @@ func TestWitnessRelaysOnlyControlTraffic(t *testing.T) {
 
 		synctest.Wait()
 		network.Heal()
-		requireNoError(t, relay.Close())
+		require.NoError(t, relay.Close())
 		_ = callEcho(caller, b0, transport.LaneControl)
 		synctest.Wait()
-		requireNoError(t, callEcho(caller, b0, transport.LaneControl))
+		require.NoError(t, callEcho(caller, b0, transport.LaneControl))
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -14,18 +15,18 @@ import (
 func startTCPPair(t testing.TB) *transport.Transport {
 	t.Helper()
 	listener, err := transport.ListenTCP("127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	network := transporttest.NewNetwork(t)
 	startTransport := func(id topology.NodeID) *transport.Transport {
 		options := network.NewOptions(id)
 		options.Nodes = []topology.Node{{ID: a1, PeerAddress: listener.Addr().String()}}
 		options.Dial, options.Listen = transport.DialTCP, func(string) (net.Listener, error) { return listener, nil }
 		started, err := transport.New(options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = started.Close() })
 		return registerHandlers(started)
 	}
-	requireNoError(t, startTransport(a1).Listen(listener.Addr().String()))
+	require.NoError(t, startTransport(a1).Listen(listener.Addr().String()))
 	return startTransport(a0)
 }
 

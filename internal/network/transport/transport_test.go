@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -65,13 +66,6 @@ func callWithTimeout(caller *transport.Transport, to topology.NodeID, lane trans
 	})
 	<-done
 	return reply, err
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireErrorIs(t *testing.T, err, expected error) {
@@ -178,9 +172,9 @@ func TestForeignCertificateIsRefused(t *testing.T) {
 		options := network.NewOptions(a0)
 		options.TLS.Certificates = transporttest.NewNetwork(t).NewOptions(a0).TLS.Certificates
 		foreign, err := transport.New(options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireErrorIs(t, callEcho(foreign, a1, transport.LaneRequest), transport.ErrNotSent)
-		requireNoError(t, foreign.Close())
+		require.NoError(t, foreign.Close())
 	})
 }
 
@@ -189,7 +183,7 @@ func TestSetNodesRedirectsAndVerifiesTheName(t *testing.T) {
 		caller := startNode(network, a0)
 		startNode(network, a1)
 		startNode(network, b0)
-		requireNoError(t, callEcho(caller, a1, transport.LaneRequest))
+		require.NoError(t, callEcho(caller, a1, transport.LaneRequest))
 		caller.SetNodes([]topology.Node{{ID: a1, PeerAddress: b0.String()}})
 		err := callEcho(caller, a1, transport.LaneRequest)
 		if !errors.Is(err, transport.ErrNotSent) || !strings.Contains(err.Error(), "valid for b0, not a1") {
@@ -224,7 +218,7 @@ func TestTimeouts(t *testing.T) {
 		}
 
 		_, err := caller.Call(t.Context(), a1, transport.LaneRequest, methodUnderTest) // A slow handler is not a silent peer.
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }
 
@@ -239,7 +233,7 @@ func TestCloseFailsPendingCalls(t *testing.T) {
 				callError <- err
 			}()
 			synctest.Wait()
-			requireNoError(t, caller.Close())
+			require.NoError(t, caller.Close())
 			requireUnknownOutcome(t, <-callError)
 			requireErrorIs(t, callEcho(caller, to, transport.LaneRequest), transport.ErrNotSent)
 		}
@@ -251,7 +245,7 @@ func TestRetiredNodeIsRefused(t *testing.T) {
 		caller, server := startNode(network, a0), startNode(network, b0)
 		startNode(network, witness)
 		server.HandleWithAccess(methodUnderTest, transport.AccessRetired, func(request *transport.Request) { request.Reply() })
-		requireNoError(t, callEcho(caller, b0, transport.LaneRequest))
+		require.NoError(t, callEcho(caller, b0, transport.LaneRequest))
 		server.SetRetiredNodes([]topology.NodeID{a0})
 		requireErrorIs(t, callEcho(caller, b0, transport.LaneRequest), transport.ErrNotSent)
 
@@ -259,7 +253,7 @@ func TestRetiredNodeIsRefused(t *testing.T) {
 		_ = callEcho(caller, b0, transport.LaneControl) // Makes the caller notice the partition.
 		time.Sleep(5 * time.Second)
 		_, err := caller.Call(t.Context(), b0, transport.LaneControl, methodUnderTest)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireErrorIs(t, callEcho(caller, b0, transport.LaneControl), transport.ErrNotSent)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -25,10 +26,10 @@ func TestFirstRequestAfterConnectToStandbyTakesOneRoundTrip(t *testing.T) {
 		router.getConfiguration().Epoch = 2
 		router.getRoute(address).leader.Store(uint32(replicas[2])) // A follower.
 		operator, err := transport.New(network.NewOptions(transport.Operator))
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, operator.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, operator.Close()) })
 
-		requireNoError(t, ConnectToStandby(t.Context(), operator, forwarder))
+		require.NoError(t, ConnectToStandby(t.Context(), operator, forwarder))
 		start := time.Now()
 		_, err = router.ReadObject(t.Context(), address, object.Key{Bucket: 1, Name: "photo"}, 0)
 		if elapsed := time.Since(start); err != nil || elapsed != roundTrip {

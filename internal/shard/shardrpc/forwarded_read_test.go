@@ -11,6 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func newForwardingFixture(t *testing.T) *forwardingFixture {
 
 func (f *forwardingFixture) commitCommand(command shard.Command) {
 	time.Sleep(2 * time.Second)
-	f.hosts[0].GetGroup(0).Propose(shard.EncodeCommand(command), func(_ any, err error) { requireNoError(f.T, err) })
+	f.hosts[0].GetGroup(0).Propose(shard.EncodeCommand(command), func(_ any, err error) { require.NoError(f.T, err) })
 	time.Sleep(time.Second)
 }
 

@@ -16,28 +16,22 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // startServer starts a replica of shard 0 that serves methodTest with handler.
 func startServer(t *testing.T, endpoint *transport.Transport, handler func(Request) error) (*multiraft.Host, *rowstore.Store) {
 	disk, onFatal := vfs.NewMem(), func(err error) { t.Error(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, OnFatal: onFatal, MemoryBytes: 4 << 20})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: endpoint.GetSelf(), Log: log, Store: store, Transport: endpoint, OnFatal: onFatal,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(topology.ClusterA) },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.SkipWatermarks()
 	server := NewServer(ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
@@ -45,7 +39,7 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	t.Cleanup(func() {
 		server.Close()
 		host.Close()
-		requireNoError(t, errors.Join(store.Close(), log.Close()))
+		require.NoError(t, errors.Join(store.Close(), log.Close()))
 	})
 	return host, store
 }
@@ -86,7 +80,7 @@ func TestReadThatOutlivesItsTermIsNotAheadOfTheNextRead(t *testing.T) {
 		close(resumed)
 		firstError := <-delayedError
 		second, err := client.Call(t.Context(), replicas[1], transport.LaneRequest, methodTest, encodeHeader(shardReference{}))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !errors.Is(firstError, newNotLeaderError(0)) {
 			t.Errorf("the deposed leader returned epoch %v with error %v and its successor then %v, expected a redirect", first, firstError, second)
 		}
@@ -107,6 +101,6 @@ func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsWatermark(t *testing.T
 		}
 		time.AfterFunc(time.Second, func() { hosts[0].ConfirmWatermarks(nil) })
 		_, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -36,16 +37,9 @@ func openSet(t *testing.T, fileSystem vfs.FS, directories ...string) *Set {
 	t.Cleanup(set.Close)
 	for _, directory := range directories {
 		_, err := set.Open(directory, true)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return set
-}
-
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newFragmentID(number uint64) pack.FragmentID {
@@ -73,7 +67,7 @@ func TestAnyRangeReadsBack(t *testing.T) {
 	d, id := openSet(t, vfs.Default, t.TempDir()).List()[0], newFragmentID(1)
 	rapid.Check(t, func(t *rapid.T) {
 		data, err := writeFragment(d, id, drawSize(t))
-		requireNoError(t, errors.Join(err, d.Verify(context.Background(), id)))
+		require.NoError(t, errors.Join(err, d.Verify(context.Background(), id)))
 		start := rapid.IntRange(0, len(data)-1).Draw(t, "start")
 		end := rapid.IntRange(start+1, len(data)).Draw(t, "end")
 		if actual, err := readRange(d, id, start, end-start); err != nil || !bytes.Equal(actual, data[start:end]) {
@@ -86,7 +80,7 @@ func TestAnyRangeReadsBack(t *testing.T) {
 	if ids, err := d.ListFragments(t.Context(), id.Pack.Shard); err != nil || !slices.Equal(ids, []pack.FragmentID{id}) {
 		t.Fatalf("ListFragments = %v, %v, expected %v", ids, err, id)
 	}
-	requireNoError(t, d.Delete(t.Context(), id))
+	require.NoError(t, d.Delete(t.Context(), id))
 	if _, err := readRange(d, id, 0, 1); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("a read of a deleted fragment returned %v", err)
 	}
@@ -100,16 +94,16 @@ func TestAnyDamageIsDetected(t *testing.T) {
 			source.Index++
 		}
 		_, err := writeFragment(d, source, drawSize(t))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := atomicfile.Read(d.fs, d.getFragmentPath(source))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		switch offset := rapid.IntRange(0, len(content)-1).Draw(t, "offset"); kind {
 		case "inverted bit":
 			content[offset] ^= 1
 		case "truncation":
 			content = content[:offset-offset%rapid.SampledFrom([]int{1, blockSize}).Draw(t, "alignment")]
 		}
-		requireNoError(t, atomicfile.Write(d.fs, d.getFragmentPath(id), content))
+		require.NoError(t, atomicfile.Write(d.fs, d.getFragmentPath(id), content))
 		d.ClearDamage(id)
 		if err := d.Verify(context.Background(), id); !errors.Is(err, ErrDamaged) || !slices.Contains(d.ListDamaged(), id) {
 			t.Fatalf("Verify = %v, and ListDamaged = %v", err, d.ListDamaged())

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestScrubIsPacedResumesAndRepeats(t *testing.T) {
@@ -18,9 +19,9 @@ func TestScrubIsPacedResumesAndRepeats(t *testing.T) {
 		d := set.List()[0]
 		for number := range uint64(fragmentCount) {
 			_, err := writeFragment(d, newFragmentID(number), 100)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content, err := fileSystem.UnsafeGetFileDataBuffer(d.getFragmentPath(newFragmentID(number)))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content[0] ^= 1
 		}
 		found := map[pack.FragmentID]bool{}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func requireState(t *testing.T, d *Disk, expected State) {
@@ -40,14 +41,14 @@ func TestDiskAdmitsOnlyItsOwner(t *testing.T) {
 		}
 	}
 	writeStamp := func(content string) func(*Options) {
-		return func(*Options) { requireNoError(t, atomicfile.Write(fileSystem, "/disk/"+stampFile, []byte(content))) }
+		return func(*Options) { require.NoError(t, atomicfile.Write(fileSystem, "/disk/"+stampFile, []byte(content))) }
 	}
 	requireRefusal("another process", func(*Options) {})
 	requireRefusal("belongs to node a0", func(o *Options) { o.Node++ })
 	requireRefusal("deployment_id", func(o *Options) { o.DeploymentID = "other" })
 	requireRefusal("format version is 2", writeStamp(`{"format_version": 2}`))
 	requireRefusal("corrupt", writeStamp("{"))
-	requireRefusal("owner is unknown", func(*Options) { requireNoError(t, fileSystem.Remove("/disk/"+stampFile)) })
+	requireRefusal("owner is unknown", func(*Options) { require.NoError(t, fileSystem.Remove("/disk/"+stampFile)) })
 }
 
 func TestUnmountedDiskIsNotFormattedAndReturns(t *testing.T) {
@@ -56,12 +57,12 @@ func TestUnmountedDiskIsNotFormattedAndReturns(t *testing.T) {
 		set := openSet(t, fileSystem, "/disk")
 		d := set.List()[0]
 		id := d.GetID()
-		requireNoError(t, fileSystem.Rename("/disk", "/unmounted"))
+		require.NoError(t, fileSystem.Rename("/disk", "/unmounted"))
 		requireState(t, d, StateMissing)
-		requireNoError(t, fileSystem.Rename("/unmounted", "/disk"))
+		require.NoError(t, fileSystem.Rename("/unmounted", "/disk"))
 		requireState(t, set.Find(id), StateHealthy)
 
-		requireNoError(t, fileSystem.RemoveAll("/disk"))
+		require.NoError(t, fileSystem.RemoveAll("/disk"))
 		if _, err := set.Open("/disk", false); !errors.Is(err, errNoStamp) {
 			t.Fatalf("Open without mayFormat = %v", err)
 		}

@@ -11,11 +11,12 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func (r *replica) listLogBodies() map[string]Body {
 	bodies := map[string]Body{}
-	requireNoError(r.t, r.table.WalkLogBodies(r.t.Context(), func(rows []KeyedRow) error {
+	require.NoError(r.t, r.table.WalkLogBodies(r.t.Context(), func(rows []KeyedRow) error {
 		for _, row := range rows {
 			bodies[string(row.Key)] = row.Body
 		}
@@ -35,7 +36,7 @@ func TestBodyListsMatchModel(t *testing.T) {
 		for range random.IntN(60) {
 			key, otherKey := fmt.Sprint("key-", random.IntN(200)), fmt.Sprint("key-", random.IntN(200))
 			row, _, err := batch.Get([]byte(key))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			switch random.IntN(6) {
 			case 0:
 				batch.Delete([]byte(key))
@@ -51,13 +52,13 @@ func TestBodyListsMatchModel(t *testing.T) {
 			}
 			for _, changed := range []string{key, otherKey} {
 				row, _, err = batch.Get([]byte(changed))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if expected[changed] = row.Body; !row.Body.IsInLog() {
 					delete(expected, changed)
 				}
 			}
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 		if random.IntN(3) > 0 {
 			continue
 		}
@@ -76,7 +77,7 @@ func TestSegmentsOfPackedBodiesAreRemovedWithoutCopying(t *testing.T) {
 		for key := range rows {
 			batch.Set([]byte(key), nil, makePackedBody(1<<50))
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 		time.Sleep(2 * compaction.PollInterval)
 		if count, copied := r.log.GetStatistics().SegmentCount, r.store.GetStatistics().RelocatedBytes; count != 1 || copied > 0 {
 			t.Errorf("%d segments remain and %d bytes were copied, expected 1 and 0", count, copied)
@@ -95,9 +96,9 @@ func TestBodiesWithoutEntriesAreListedBeforeCompaction(t *testing.T) {
 			body := Body{Location: r.log.Append(1, makeBody(value)), CRC: object.ComputeCRC(makeBody(value))}
 			batch.rows.Set([]byte(key), appendRowHeader(nil, body), []byte(value))
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 		r.store.SetMetadata(areBodiesListedKey, nil)
-		requireNoError(t, r.store.Flush())
+		require.NoError(t, r.store.Flush())
 
 		r = r.losePower()
 		r.compact()
@@ -114,11 +115,11 @@ func TestImportCopiesPackedBodiesAsReferences(t *testing.T) {
 	target.putRows(makeRows(0, 5, "v1"))
 	batch := source.table.NewBatch()
 	batch.Set([]byte("key-00001"), []byte("v1-00001;"), makePackedBody(9))
-	requireNoError(t, batch.Commit())
+	require.NoError(t, batch.Commit())
 
 	imported, err := target.importFrom(source.newExport(), 100)
-	requireNoError(t, err)
-	requireNoError(t, imported.Commit())
+	require.NoError(t, err)
+	require.NoError(t, imported.Commit())
 	if body, count := target.getBody("key-00001"), len(target.listLogBodies()); body != makePackedBody(9) || count != 9 {
 		t.Errorf("the packed body is %+v and %d bodies are in the log, expected 9", body, count)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const testScrubDeadline = time.Hour
@@ -27,7 +28,7 @@ const testScrubDeadline = time.Hour
 func (r *replica) checkpoint() {
 	r.log.AppendBody(make([]byte, testSegmentSize)) // Fills a segment, so the next append starts another.
 	segment := r.log.AppendBody(nil).Segment
-	requireNoError(r.t, r.store.Flush())
+	require.NoError(r.t, r.store.Flush())
 	r.store.SetRetentionFloor(segment)
 }
 
@@ -68,7 +69,7 @@ func TestDiskUseLevelsOffUnderOverwrites(t *testing.T) {
 		for key := range rows {
 			batch.Delete([]byte(key))
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 		r.compact()
 		if count := r.log.GetStatistics().SegmentCount; count != 1 {
 			t.Errorf("%d segments remain after deleting every row", count)
@@ -110,7 +111,7 @@ func (r *replica) putOneByteBodies(rowCount, deadBytesPerRow int) {
 		batch.Set(fmt.Append(nil, index), nil, Body{Location: r.log.Append(1, body), CRC: object.ComputeCRC(body)})
 		r.log.AppendBody(make([]byte, deadBytesPerRow))
 	}
-	requireNoError(r.t, batch.Commit())
+	require.NoError(r.t, batch.Commit())
 }
 
 func TestCompactionSkipsSegmentsOfLiveSmallBodies(t *testing.T) {
@@ -182,7 +183,7 @@ func TestLostBodyIsFoundAgainAfterRestart(t *testing.T) {
 		r.putSparseRows(makeRows(0, 10, "v1"))
 		r.corruptBody("key-00003")
 		time.Sleep(testScrubDeadline)
-		requireNoError(t, r.store.Flush())
+		require.NoError(t, r.store.Flush())
 		crashed := r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))})
 		restarted := openReplica(t, crashed, crashed)
 		time.Sleep(time.Minute)
@@ -222,7 +223,7 @@ func TestCompactionFindsBodyMovedBehindItsScan(t *testing.T) {
 			row, _, err := batch.Get([]byte("z"))
 			batch.Delete([]byte("z"))
 			batch.Set([]byte("a"), row.Value, row.Body)
-			requireNoError(t, errors.Join(err, batch.Commit()))
+			require.NoError(t, errors.Join(err, batch.Commit()))
 		})
 		// The compactor's first read of a segment follows its scan of the rows.
 		r = openReplica(t, disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -233,7 +234,7 @@ func TestCompactionFindsBodyMovedBehindItsScan(t *testing.T) {
 		})))
 		r.putSparseRows(map[string]string{"z": "moved"})
 		r.log.AppendBody(make([]byte, 2*testSegmentSize))
-		requireNoError(t, r.log.WaitDurable()) // The next sync evicts the body from the log's cache.
+		require.NoError(t, r.log.WaitDurable()) // The next sync evicts the body from the log's cache.
 		r.compact()
 		if r.store.GetStatistics().RemovedSegmentCount == 0 {
 			t.Fatal("no segment was removed")

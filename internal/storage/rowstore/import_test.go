@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/storage/compaction"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 var errLinkDown = errors.New("link is down")
@@ -55,24 +56,24 @@ func TestImportCopiesOnlyMissingBodiesAndResumes(t *testing.T) {
 	if firstAttemptBytes == 0 {
 		t.Fatal("the interrupted import copied nothing")
 	}
-	requireNoError(t, target.store.Flush())
+	require.NoError(t, target.store.Flush())
 	target = target.losePower()
 	target.requireRows(previous)
 
 	// The second export lacks a row that the first attempt has staged.
 	batch := source.table.NewBatch()
 	batch.Delete([]byte("key-00001"))
-	requireNoError(t, batch.Commit())
+	require.NoError(t, batch.Commit())
 	imported, err := target.importFrom(source.newExport(), 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	target.requireRows(previous)
-	requireNoError(t, imported.Commit())
+	require.NoError(t, imported.Commit())
 	target.requireRows(source.readRows())
 	if total := firstAttemptBytes + target.store.GetStatistics().ImportedBodyBytes; total != sumBodyBytes(missing) {
 		t.Errorf("copied %d body bytes, expected %d", total, sumBodyBytes(missing))
 	}
 
-	requireNoError(t, target.store.Flush())
+	require.NoError(t, target.store.Flush())
 	target.losePower().requireRows(source.readRows())
 }
 
@@ -87,9 +88,9 @@ func TestExportAndImportSurviveCompaction(t *testing.T) {
 		source.compact()
 
 		imported, err := target.importFrom(export, 100)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		target.compact()
-		requireNoError(t, imported.Commit())
+		require.NoError(t, imported.Commit())
 		target.requireRows(exported)
 
 		export.Close()
@@ -105,9 +106,9 @@ func TestSupersededImportChangesNothingAndExpires(t *testing.T) {
 		source, target := newReplica(t), newReplica(t)
 		source.putRows(makeRows(0, 100, "v1"))
 		first, err := target.importFrom(source.newExport(), 100)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		second, err := target.importFrom(source.newExport(), 100)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if err := first.Commit(); !errors.Is(err, errImportCanceled) {
 			t.Errorf("Commit of a superseded import: error = %v", err)
 		}

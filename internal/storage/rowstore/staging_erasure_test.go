@@ -1,17 +1,21 @@
 package rowstore
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
+)
 
 func TestCompactLogDiscardsAbortedImportButNotRunningOne(t *testing.T) {
 	for _, isAborted := range []bool{false, true} {
 		source, target := newReplica(t), newReplica(t)
 		source.putRows(makeRows(0, 10, "deleted later"))
 		imported, err := target.importFrom(source.newExport(), 100)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isAborted {
 			imported.Abort()
 		}
-		requireNoError(t, target.store.CompactLog(t.Context()))
+		require.NoError(t, target.store.CompactLog(t.Context()))
 		if hasStagedRows, err := hasRows(target.table.staging); err != nil || hasStagedRows == isAborted {
 			t.Errorf("with isAborted %t, the staging tree has rows: %t (error %v)", isAborted, hasStagedRows, err)
 		}

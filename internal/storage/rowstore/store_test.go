@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const (
@@ -35,13 +36,6 @@ type replica struct {
 	close func()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newReplica(t testing.TB) *replica {
 	disk := vfs.NewCrashableMem()
 	return openReplica(t, disk, disk)
@@ -51,11 +45,11 @@ func newReplica(t testing.TB) *replica {
 func openReplica(t testing.TB, disk *vfs.MemFS, fs vfs.FS) *replica {
 	onFatal := func(err error) { t.Errorf("OnFatal: %v", err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: fs, Directory: "/log", SegmentSize: testSegmentSize, OnFatal: onFatal})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := Open(Options{ScrubDeadline: testScrubDeadline, FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	r := &replica{t: t, disk: disk, log: log, store: store, table: store.OpenTable(testTableID)}
-	r.close = sync.OnceFunc(func() { requireNoError(t, errors.Join(store.Close(), log.Close())) })
+	r.close = sync.OnceFunc(func() { require.NoError(t, errors.Join(store.Close(), log.Close())) })
 	t.Cleanup(r.close)
 	return r
 }
@@ -80,7 +74,7 @@ func (r *replica) putRows(rows map[string]string) {
 	for key, value := range rows {
 		r.setRow(batch, key, value)
 	}
-	requireNoError(r.t, batch.Commit())
+	require.NoError(r.t, batch.Commit())
 }
 
 func makeRows(first, count int, version string) map[string]string {
@@ -93,7 +87,7 @@ func makeRows(first, count int, version string) map[string]string {
 
 func (r *replica) getBody(key string) Body {
 	row, _, err := r.table.Get([]byte(key))
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	return row.Body
 }
 
@@ -101,7 +95,7 @@ func (r *replica) getBody(key string) Body {
 func (r *replica) readRows() map[string]string {
 	r.t.Helper()
 	iterator, err := r.table.NewIterator(nil, nil)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	rows := map[string]string{}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		row := iterator.Row()
@@ -110,7 +104,7 @@ func (r *replica) readRows() map[string]string {
 			r.t.Errorf("row %q has a wrong body or error %v", iterator.Key(), err)
 		}
 	}
-	requireNoError(r.t, iterator.Close())
+	require.NoError(r.t, iterator.Close())
 	return rows
 }
 
@@ -125,13 +119,13 @@ func (r *replica) requireRows(expected map[string]string) {
 func (r *replica) corruptBody(key string) {
 	for range 2 {
 		r.log.AppendBody(make([]byte, 2*testSegmentSize))
-		requireNoError(r.t, r.log.WaitDurable())
+		require.NoError(r.t, r.log.WaitDurable())
 	}
 	location := r.getBody(key).Location
 	file, err := r.disk.OpenReadWrite(fmt.Sprintf("/log/%010d.log", location.Segment), vfs.WriteCategoryUnspecified)
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	_, err = file.WriteAt([]byte{0}, int64(location.Offset+location.Length/2))
-	requireNoError(r.t, errors.Join(err, file.Close()))
+	require.NoError(r.t, errors.Join(err, file.Close()))
 }
 
 func (r *replica) setPeers(peers ...*replica) {
@@ -149,7 +143,7 @@ func TestTablesMatchModel(t *testing.T) {
 	neighbor := r.store.OpenTable(testTableID + 1)
 	batch := neighbor.NewBatch()
 	batch.Set(nil, []byte("neighbor"), Body{})
-	requireNoError(t, batch.Commit())
+	require.NoError(t, batch.Commit())
 
 	random := rand.New(rand.NewPCG(1, 0))
 	getRandomKey := func() string { return string([]byte{0, 1, 0xff, 0xff}[random.IntN(3):][:random.IntN(3)]) }
@@ -176,7 +170,7 @@ func TestTablesMatchModel(t *testing.T) {
 		if random.IntN(5) == 0 {
 			batch.Abort()
 		} else {
-			requireNoError(t, batch.Commit())
+			require.NoError(t, batch.Commit())
 			committed = pending
 		}
 		r.requireRows(committed)
@@ -198,7 +192,7 @@ func TestFlushMakesRowsAndMetadataDurable(t *testing.T) {
 	rows := makeRows(0, 10, "flushed")
 	r.putRows(rows)
 	r.store.SetMetadata("name", []byte("value"))
-	requireNoError(t, r.store.Flush())
+	require.NoError(t, r.store.Flush())
 	r.putRows(makeRows(5, 10, "unflushed"))
 
 	r = r.losePower()
@@ -220,14 +214,14 @@ func TestFlushReturnsAfterFailedFsync(t *testing.T) {
 		fatal := make(chan error, 1)
 		onFatal := func(err error) { fatal <- err }
 		log, err := segmentlog.Open(segmentlog.Options{FS: fs, Directory: "/log", OnFatal: onFatal})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		store, err := Open(Options{ScrubDeadline: testScrubDeadline, FS: fs, Directory: "/rows", Log: log, MemoryBytes: 3 << 20, OnFatal: onFatal})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isFailing.Store(true)
 		if err := store.Flush(); !errors.Is(err, errorfs.ErrInjected) || !errors.Is(<-fatal, errorfs.ErrInjected) {
 			t.Errorf("Flush = %v; expected the injected error from it and from OnFatal", err)
 		}
-		requireNoError(t, errors.Join(store.Close(), log.Close()))
+		require.NoError(t, errors.Join(store.Close(), log.Close()))
 	})
 }
 
@@ -239,7 +233,7 @@ func TestRowsNeverReachDiskBeforeTheirBodies(t *testing.T) {
 		for range 10 { // Fills the memtables, so that they are flushed without a call of Flush.
 			batch := r.store.OpenTable(testTableID + 1).NewBatch()
 			batch.Set(nil, make([]byte, 1<<20), Body{})
-			requireNoError(t, batch.Commit())
+			require.NoError(t, batch.Commit())
 		}
 		r.losePower().requireRows(rows)
 	})

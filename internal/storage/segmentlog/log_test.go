@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const (
@@ -41,16 +43,9 @@ func makeOptions(t testing.TB, fs vfs.FS) Options {
 func openLog(t testing.TB, options Options) *Log {
 	t.Helper()
 	log, err := Open(options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, log.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func appendRandomEntry(log *Log, random *rand.Rand, maxLength int) entry {
@@ -106,7 +101,7 @@ func openAndReplay(t testing.TB, fs vfs.FS) ([]entry, error) {
 
 func getSegmentBytes(t testing.TB, fs *vfs.MemFS, segment uint32) []byte {
 	data, err := fs.UnsafeGetFileDataBuffer((&segmentSet{fs: fs, directory: testDirectory}).getPath(segment))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
@@ -167,7 +162,7 @@ func TestPowerLossKeepsDurablePrefix(t *testing.T) {
 					return nil
 				}))))
 				replayed, err := replayEntries(log, 0)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if len(replayed) < durableCount || len(replayed) > len(appended) || !slices.EqualFunc(replayed, appended[:len(replayed)], isSameEntry) {
 					t.Fatalf("seed %d: replayed %d entries, expected a prefix of %d with at least %d", seed, len(replayed), len(appended), durableCount)
 				}
@@ -176,9 +171,9 @@ func TestPowerLossKeepsDurablePrefix(t *testing.T) {
 					for range random.IntN(8) {
 						appended = append(appended, appendRandomEntry(log, random, 6000))
 					}
-					requireNoError(t, log.WaitDurable())
+					require.NoError(t, log.WaitDurable())
 				}
-				requireNoError(t, log.Close())
+				require.NoError(t, log.Close())
 				disk = crashed.Load()
 			}
 		})
@@ -196,7 +191,7 @@ func TestDamagedByteIsReportedAndCostsOnlyItsRecord(t *testing.T) {
 				rotateSegment(log)
 			}
 			appended = append(appended, appendRandomEntry(log, random, 20))
-			requireNoError(t, log.WaitDurable())
+			require.NoError(t, log.WaitDurable())
 		}
 		time.Sleep(2 * confirmationDelay)
 
@@ -233,10 +228,10 @@ func TestReplayStartsAtSegmentAndDetectsGaps(t *testing.T) {
 		locations = append(locations, log.Append(1, fmt.Append(nil, index)))
 		rotateSegment(log)
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 
 	log = openLog(t, makeOptions(t, disk))
-	requireNoError(t, log.Remove(2))
+	require.NoError(t, log.Remove(2))
 	if _, err := log.Read(locations[1], nil); !errors.Is(err, ErrSegmentRemoved) {
 		t.Errorf("Read from a removed segment: error = %v", err)
 	}
@@ -289,9 +284,9 @@ func FuzzRecovery(f *testing.F) {
 	var appended []entry
 	for range 10 {
 		appended = append(appended, appendRandomEntry(log, random, 40), appendRandomEntry(log, random, 40))
-		requireNoError(f, log.WaitDurable())
+		require.NoError(f, log.WaitDurable())
 	}
-	requireNoError(f, log.Close())
+	require.NoError(f, log.Close())
 	segment := getSegmentBytes(f, original, 1)
 
 	f.Add(uint16(0), []byte{}, uint16(0))
@@ -302,10 +297,10 @@ func FuzzRecovery(f *testing.F) {
 		copy(damaged[int(offset)%len(damaged):], patch)
 		damaged = damaged[:len(damaged)-int(truncatedLength)%len(damaged)]
 		disk := vfs.NewMem()
-		requireNoError(t, disk.MkdirAll(testDirectory, 0o700))
+		require.NoError(t, disk.MkdirAll(testDirectory, 0o700))
 		file, err := (&segmentSet{fs: disk, directory: testDirectory}).create(1, damaged)
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
 
 		replayed, err := openAndReplay(t, disk)
 		if err != nil && !errors.Is(err, ErrCorrupt) {
@@ -334,7 +329,7 @@ func TestFailedReadIsNeitherTornTailNorCorruption(t *testing.T) {
 	for range 8 {
 		expected = append(expected, appendRandomEntry(log, random, 2*scanWindowSize))
 	}
-	requireNoError(t, log.WaitDurable())
+	require.NoError(t, log.WaitDurable())
 
 	for failedRead, hasFailed := 1, true; hasFailed; failedRead++ {
 		readCount := 0

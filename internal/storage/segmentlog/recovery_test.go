@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestRestartAfterFailedFsyncWritesTheRecordsAgain(t *testing.T) {
@@ -17,13 +18,13 @@ func TestRestartAfterFailedFsyncWritesTheRecordsAgain(t *testing.T) {
 	options.OnFatal = func(error) {}
 	log := openLog(t, options)
 	log.Append(1, []byte("durable"))
-	requireNoError(t, log.WaitDurable())
+	require.NoError(t, log.WaitDurable())
 	disk.Faults.FailLogSync()
 	log.Append(1, make([]byte, 3*pageSize))
 	if err := log.WaitDurable(); err == nil || disk.Faults.CountVolatileBytes() == 0 {
 		t.Fatal("the fsync did not fail")
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 
 	entries, err := openAndReplay(t, disk)
 	if count := disk.Faults.CountVolatileBytes(); err != nil || len(entries) != 2 || count > 0 {
@@ -38,7 +39,7 @@ func TestDamageToTheLastGroupIsNotTakenForATornWrite(t *testing.T) {
 	for range 4 {
 		appended = append(appended, appendRandomEntry(log, random, 40))
 	}
-	requireNoError(t, log.WaitDurable())
+	require.NoError(t, log.WaitDurable())
 	original = original.CrashClone(vfs.CrashCloneCfg{})
 	for offset := segmentHeaderSize; offset < int(appended[3].location.Offset)-recordHeaderSize; offset++ {
 		damaged := original.CrashClone(vfs.CrashCloneCfg{})
@@ -58,7 +59,7 @@ func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
 		for range 25 {
 			appended = append(appended, appendRandomEntry(log, random, 1000))
 		}
-		requireNoError(t, log.WaitDurable())
+		require.NoError(t, log.WaitDurable())
 	}
 	original = original.CrashClone(vfs.CrashCloneCfg{})
 	for offset := 0; offset < len(getSegmentBytes(t, original, 1)); offset += pageSize {
@@ -80,7 +81,7 @@ func TestRestartsReleasePreallocatedSpace(t *testing.T) {
 	disk := &faultinject.Disk{FS: vfs.Default, Faults: new(faultinject.DiskFaults), Directory: t.TempDir()}
 	var usedBytes []int64
 	for range 6 {
-		requireNoError(t, openLog(t, Options{FS: disk, Directory: disk.Directory, OnFatal: func(err error) { t.Error(err) }}).Close())
+		require.NoError(t, openLog(t, Options{FS: disk, Directory: disk.Directory, OnFatal: func(err error) { t.Error(err) }}).Close())
 		usedBytes = append(usedBytes, disk.MeasureUsage())
 	}
 	if growth := usedBytes[len(usedBytes)-1] - usedBytes[0]; growth > 1<<20 {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestShortageFollowsFreeSpace(t *testing.T) {
@@ -68,7 +69,7 @@ func TestWriteWaitsForSpace(t *testing.T) {
 		}
 		disk.Faults.SetCapacity(0)
 		<-durable
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 		if entries, err := openAndReplay(t, disk); err != nil || len(entries) != 2 {
 			t.Errorf("replayed %d entries with error %v, expected 2", len(entries), err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/disksearch"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {
@@ -27,33 +28,33 @@ func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {
 				case 0, 1:
 					batch := tree.NewBatch()
 					batch.Set([]byte(key), []byte(value))
-					requireNoError(t, batch.Commit())
+					require.NoError(t, batch.Commit())
 					rows[key], written = value, append(written, key, value)
 				case 2, 3:
 					batch := tree.NewBatch()
 					batch.Delete([]byte(key))
-					requireNoError(t, batch.Commit())
+					require.NoError(t, batch.Commit())
 					delete(rows, key)
 				case 4:
 					snapshot, err := tree.NewSnapshot()
-					requireNoError(t, err)
+					require.NoError(t, err)
 					snapshots = append(snapshots, snapshot)
 				case 5:
-					requireNoError(t, store.compactInSteps(t.Context(), 1))
+					require.NoError(t, store.compactInSteps(t.Context(), 1))
 				default:
-					requireNoError(t, store.Flush())
+					require.NoError(t, store.Flush())
 				}
 			}
 			for _, snapshot := range snapshots {
 				snapshot.Close()
 			}
-			requireNoError(t, store.Erase(t.Context()))
+			require.NoError(t, store.Erase(t.Context()))
 
 			if actual := readAll(t, tree); !maps.Equal(actual, rows) {
 				t.Fatalf("seed %d: the rows are %v, expected %v", seed, actual, rows)
 			}
 			files, err := disksearch.ReadFiles(disk, "/")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, text := range written {
 				paths, isLive := files.FindPaths([]byte(text)), bytes.Contains(fmt.Append(nil, rows), []byte(text))
 				if (len(paths) > 0) != isLive {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const (
@@ -77,7 +79,7 @@ func (r *modelRun) close() {
 		check()
 	}
 	r.checks = nil
-	requireNoError(r.t, r.store.Close())
+	require.NoError(r.t, r.store.Close())
 }
 
 // drawKey mixes a few hot keys, which are prefixes of each other, with many rare ones.
@@ -106,7 +108,7 @@ func (r *modelRun) runStep() {
 		r.losePower()
 		return
 	case draw < 40:
-		requireNoError(r.t, r.store.Flush())
+		require.NoError(r.t, r.store.Flush())
 		r.durableStep = len(r.history) - 1
 		r.takeCrashedDisk()
 	case draw < 100:
@@ -142,14 +144,14 @@ func (r *modelRun) runBatch(tree *Tree, committed map[string]string) map[string]
 			batch.Set([]byte(key), []byte(pending[key][:draw%10/2]), []byte(pending[key][draw%10/2:]))
 		}
 		key = r.drawKey()
-		requireValue(r.t, batch.Get, key, pending)
-		requireValue(r.t, tree.Get, key, committed)
+		requireRow(r.t, batch.Get, key, pending)
+		requireRow(r.t, tree.Get, key, committed)
 	}
 	if r.random.IntN(10) == 0 {
 		batch.Abort()
 		return committed
 	}
-	requireNoError(r.t, batch.Commit())
+	require.NoError(r.t, batch.Commit())
 	return pending
 }
 
@@ -159,9 +161,9 @@ func (r *modelRun) openReaders(tree *Tree, rows map[string]string) {
 	lower, upper := r.drawKey(), r.drawKey()
 	lower, upper = min(lower, upper), max(lower, upper)
 	iterator, err := tree.NewIterator([]byte(lower), []byte(upper))
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	snapshot, err := tree.NewSnapshot()
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	r.checks = append(r.checks, func() {
 		r.checkIterator(iterator, lower, upper, rows)
 		r.checkRows(snapshot, rows)
@@ -178,7 +180,7 @@ func (r *modelRun) checkGetMany(tree *Tree, rows map[string]string) {
 			expected[index] = value
 		}
 	}
-	requireNoError(r.t, tree.GetMany(keys, func(index int, value []byte) { actual[index] = string(value) }))
+	require.NoError(r.t, tree.GetMany(keys, func(index int, value []byte) { actual[index] = string(value) }))
 	if !maps.Equal(actual, expected) {
 		r.t.Fatalf("the %d results of GetMany differ from the %d expected", len(actual), len(expected))
 	}
@@ -197,7 +199,7 @@ func (r *modelRun) checkIterator(iterator *Iterator, lower, upper string, rows m
 			isValid, index = isValid && iterator.Next(), index+1
 		}
 	}
-	requireNoError(r.t, iterator.Close())
+	require.NoError(r.t, iterator.Close())
 }
 
 func (r *modelRun) checkRows(source reader, rows map[string]string) {
@@ -205,7 +207,7 @@ func (r *modelRun) checkRows(source reader, rows map[string]string) {
 		r.t.Fatalf("the %d rows differ from the %d expected", len(actual), len(rows))
 	}
 	for key := range rows {
-		requireValue(r.t, source.Get, key, rows)
+		requireRow(r.t, source.Get, key, rows)
 	}
 }
 

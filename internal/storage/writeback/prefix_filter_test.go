@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func listKeys(tree *Tree, lower, upper string) (keys []string, err error) {
@@ -42,9 +44,9 @@ func TestPrefixFiltersHideNoKeyOrDeletion(t *testing.T) {
 					}
 				}
 				store.writerOptions.BlockPropertyCollectors = collectors[:min(1, rapid.IntRange(0, 4).Draw(r, "collectorCount"))]
-				requireNoError(t, errors.Join(batch.Commit(), store.Flush()))
+				require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
 				if rapid.IntRange(0, 3).Draw(r, "compaction") == 3 {
-					requireNoError(t, store.Compact(r.Context()))
+					require.NoError(t, store.Compact(r.Context()))
 				}
 			}
 			for key := range maps.Keys(live) {
@@ -75,13 +77,13 @@ func TestAbsentDirectoryReadsNoBlock(t *testing.T) {
 	for number := range directoryCount {
 		batch.Set(fmt.Appendf(nil, "albums/%d/present/photo", number), make([]byte, 1<<10))
 	}
-	requireNoError(t, errors.Join(batch.Commit(), store.Flush()))
+	require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
 	countReads := func(name string) int64 {
 		readCount.Store(0)
 		for number := range directoryCount {
 			prefix := fmt.Sprintf("albums/%d/%s/", number*7919%directoryCount, name)
 			_, err := listKeys(tree, prefix, prefix+"\xff")
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		return readCount.Load()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const salvageTreeCount = 8
@@ -23,7 +24,7 @@ func writeSalvageSource(t *testing.T, flushCount int) (*vfs.MemFS, map[string]st
 	options := makeOptions(t, disk)
 	options.MemoryBytes = 64 << 20
 	store, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store.SetMetadata("name", []byte("value"))
 	for flush := range flushCount {
 		for id := range TreeID(salvageTreeCount) {
@@ -33,11 +34,11 @@ func writeSalvageSource(t *testing.T, flushCount int) (*vfs.MemFS, map[string]st
 				batch.Set([]byte(key), []byte(value))
 				rows[key] = value
 			}
-			requireNoError(t, batch.Commit())
+			require.NoError(t, batch.Commit())
 		}
-		requireNoError(t, store.Flush())
+		require.NoError(t, store.Flush())
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	return disk, rows
 }
 
@@ -45,10 +46,10 @@ func writeSalvageSource(t *testing.T, flushCount int) (*vfs.MemFS, map[string]st
 func salvageTrees(t *testing.T, disk vfs.FS, rows map[string]string) int {
 	options := makeOptions(t, disk)
 	options.Directory = "/salvaged"
-	requireNoError(t, errors.Join(disk.MkdirAll(options.Directory, 0o700), Salvage(options, "/")))
+	require.NoError(t, errors.Join(disk.MkdirAll(options.Directory, 0o700), Salvage(options, "/")))
 	store, err := Open(options)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, store.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
 	for _, id := range store.ListTrees() {
 		if value, _ := store.GetMetadata("name"); !maps.Equal(readAll(t, store.OpenTree(id)), rows) || string(value) != "value" {
 			t.Errorf("tree %d or the metadata %q differs from the source", id, value)
@@ -59,7 +60,7 @@ func salvageTrees(t *testing.T, disk vfs.FS, rows map[string]string) int {
 
 func listFiles(t *testing.T, disk vfs.FS, substring string) []string {
 	names, err := disk.List("/")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, substring) })
 }
@@ -83,7 +84,7 @@ func TestDamagedBlockCostsOnlyItsTrees(t *testing.T) {
 			source, rows := writeSalvageSource(t, 1)
 			disk, name := &faultinject.Disk{FS: source, Faults: new(faultinject.DiskFaults)}, listFiles(t, source, ".sst")[0]
 			data, err := source.UnsafeGetFileDataBuffer(name)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if isUnreadable {
 				disk.Faults.FailReads(name, int64(len(data)/2))
 			} else {
@@ -103,19 +104,19 @@ func TestSalvageKeepsOnlyWholeTreesAfterAnyDamageToATable(t *testing.T) {
 		for round := range 60 {
 			disk, name := source.CrashClone(vfs.CrashCloneCfg{}), names[random.IntN(len(names))]
 			data, err := disk.UnsafeGetFileDataBuffer(name)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			switch round % 4 {
 			case 0:
 				data[random.IntN(len(data))] ^= 0xff
 			case 1:
 				data[len(data)-1-random.IntN(1500)] ^= 0xff // The index, the properties or the footer.
 			case 2:
-				requireNoError(t, disk.Remove(name))
+				require.NoError(t, disk.Remove(name))
 			case 3:
 				file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				_, err = file.Write(data[:random.IntN(len(data))])
-				requireNoError(t, errors.Join(err, file.Close()))
+				require.NoError(t, errors.Join(err, file.Close()))
 			}
 			salvageTrees(t, disk, rows)
 		}

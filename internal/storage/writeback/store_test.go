@@ -18,16 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 const testMemoryBytes = 256 << 10
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // makeOptions uses the root directory, whose name needs no fsync.
 func makeOptions(t testing.TB, fs vfs.FS) Options {
@@ -43,7 +38,7 @@ func makeOptions(t testing.TB, fs vfs.FS) Options {
 
 func openStore(t testing.TB, fs vfs.FS) *Store {
 	store, err := Open(makeOptions(t, fs))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -55,16 +50,16 @@ type reader interface {
 
 func readAll(t testing.TB, source reader) map[string]string {
 	iterator, err := source.NewIterator(nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rows := map[string]string{}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		rows[string(iterator.Key())] = string(iterator.Value())
 	}
-	requireNoError(t, iterator.Close())
+	require.NoError(t, iterator.Close())
 	return rows
 }
 
-func requireValue(t testing.TB, get func([]byte, *[]byte) ([]byte, bool, error), key string, rows map[string]string) {
+func requireRow(t testing.TB, get func([]byte, *[]byte) ([]byte, bool, error), key string, rows map[string]string) {
 	t.Helper()
 	value, found, err := get([]byte(key), new([]byte))
 	if expected, exists := rows[key]; err != nil || found != exists || string(value) != expected {
@@ -79,7 +74,7 @@ func setNumbers(t testing.TB, tree *Tree, from, to int) {
 		for number := from; number < min(from+100, to); number++ {
 			batch.Set(fmt.Append(nil, number), []byte("value"))
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 	}
 }
 
@@ -105,10 +100,10 @@ func TestKeyFilterGrowsAndSurvivesRestarts(t *testing.T) {
 			}
 			for from := keyCount; from < keyCount+keysPerRound; from += 200 { // Some of these flushes overlap a rebuild.
 				setNumbers(t, tree, from, from+200)
-				requireNoError(t, store.Flush())
+				require.NoError(t, store.Flush())
 			}
 			time.Sleep(time.Second)
-			requireNoError(t, errors.Join(store.Flush(), store.Close()))
+			require.NoError(t, errors.Join(store.Flush(), store.Close()))
 		}
 	})
 }
@@ -124,13 +119,13 @@ func TestKeyFilterStaysSmallWhenKeysAreDeleted(t *testing.T) {
 			for number := from - liveCount; number < from; number++ {
 				batch.Delete(fmt.Append(nil, number))
 			}
-			requireNoError(t, errors.Join(batch.Commit(), store.Flush()))
+			require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
 			time.Sleep(time.Second)
 		}
 		if wordCount := len(tree.filter.Load().words); wordCount > 2*liveCount {
 			t.Errorf("the filter of %d keys has %d words", liveCount, wordCount)
 		}
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 	})
 }
 
@@ -145,7 +140,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 		for key := range byte(keyCount) {
 			batch.Set([]byte{key}, binary.BigEndian.AppendUint32(nil, number))
 		}
-		requireNoError(t, batch.Commit())
+		require.NoError(t, batch.Commit())
 		committed.Store(number)
 	}
 	commit(0)
@@ -172,7 +167,7 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 		commit(number + 1)
 	}
 	readers.Wait()
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestCommitsWaitForSlowFlush(t *testing.T) {
@@ -183,13 +178,13 @@ func TestCommitsWaitForSlowFlush(t *testing.T) {
 			return nil
 		}
 		store, err := Open(options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for from := 0; from < 50_000; from += 100 {
 			if setNumbers(t, store.OpenTree(1), from, from+100); store.unflushedBytes.Load() > testMemoryBytes/2 {
 				t.Fatalf("%d bytes are unflushed", store.unflushedBytes.Load())
 			}
 		}
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 	})
 }
 
@@ -201,15 +196,15 @@ func TestOverlongKeyFailsItsBatch(t *testing.T) {
 	if err := batch.Commit(); err == nil || len(readAll(t, store.OpenTree(1))) > 0 {
 		t.Errorf("Commit = %v; expected an error and no rows", err)
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestOpenRefusesUnknownFormat(t *testing.T) {
 	for _, key := range [][]byte{catalogKey, []byte("f")} {
 		disk := vfs.NewMem()
 		database, err := pebble.Open("/", &pebble.Options{FS: disk})
-		requireNoError(t, err)
-		requireNoError(t, errors.Join(database.Set(key, []byte{formatVersion + 1}, nil), database.Flush(), database.Close()))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(database.Set(key, []byte{formatVersion + 1}, nil), database.Flush(), database.Close()))
 		if _, err := Open(makeOptions(t, disk)); err == nil || !strings.Contains(err.Error(), "version") {
 			t.Errorf("Open with row %q: error = %v", key, err)
 		}
@@ -227,20 +222,20 @@ func TestIteratorStopsAtReadError(t *testing.T) {
 	options := makeOptions(t, disk)
 	options.MemoryBytes, options.OnFatal = 16<<20, func(error) {}
 	store, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tree := store.OpenTree(1)
 	setNumbers(t, tree, 0, 100)
-	requireNoError(t, store.Flush())
+	require.NoError(t, store.Flush())
 	setNumbers(t, tree, 100, 200)
 	iterator, err := tree.NewIterator(nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	isFailing.Store(true)
 	isValid := iterator.First()
 	isFailing.Store(false)
 	if isValid = iterator.First() || isValid; isValid || !errors.Is(iterator.Close(), errorfs.ErrInjected) {
 		t.Errorf("the iterator is valid = %t, with error %v", isValid, iterator.Close())
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestOpenDoesNotWaitForCompaction(t *testing.T) {
@@ -249,15 +244,15 @@ func TestOpenDoesNotWaitForCompaction(t *testing.T) {
 		store := openStore(t, fs)
 		for range level0CompactionThreshold {
 			setNumbers(t, store.OpenTree(1), 0, 100)
-			requireNoError(t, store.Flush())
+			require.NoError(t, store.Flush())
 			// The clock advances only while a compaction pauses.
 			start := time.Now()
 			recovered := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}))
 			if elapsed := time.Since(start); elapsed > 0 {
 				t.Errorf("Open took %v, expected no wait", elapsed)
 			}
-			requireNoError(t, recovered.Close())
+			require.NoError(t, recovered.Close())
 		}
-		requireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 	})
 }

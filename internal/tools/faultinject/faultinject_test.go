@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -27,35 +28,28 @@ func newFixture(t *testing.T) fixture {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "faults")
 	supervisor, err := OpenTable(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	table, err := OpenTable(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := Network{table, topology.NewNodeID(siteB, 0)}.Listen("127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := fixture{supervisor: supervisor, dialer: Network{table, topology.NewNodeID(siteA, 0)}}
 	f.target = topology.Node{ID: topology.NewNodeID(siteB, 0), PeerAddress: listener.Addr().String()}
 	f.dialed, err = f.dialer.Dial(t.Context(), f.target)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.accepted, err = listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = errors.Join(f.dialed.Close(), f.accepted.Close(), listener.Close()) })
 	return f
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireDelivery(t *testing.T, from, to net.Conn, data []byte) {
 	t.Helper()
 	_, err := from.Write(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	received := make([]byte, len(data))
 	_, err = io.ReadFull(to, received)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !bytes.Equal(received, data) {
 		t.Fatal("the received bytes differ from the written ones")
 	}
@@ -66,7 +60,7 @@ func TestOneWayCutDiscardsOneDirection(t *testing.T) {
 	requireDelivery(t, f.accepted, f.dialed, []byte("before"))
 	f.supervisor.Cut(siteB, siteA)
 	_, err := f.accepted.Write([]byte("discarded"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireDelivery(t, f.dialed, f.accepted, []byte("other direction"))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -51,7 +52,7 @@ func TestCompactFreesPackOfCrashedWriter(t *testing.T) {
 				f.writeKeys(history.Delete, 0, packedKeyCount)
 
 				_, err := f.operator.Compact(f.t.Context())
-				requireNoError(f.t, err)
+				require.NoError(f.t, err)
 				for _, m := range nodes {
 					if paths := m.listFragmentFiles(); len(paths) > 0 {
 						f.t.Errorf("node %s keeps the fragments %v", m.id, paths)

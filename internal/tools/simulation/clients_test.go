@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -53,14 +54,14 @@ func (d *deployment) makeWorkloadOptions(bucket string, getBodySize func(history
 // newDriver returns a driver whose bucket exists.
 func (d *deployment) newDriver(getBodySize func(history.Value) int) *workload.Driver {
 	driver, err := workload.NewDriver(d.makeWorkloadOptions("simulation", getBodySize))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.createBucket(driver)
 	return driver
 }
 
 func (d *deployment) createBucket(driver *workload.Driver) {
 	d.t.Cleanup(driver.CloseIdleConnections)
-	requireNoError(d.t, d.waitForStatus(func(status *admin.Status) error { return driver.CreateBucket(status.Primary) }))
+	require.NoError(d.t, d.waitForStatus(func(status *admin.Status) error { return driver.CreateBucket(status.Primary) }))
 }
 
 func (d *deployment) dialS3(ctx context.Context, address string) (net.Conn, error) {
@@ -173,7 +174,7 @@ func (d *deployment) checkHistory(driver *workload.Driver) history.Report {
 	}
 	if d.t.Failed() {
 		var text strings.Builder
-		requireNoError(d.t, driver.GetHistory().WriteText(&text))
+		require.NoError(d.t, driver.GetHistory().WriteText(&text))
 		d.saveArtifact("history.txt", []byte(text.String()))
 	}
 	return report

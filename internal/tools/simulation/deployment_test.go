@@ -25,6 +25,7 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/memnet"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -115,10 +116,10 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	d.logger = slog.New(slog.NewTextHandler(&d.logOutput, nil))
 	d.logEvent("layout %+v", shape)
 	authority, err := pki.NewAuthority(d.config.DeploymentID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issueCertificate := func(identity string) *tls.Config {
 		tlsConfig, err := authority.NewMutualTLS(identity)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		tlsConfig.CurvePreferences = []tls.CurveID{tls.CurveP256} // The cheapest handshake.
 		return tlsConfig
 	}
@@ -137,11 +138,11 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		Dial:   d.network.GetHost(transport.Operator).Dial,
 		Logger: d.logger,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.operatorTransport = operatorTransport
 	d.admin, d.operator = admin.NewClient(operatorTransport, d.config.GetNodes()), operator.New(operatorTransport, d.config.GetNodes())
 	t.Cleanup(func() {
-		requireNoError(t, operatorTransport.Close())
+		require.NoError(t, operatorTransport.Close())
 		for _, m := range d.machines {
 			m.stop(0)
 		}
@@ -153,14 +154,14 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	for _, m := range d.machines {
 		m.start()
 	}
-	requireNoError(t, d.waitUntilReplicated())
+	require.NoError(t, d.waitUntilReplicated())
 	_, err = d.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: &shape.repairDelay})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return d
 }
 
 func (d *deployment) saveArtifact(name string, content []byte) {
-	requireNoError(d.t, os.WriteFile(filepath.Join(d.artifactDirectory, name), content, 0o600))
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.artifactDirectory, name), content, 0o600))
 }
 
 func (d *deployment) logEvent(format string, arguments ...any) {

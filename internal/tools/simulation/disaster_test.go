@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,7 +28,7 @@ func newRecoveryContext(t *testing.T) context.Context {
 // forceFailover uses a new Operator which, like a new command, knows only what the running nodes know.
 func (d *deployment) forceFailover(site topology.Site) {
 	_, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(d.t), site)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
@@ -40,7 +41,7 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		i.sleepRandomly()
 		heal := i.isolate(i.listMachines(a))
 		_, err := i.operator.Failover(newRecoveryContext(t), b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		time.Sleep(time.Second)
 
 		stopped := slices.Concat(i.listMachines(b), i.listMachines(topology.Witness))
@@ -58,7 +59,7 @@ func TestSeededForcedFailoverPastUnknownEpochs(t *testing.T) {
 		}
 		time.Sleep(pastLease)
 		status, err := i.admin.GetStatus(newRecoveryContext(t))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !slices.ContainsFunc(status.UndrainedEpochs, func(epoch object.Epoch) bool { return topology.GetOwner(epoch) == b }) {
 			t.Errorf("the epochs are %+v although cluster b has not shipped", status.Epochs)
 		}
@@ -92,7 +93,7 @@ func TestForcedFailoversOfBothClustersEndInOneControlGroup(t *testing.T) {
 				for _, m := range slices.Concat(d.listMachines(first), d.listMachines(topology.Witness)) {
 					m.start()
 				}
-				requireNoError(t, d.readFinalState(driver))
+				require.NoError(t, d.readFinalState(driver))
 				for key, site := range []topology.Site{first.GetPeer(), first} {
 					if operation := driver.Execute(workload.Request{Kind: history.Get, Key: uint32(1 + key), Cluster: site}); operation.Outcome != history.Succeeded {
 						t.Errorf("an acknowledged write is missing: %v", &operation)
@@ -125,7 +126,7 @@ func (i *injector) restoreShards(site topology.Site, writeOff bool) {
 	const maxAttemptCount = 4
 	for attempt := range maxAttemptCount {
 		restored, err := i.operator.RestoreShards(newRecoveryContext(i.t), site, nil, writeOff)
-		requireNoError(i.t, err)
+		require.NoError(i.t, err)
 		if attempt == 0 {
 			i.sleepUpTo(2 * time.Second >> i.random.IntN(8))
 			i.restart(i.drawMachines(2))
@@ -200,7 +201,7 @@ func TestRestoreOfBothClustersKeepsTheSurvivorsUnshippedWrites(t *testing.T) {
 		heal()
 		for _, site := range topology.Clusters {
 			_, err := d.operator.WaitUntilRestored(newRecoveryContext(t), site)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		d.checkHistory(driver)
 	})
@@ -242,16 +243,16 @@ func TestRestoredShardServesOnlyOnceItHasItsBodies(t *testing.T) {
 			m.disk = vfs.NewCrashableMem()
 		}
 		for _, path := range p.nodes[0].listFragmentFiles() {
-			requireNoError(t, p.nodes[0].disk.Remove(path))
+			require.NoError(t, p.nodes[0].disk.Remove(path))
 		}
 		for _, m := range p.nodes[1:] {
 			m.start()
 		}
 		time.Sleep(pastLease)
 		_, err := d.operator.RestoreShards(newRecoveryContext(t), topology.ClusterA, nil, true)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = d.operator.WaitUntilRestored(newRecoveryContext(t), topology.ClusterA)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		d.cutRoutes(isBetweenClusters)
 		p.driver.CloseIdleConnections()
 		p.expectSuccess(history.Get, 1)

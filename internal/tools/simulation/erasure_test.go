@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/tools/disksearch"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -44,7 +45,7 @@ func startErasureFixture(t *testing.T) *erasureFixture {
 	f := &erasureFixture{deployment: d, clients: map[topology.Site]*s3client.Client{}, traces: map[string][]byte{}}
 	for _, site := range topology.Clusters {
 		client, err := s3client.New(d.config.GetEndpoints(site)[0], d.makeWorkloadOptions("", nil).Client)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.clients[site] = client
 	}
 	return f
@@ -54,8 +55,8 @@ func (f *erasureFixture) sendRequest(site topology.Site, request s3client.Reques
 	var response s3client.Response
 	request.Bucket = "simulation"
 	defer f.clients[site].CloseIdleConnections() // The node may restart.
-	requireNoError(f.t, f.clients[site].Do(&request, &response))
-	requireNoError(f.t, response.CheckStatus())
+	require.NoError(f.t, f.clients[site].Do(&request, &response))
+	require.NoError(f.t, response.CheckStatus())
 	return response.Body
 }
 
@@ -79,15 +80,15 @@ func (f *erasureFixture) traceObject(o tracedObject, includesName bool) {
 func (f *erasureFixture) traceKeys(m *machine, objects []tracedObject) {
 	disk, onFatal := m.disk.CrashClone(vfs.CrashCloneCfg{}), func(err error) { f.t.Error(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: m.getPath(node.LogDirectory), OnFatal: onFatal})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer log.Close()
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: m.getPath("replicas/rows"), Log: log, OnFatal: onFatal, MemoryBytes: nodeMemoryBytes})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer store.Close()
 	replica := shard.New(m.id.GetSite())
-	requireNoError(f.t, replica.Load(store.OpenTable(0)))
+	require.NoError(f.t, replica.Load(store.OpenTable(0)))
 	bodies, _, err := replica.ListPackedBodies(nil, 1000)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 
 	namingPacks := map[uint64]bool{}
 	for _, body := range bodies {
@@ -100,7 +101,7 @@ func (f *erasureFixture) traceKeys(m *machine, objects []tracedObject) {
 	if len(namingPacks) == 0 {
 		f.t.Fatalf("node %s has no packed body to trace", m.id)
 	}
-	requireNoError(f.t, replica.ScanPackUsages(0, func(usage *shard.PackUsage) bool {
+	require.NoError(f.t, replica.ScanPackUsages(0, func(usage *shard.PackUsage) bool {
 		if namingPacks[usage.Number] {
 			f.traces[fmt.Sprintf("the key of manifest %d on %s", usage.Number, m.id)] = usage.Manifest.Key[:]
 		}
@@ -112,7 +113,7 @@ func (f *erasureFixture) traceKeys(m *machine, objects []tracedObject) {
 func (f *erasureFixture) deleteObjects() {
 	f.live = []tracedObject{f.putObject(rand.Text(), 500<<10)}
 	deleted, overwritten := []tracedObject{f.putObject(rand.Text(), 1<<10), f.putObject(rand.Text(), 1200<<10)}, f.putObject(rand.Text(), 2<<10)
-	requireNoError(f.t, f.waitUntilReplicated())
+	require.NoError(f.t, f.waitUntilReplicated())
 	f.runCompact()
 	for _, site := range topology.Clusters {
 		f.traceKeys(f.listMachines(site)[0], append(deleted, overwritten))
@@ -132,7 +133,7 @@ func (f *erasureFixture) deleteObjects() {
 
 func (f *erasureFixture) runCompact() {
 	_, err := f.operator.Compact(f.t.Context())
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *erasureFixture) requireTraces(areExpected bool) {
@@ -140,7 +141,7 @@ func (f *erasureFixture) requireTraces(areExpected bool) {
 	paths := map[string][]string{}
 	for _, m := range f.machines {
 		files, err := disksearch.ReadFiles(m.disk, "/")
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		for description, data := range f.traces {
 			paths[description] = append(paths[description], files.FindPaths(data)...)
 		}
@@ -170,16 +171,16 @@ func TestCompactErasesDeletedObjects(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		f.deleteObjects()
 		m := f.machines[0]
-		requireNoError(f.t, m.disk.MkdirAll(m.getPath("corrupt-files"), 0o700))
-		requireNoError(f.t, atomicfile.Write(m.disk, m.getPath("corrupt-files/segment"), f.traces["a body in the log"]))
-		requireNoError(f.t, atomicfile.SyncDirectory(m.disk, m.getPath("")))
+		require.NoError(f.t, m.disk.MkdirAll(m.getPath("corrupt-files"), 0o700))
+		require.NoError(f.t, atomicfile.Write(m.disk, m.getPath("corrupt-files/segment"), f.traces["a body in the log"]))
+		require.NoError(f.t, atomicfile.SyncDirectory(m.disk, m.getPath("")))
 		f.runCompact()
 		f.requireTraces(false)
 		for _, m := range f.machines { // A file whose removal was not synced would reappear.
 			m.stop(0)
 			m.start()
 		}
-		requireNoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilReplicated())
 		f.requireTraces(false)
 	})
 }
@@ -188,7 +189,7 @@ func TestIdleClustersEraseWithinTheDeadlineDespiteRestart(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		const deadline = control.MinErasureDeadline
 		_, err := f.operator.Submit(f.t.Context(), control.ChangeSettings{ErasureDeadline: new(deadline)})
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		f.deleteObjects()
 		time.Sleep(deadline * 2 / 5)
 		f.machines[1].stop(0)
@@ -204,15 +205,15 @@ func TestSupersededObjectIsErasedOnlyAfterItsRetention(t *testing.T) {
 		superseded := f.putObject(rand.Text(), 1<<10)
 		f.traceObject(superseded, true)
 		_, err := f.operator.Failover(f.t.Context(), topology.ClusterB)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: superseded.name})
 		heal()
-		requireNoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilReplicated())
 		f.runCompact()
 		f.requireTraces(true)
 
 		_, err = f.operator.Submit(f.t.Context(), control.ChangeSettings{Retention: new(time.Second)})
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		time.Sleep(5 * time.Second)
 		f.runCompact()
 		f.requireTraces(false)
@@ -233,7 +234,7 @@ func TestPackIsRewrittenAfterItsManifestIsTrimmedOrLost(t *testing.T) {
 					m.stop(0)
 					for _, path := range m.listFragmentFiles() {
 						if isLost && !slices.Contains(earlier, path) {
-							requireNoError(f.t, m.disk.Remove(path))
+							require.NoError(f.t, m.disk.Remove(path))
 						}
 					}
 					m.start()
@@ -253,7 +254,7 @@ func TestStatusReportsOverdueErasure(t *testing.T) {
 		requireOverdue := func(expected bool) {
 			f.t.Helper()
 			status, err := f.admin.GetStatus(f.t.Context())
-			requireNoError(f.t, err)
+			require.NoError(f.t, err)
 			if slices.ContainsFunc(status.Problems, func(p problem.Problem) bool { return p.Kind == problem.ErasureOverdue }) != expected {
 				f.t.Errorf("the problems are %+v, expected ErasureOverdue: %t", status.Problems, expected)
 			}

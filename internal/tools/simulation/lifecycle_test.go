@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -29,11 +30,11 @@ func runBucketTest(t *testing.T, test func(bucketFixture)) {
 func (f bucketFixture) requireStatus(site topology.Site, request s3client.Request, expected int, description string) {
 	f.t.Helper()
 	client, err := s3client.New(f.config.GetEndpoints(site)[0], f.makeWorkloadOptions("", nil).Client)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer client.CloseIdleConnections()
 	var response s3client.Response
 	request.Bucket = "simulation"
-	if requireNoError(f.t, client.Do(&request, &response)); response.Header.StatusCode() != expected {
+	if require.NoError(f.t, client.Do(&request, &response)); response.Header.StatusCode() != expected {
 		f.t.Fatalf("%s has status %d on cluster %s, expected %d: %s", description, response.Header.StatusCode(), site, expected, response.Body)
 	}
 }
@@ -63,11 +64,11 @@ func TestLifecycleWaitsForTheDrain(t *testing.T) {
 		heal := f.cutRoutes(isBetweenClusters)
 		f.putResource("replaced", "", "too large for the rule")
 		_, err := f.operator.Failover(f.t.Context(), topology.ClusterB)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		f.setLifecycleRule("<Filter><ObjectSizeLessThan>4</ObjectSizeLessThan></Filter><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration>")
 		time.Sleep(expiryTimeout)
 		heal()
-		requireNoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilReplicated())
 		time.Sleep(expiryTimeout)
 		f.requireObjectStatus("replaced", http.StatusOK, "the unshipped upload")
 		f.requireObjectStatus("expired", http.StatusNotFound, "the expired object")

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -61,11 +62,11 @@ func TestHealingDropsLostPackThatItsWriterLeftOpen(t *testing.T) {
 
 func (p packTest) requireHealingAfterLossOfPackDisks() {
 	for _, m := range p.nodes {
-		requireNoError(p.t, m.replacePackDisk(m.listPackDirectories()[0]))
+		require.NoError(p.t, m.replacePackDisk(m.listPackDirectories()[0]))
 	}
 	time.Sleep(30 * time.Second) // Less than an unreferenced blob or an open pack takes to expire.
 	status, err := p.admin.GetStatus(p.t.Context())
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 	if packs := status.Clusters[topology.ClusterA].Packs; !packs.IsAtFullStrength {
 		p.t.Errorf("the packs of cluster a are %+v, expected full strength", packs)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -69,7 +70,7 @@ func (p packTest) requireBodiesOn(holder *machine, keys ...uint32) {
 
 func (p packTest) waitForFragmentCount(m *machine, expected int) {
 	p.t.Helper()
-	requireNoError(p.t, p.waitForStatus(func(*admin.Status) error {
+	require.NoError(p.t, p.waitForStatus(func(*admin.Status) error {
 		if paths := m.listFragmentFiles(); len(paths) != expected {
 			return fmt.Errorf("node %s has the fragments %v, expected %d", m.id, paths, expected)
 		}
@@ -79,7 +80,7 @@ func (p packTest) waitForFragmentCount(m *machine, expected int) {
 
 func (d *deployment) waitForPacks(site topology.Site, isExpected func(*admin.PackStatus) bool) {
 	d.t.Helper()
-	requireNoError(d.t, d.waitForStatus(func(status *admin.Status) error {
+	require.NoError(d.t, d.waitForStatus(func(status *admin.Status) error {
 		if packs := status.Clusters[site].Packs; packs == nil || !isExpected(packs) {
 			return fmt.Errorf("the packs of cluster %s are %+v", site, packs)
 		}
@@ -136,7 +137,7 @@ func TestReturningNodeLosesItsOrphansAndGetsItsMissingFragments(t *testing.T) {
 		p.waitForPacks(topology.ClusterA, func(packs *admin.PackStatus) bool { return !packs.IsAtFullStrength && packs.DegradedPacks == 1 })
 
 		p.nodes[2].start()
-		requireNoError(t, p.waitUntilReplicated())
+		require.NoError(t, p.waitUntilReplicated())
 		p.waitForFragmentCount(p.nodes[2], 1)
 		p.requireBodiesOn(p.nodes[2], 4)
 	})
@@ -150,7 +151,7 @@ func TestRolledBackAndCorruptFragmentsAreRebuilt(t *testing.T) {
 		m.stop(0)
 		m.disk = backup
 		m.start()
-		requireNoError(t, p.waitUntilReplicated())
+		require.NoError(t, p.waitUntilReplicated())
 		if paths := m.listFragmentFiles(); len(paths) == 0 {
 			t.Fatal("the status reports full strength although the rolled-back disk is empty")
 		}
@@ -169,10 +170,10 @@ func TestPackOfAnOutageIsReencodedAndLeavesARetiringDisk(t *testing.T) {
 		p.waitForFragmentCount(m, 1)
 
 		status, err := p.admin.GetStatus(t.Context())
-		requireNoError(t, errors.Join(err, m.disk.MkdirAll("/added", 0o700)))
+		require.NoError(t, errors.Join(err, m.disk.MkdirAll("/added", 0o700)))
 		ctx, retired := newRecoveryContext(t), listDiskIDs(status, m.id)[0]
 		_, err = p.operator.AddDisk(ctx, m.id, "/added")
-		requireNoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired), p.operator.WaitUntilDiskRetired(ctx, retired)))
+		require.NoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired), p.operator.WaitUntilDiskRetired(ctx, retired)))
 		p.waitForFragmentCount(m, 0) // It counts only the configured disk.
 		for _, other := range p.nodes[:2] {
 			other.failPackDisk(other.listPackDirectories()[0])
@@ -194,12 +195,12 @@ func TestNodeRemovalWaitsForItsFragments(t *testing.T) {
 		time.Sleep(pastLease)
 		leaving.stop(0)
 		failed.failPackDisk(failed.listPackDirectories()[0]) // Two disks can hold no code.
-		requireNoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
+		require.NoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
 		if waitUntilRetired(15*time.Second) == nil {
 			t.Fatal("the node was retired although its fragments could not be rebuilt")
 		}
 		failed.process.trap.Store(nil)
-		requireNoError(t, waitUntilRetired(recoveryTimeout))
+		require.NoError(t, waitUntilRetired(recoveryTimeout))
 		p.nodes = p.nodes[:3]
 		p.requireBodiesOn(failed, 1, 2)
 	})
@@ -211,12 +212,12 @@ func TestNodeRemovalEndsDespiteALostPack(t *testing.T) {
 			runPackTest(t, layout{nodeCount: 4}, func(t *testing.T, p packTest) {
 				_, err := p.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: new(shortRepairDelay)})
 				p.expectSuccess(history.Put, 1)
-				requireNoError(t, errors.Join(err, p.waitUntilReplicated()))
+				require.NoError(t, errors.Join(err, p.waitUntilReplicated()))
 				time.Sleep(pastLease)
 				leaving, staying := p.nodes[3], p.nodes[:3]
 				for _, m := range staying {
 					path := m.listFragmentFiles()[0]
-					requireNoError(t, errors.Join(m.disk.Remove(path), atomicfile.SyncDirectory(m.disk, m.disk.PathDir(path))))
+					require.NoError(t, errors.Join(m.disk.Remove(path), atomicfile.SyncDirectory(m.disk, m.disk.PathDir(path))))
 				}
 				for _, m := range staying {
 					m.stop(0)
@@ -226,9 +227,9 @@ func TestNodeRemovalEndsDespiteALostPack(t *testing.T) {
 				if leaving.isLeaving.Store(true); !isRunning {
 					leaving.stop(0)
 				}
-				requireNoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
+				require.NoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
 				_, err = p.operator.WaitUntil(newRecoveryContext(t), func(c *control.Configuration) bool { return c.IsRetired(leaving.id) })
-				requireNoError(t, err)
+				require.NoError(t, err)
 
 				if isKept := slices.ContainsFunc(staying, func(m *machine) bool { return len(m.listFragmentFiles()) > 0 }); isKept != isRunning {
 					t.Errorf("the last fragment was kept: %t, expected %t", isKept, isRunning)
@@ -263,12 +264,12 @@ func TestDiskNodeAndDomainAreDestroyedUnderLoad(t *testing.T) {
 		defer stopClients()
 		time.Sleep(time.Second)
 		_, err := d.operator.Failover(newRecoveryContext(t), b)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		heal()
 		nodes := d.listMachines(b)
 		destroyAndWait := func(holder *machine, destroy func()) {
 			t.Helper()
-			requireNoError(t, d.waitForStatus(func(*admin.Status) error {
+			require.NoError(t, d.waitForStatus(func(*admin.Status) error {
 				if paths := holder.listFragmentFiles(); len(paths) == 0 || !strings.HasPrefix(paths[0], holder.listPackDirectories()[0]) {
 					return fmt.Errorf("the first disk of node %s has no fragment to lose", holder.id)
 				}
@@ -288,7 +289,7 @@ func TestDiskNodeAndDomainAreDestroyedUnderLoad(t *testing.T) {
 			for _, m := range machines {
 				m.start()
 			}
-			requireNoError(t, d.waitUntilReplicated())
+			require.NoError(t, d.waitUntilReplicated())
 		}
 		destroyAndWait(nodes[0], func() { nodes[0].failPackDisk(nodes[0].listPackDirectories()[0]) })
 		destroyNodes(nodes[1])

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -47,7 +48,7 @@ func (f packingFixture) requirePackedBodies(expectedCount int64, situation strin
 	f.t.Helper()
 	time.Sleep(25 * time.Second) // Longer than bodies wait for a pack to fill.
 	status, err := f.admin.GetStatus(f.t.Context())
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	if packs := status.Clusters[topology.ClusterA].Packs; packs.LiveBytes != expectedCount*packedBodySize || packs.BodyBytes > packs.LiveBytes*5/4 {
 		f.t.Fatalf("%s, packs hold %d bytes of which %d are live, expected %d bodies", situation, packs.BodyBytes, packs.LiveBytes, expectedCount)
 	}
@@ -56,7 +57,7 @@ func (f packingFixture) requirePackedBodies(expectedCount int64, situation strin
 func (f packingFixture) countSegments() int {
 	m := f.listMachines(topology.ClusterA)[1]
 	names, err := m.disk.List(m.disk.PathJoin(f.config.GetDataDirectory(m.id), node.LogDirectory))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return len(names)
 }
 
@@ -99,7 +100,7 @@ func TestLogKeepsBodiesButNoGarbageWithoutFullStrength(t *testing.T) {
 			f.t.Errorf("the log has %d files, expected at most %d", count, maxSegmentCount)
 		}
 		failing.trap.Store(nil)
-		requireNoError(f.t, failing.machine.replacePackDisk(failing.machine.listPackDirectories()[0]))
+		require.NoError(f.t, failing.machine.replacePackDisk(failing.machine.listPackDirectories()[0]))
 		f.requirePackedBodies(packedKeyCount, "at full strength")
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -44,7 +45,7 @@ func startPullingClients(driver *workload.Driver, seeds *rand.Rand, pulledCount 
 
 // startDrain crashes the primary with an unshipped upload of every key, fails over and restarts it.
 func (i *injector) startDrain(driver *workload.Driver) (oldPrimary topology.Site) {
-	requireNoError(i.t, i.waitUntilServing(driver))
+	require.NoError(i.t, i.waitUntilServing(driver))
 	oldPrimary = i.findPrimary()
 	defer i.cutRoutes(func(r route) bool { return r.from.GetSite() == oldPrimary && r.to.GetSite() == oldPrimary.GetPeer() })()
 	var uploads sync.WaitGroup
@@ -59,7 +60,7 @@ func (i *injector) startDrain(driver *workload.Driver) (oldPrimary topology.Site
 	ctx, cancel := context.WithTimeout(i.t.Context(), recoveryTimeout)
 	defer cancel()
 	_, err := i.operator.Failover(ctx, oldPrimary.GetPeer())
-	requireNoError(i.t, err)
+	require.NoError(i.t, err)
 	return oldPrimary
 }
 

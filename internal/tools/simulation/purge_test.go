@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -26,7 +27,7 @@ type checkedLoad interface {
 // startPurgeLoad runs purges and open uploads until the returned function is called.
 func (d *deployment) startPurgeLoad(seed uint64) (load *workload.PurgeLoad, stop func()) {
 	load, err := workload.NewPurgeLoad(d.makeWorkloadOptions("purges", drawBodySize))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.createBucket(load.Driver)
 	return load, d.startLoad(load, seed)
 }
@@ -49,7 +50,7 @@ func (d *deployment) checkLoad(load checkedLoad, name string) history.Report {
 	if err := errors.Join(err, report.GetError()); err != nil {
 		d.t.Error(err)
 		var text bytes.Buffer
-		requireNoError(d.t, load.WriteText(&text))
+		require.NoError(d.t, load.WriteText(&text))
 		d.saveArtifact(name+"-history.txt", text.Bytes())
 	}
 	return report
@@ -69,14 +70,14 @@ func TestPurgesAndUploadsAcrossEpochs(t *testing.T) {
 			}
 		}
 		_, err := d.operator.Switchover(t.Context(), topology.ClusterB)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		time.Sleep(pastLease)
 
 		heal := d.cutRoutes(func(r route) bool { return r.isBetweenSites() && r.to.GetSite() == r.from.GetSite().GetPeer() })
 		for _, target := range topology.Clusters {
 			time.Sleep(2 * time.Second)
 			_, err = d.operator.Failover(t.Context(), target)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		time.Sleep(time.Second)
 		heal()

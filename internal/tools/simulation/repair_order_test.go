@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -29,7 +30,7 @@ func TestPackWithFewestSpareFragmentsIsRepairedFirst(t *testing.T) {
 		p.waitForFragmentCount(partial, olderPackCount)
 		keptPaths := partial.listFragmentFiles()
 		p.expectSuccess(history.Put, olderPackCount)
-		requireNoError(t, p.waitUntilReplicated())
+		require.NoError(t, p.waitUntilReplicated())
 
 		// The newest pack loses two of its three fragments, and every other pack one.
 		var repairCount, criticalIndex atomic.Int64
@@ -37,7 +38,7 @@ func TestPackWithFewestSpareFragmentsIsRepairedFirst(t *testing.T) {
 			m.stop(0)
 			for _, path := range m.listFragmentFiles() {
 				if !slices.Contains(keptPaths, path) {
-					requireNoError(t, m.disk.Remove(path))
+					require.NoError(t, m.disk.Remove(path))
 				}
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -18,12 +19,12 @@ func TestRestoreFromOldReplicaRevivesNoPurgedRetainedCopy(t *testing.T) {
 		heal := f.cutRoutes(isBetweenClusters)
 		purged, retained := f.putObject("ann/"+rand.Text(), 1<<10), f.putObject("bob/"+rand.Text(), 1<<10)
 		_, err := f.operator.Failover(f.t.Context(), b)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		for _, o := range []tracedObject{purged, retained} {
 			f.sendRequest(b, s3client.Request{Method: http.MethodDelete, Key: o.name})
 		}
 		heal()
-		requireNoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilReplicated())
 		f.runCompact()
 
 		nodes := f.listMachines(a)
@@ -39,10 +40,10 @@ func TestRestoreFromOldReplicaRevivesNoPurgedRetainedCopy(t *testing.T) {
 			m.start()
 		}
 		_, err = f.operator.RestoreShards(newRecoveryContext(f.t), a, nil, false)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		_, err = f.operator.WaitUntilRestored(newRecoveryContext(f.t), a)
-		requireNoError(f.t, err)
-		requireNoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.waitUntilReplicated())
 
 		f.runCompact()
 		f.traceObject(purged, false) // The drain log keeps the name.

@@ -28,13 +28,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // runSeeds runs scenario for count seeds. A seed fixes the layout, the faults, the requests and the
 // disks' behavior, but not the nodes' own random numbers, nor the order in which goroutines run at one instant.
 func runSeeds(t *testing.T, count uint64, scenario func(t *testing.T, shape layout, random *rand.Rand)) {

@@ -15,6 +15,7 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -58,12 +59,12 @@ func (d *deployment) measureLongestRequest(driver *workload.Driver, excludedInde
 
 func (d *deployment) passesHealthCheck(endpoint string) bool {
 	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, endpoint+"/_epochstore/health/primary", nil)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return d.dialS3(ctx, address)
 	}}).RoundTrip(request)
-	requireNoError(d.t, err)
-	requireNoError(d.t, response.Body.Close())
+	require.NoError(d.t, err)
+	require.NoError(d.t, response.Body.Close())
 	return response.StatusCode == http.StatusOK
 }
 
@@ -99,7 +100,7 @@ func TestWorkMovesAwayFromSlowNodeAndBack(t *testing.T) {
 					t.Errorf("a request took %v after 4 s, so it waited for the slow node", longest)
 				}
 				status, err := d.admin.GetStatus(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if counts := countLedShards(status, topology.ClusterA); !slices.Equal(counts, []int{3, 0, 3}) {
 					t.Errorf("the nodes lead %v shards, expected [3 0 3]", counts)
 				}
@@ -116,7 +117,7 @@ func TestWorkMovesAwayFromSlowNodeAndBack(t *testing.T) {
 				slow.setLocalDelay(localDelay)
 				slow.diskLatency.Store(int64(defaultDiskLatency))
 				time.Sleep(15 * time.Second)
-				requireNoError(t, d.waitForStatus(func(status *admin.Status) error {
+				require.NoError(t, d.waitForStatus(func(status *admin.Status) error {
 					if counts := countLedShards(status, topology.ClusterA); counts[slowIndex] != 2 || !d.passesHealthCheck(endpoints[slowIndex]) {
 						return fmt.Errorf("%s is still avoided; the nodes lead %v shards", slow.id, counts)
 					}
@@ -140,7 +141,7 @@ func TestSilentNodeDelaysNoRequestForOneSecond(t *testing.T) {
 				t.Errorf("a request took %v while %s was silent", longest, m.id)
 			}
 			heal()
-			requireNoError(t, d.waitUntilReplicated())
+			require.NoError(t, d.waitUntilReplicated())
 		}
 	})
 }

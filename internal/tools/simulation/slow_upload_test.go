@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -41,7 +42,7 @@ func (d *deployment) newSlowDriver(bodySize int, interval time.Duration) *worklo
 	}
 	options.Client.Timeout = time.Minute
 	driver, err := workload.NewDriver(options)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.createBucket(driver)
 	return driver
 }
@@ -63,7 +64,7 @@ func TestCompactFreesInterruptedUploadButNotSlowOne(t *testing.T) {
 					d.crashAndRestart(nodes)
 				}
 				_, err := d.operator.Compact(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if upload, paths := <-uploaded, nodes[0].listFragmentFiles(); upload.IsAcknowledgedWrite() == isInterrupted || isInterrupted && len(paths) > 0 {
 					t.Errorf("%v left the fragments %v", &upload, paths)
 				}
@@ -82,7 +83,7 @@ func TestSwitchoverDoesNotFailSlowUpload(t *testing.T) {
 		go func() { uploaded <- driver.Execute(workload.Request{Kind: history.Put, Cluster: topology.ClusterA}) }()
 		time.Sleep(time.Second)
 		_, err := d.operator.Switchover(t.Context(), topology.ClusterB)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		returnedAt, upload := driver.GetHistory().GetTime(), <-uploaded
 		read := driver.Execute(workload.Request{Kind: history.Get, Cluster: topology.ClusterB})
 		if !upload.IsAcknowledgedWrite() || upload.Epoch != 2 || read.Values != upload.Values || returnedAt > upload.End+time.Second {

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -25,9 +26,9 @@ func TestSwitchoverDoesNotWaitForPackToFill(t *testing.T) {
 		}
 		start := time.Now()
 		_, err := d.operator.Submit(t.Context(), control.BeginEpoch{Cluster: topology.ClusterB, Reason: control.ReasonSwitchover})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		configuration, err := d.operator.WaitUntil(t.Context(), func(c *control.Configuration) bool { return c.Pending == nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if elapsed := time.Since(start); elapsed > 400*time.Millisecond || configuration.HasUndrainedEpoch() {
 			t.Fatalf("writes were held for %v, and the epochs are %v", elapsed, configuration.Epochs)
 		}

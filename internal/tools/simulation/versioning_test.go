@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -13,9 +14,9 @@ import (
 // startVersionLoad runs the clients of a versioned bucket until the returned function is called.
 func (d *deployment) startVersionLoad(seed uint64) (load *workload.VersionLoad, stop func()) {
 	load, err := workload.NewVersionLoad(d.makeWorkloadOptions("versions", drawBodySize))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.t.Cleanup(load.CloseIdleConnections)
-	requireNoError(d.t, d.waitForStatus(func(status *admin.Status) error { return load.CreateBucket(status.Primary) }))
+	require.NoError(d.t, d.waitForStatus(func(status *admin.Status) error { return load.CreateBucket(status.Primary) }))
 	return load, d.startLoad(load, seed)
 }
 
@@ -31,7 +32,7 @@ func TestVersionsAcrossEpochs(t *testing.T) {
 		for _, target := range []topology.Site{topology.ClusterB, topology.ClusterA} {
 			time.Sleep(3 * time.Second)
 			_, err := d.operator.Failover(t.Context(), target)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		time.Sleep(2 * time.Second)
 		heal()

@@ -44,7 +44,7 @@ func (b Backlogs) ComputePeaks(previous map[topology.Site]Backlog) map[topology.
 }
 
 // GetTotal returns the sum of the backlogs of cluster, with the highest Age and the latest
-// SilentSince. It reports false if this control group has never heard from all of its shards.
+// SilentSince. It reports false if this control group has never had reports from all of its shards.
 func (b Backlogs) GetTotal(cluster topology.Site) (total Backlog, isKnown bool) {
 	for _, backlog := range b.Shards[cluster] {
 		total.Objects += backlog.Objects

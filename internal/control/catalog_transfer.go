@@ -2,7 +2,7 @@ package control
 
 import "fmt"
 
-// No message carries a Catalog with its Configuration. A node that hears of a newer
+// No message carries a Catalog with its Configuration. A node that learns of a newer
 // CatalogRevision fetches the rows that changed, in pages, from the node that told it.
 // A row that changes during the transfer moves behind the cursor, so the pages add
 // up to the catalog that the source has when it sends the last one.

@@ -11,7 +11,7 @@ import (
 )
 
 // A forced failover cannot know what the replaced control group committed after
-// the survivor last heard from it. It skips enough numbers to stay above them.
+// the survivor's last contact with it. It skips enough numbers to stay above them.
 const (
 	forcedEpochGap    = 1000
 	forcedRevisionGap = 1 << 32

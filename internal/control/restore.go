@@ -18,7 +18,7 @@ type ShardRestore struct {
 	Seed multiraft.Seed `json:"seed,omitzero"`
 }
 
-// GetShardIncarnation returns a number that rises whenever shard may forget entries of its
+// GetShardIncarnation returns a number that rises whenever shard may lose entries of its
 // log: when it is restored, and when its cluster is rebuilt. An identifier that the shard
 // issues from a counter is unique only together with it.
 func (c *Cluster) GetShardIncarnation(shard topology.ShardID) uint32 {

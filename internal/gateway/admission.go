@@ -62,7 +62,7 @@ type admission struct {
 
 	overload overloadDetector
 	throttle scheduler.Throttle
-	// uploadTimedOutAt is when an upload last waited in vain for a large buffer.
+	// uploadTimedOutAt is when an upload last timed out waiting for a large buffer.
 	uploadTimedOutAt atomic.Pointer[time.Time]
 
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.

@@ -8,7 +8,7 @@ import (
 )
 
 // sequencer issues the request IDs of one shard. It tracks the pending ones, so
-// that the shard can forget the results of the others.
+// that the shard can discard the results of the others.
 type sequencer struct {
 	mutex   sync.Mutex
 	next    shard.RequestID

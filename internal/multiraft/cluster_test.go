@@ -81,7 +81,7 @@ func runCluster(t *testing.T, id GroupID, voters []topology.NodeID, scenario fun
 		defer c.crash(ids...)
 		c.start(voters...)
 		c.waitForLeader(voters[0])
-		// A replica that first hears of its peers after their election cannot vote until it has caught up.
+		// A replica that first reaches its peers after their election cannot vote until it has caught up.
 		c.waitUntil("every replica can vote", func() bool {
 			return !slices.ContainsFunc(voters, func(id topology.NodeID) bool { return c.getGroup(id).GetStatus().Recovering })
 		})

@@ -12,7 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// Raft assumes that a replica never forgets a vote or an acknowledgement, and a
+// Raft assumes that a replica never loses a vote or an acknowledgement, and a
 // replica cannot tell from its own disk whether it has. So every start begins
 // with a confirmation: the replica stays silent and probes the other voters until
 // the replies intersect every quorum that it can have been part of. From then on

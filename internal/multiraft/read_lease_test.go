@@ -80,7 +80,7 @@ func TestLeadershipTransferRevokesReadLease(t *testing.T) {
 		c.verify(threeNodes...)
 		time.Sleep(time.Second)
 		leader := waitForReadLease(c)
-		// node0 orders the campaign and does not hear of its result.
+		// node0 orders the campaign and does not receive its result.
 		c.Cut(node1, node0)
 		c.Cut(node2, node0)
 		c.assign(node1, node0, node2)

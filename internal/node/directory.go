@@ -82,7 +82,7 @@ func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error
 	return nil
 }
 
-// upgradeDirectory first makes room on a full disk. Format 2 has no ballast, but never released what its log preallocated.
+// upgradeDirectory first frees space on a full disk. Format 2 has no ballast, but never released what its log preallocated.
 func upgradeDirectory(fileSystem vfs.FS, directory string, stamp identity) error {
 	if err := segmentlog.ReleasePreallocation(fileSystem, fileSystem.PathJoin(directory, LogDirectory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("release the log's preallocated space: %w", err)

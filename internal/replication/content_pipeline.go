@@ -54,7 +54,7 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 			case <-ctx.Done():
 				return
 			case <-w.deferredWake[priority]:
-			case <-time.After(heartbeatInterval): // An acknowledgement can commit after its proposer gave up.
+			case <-time.After(heartbeatInterval): // An acknowledgement can commit after its proposer stopped waiting.
 			}
 			if w.Shard.GetDeferredCount() > 0 {
 				break

@@ -117,7 +117,7 @@ func (m *progressMeter) addStagedBytes(deferred *shard.DeferredEntry, byteCount 
 	m.transfers[position] = chunkTransfer{deferred, m.transfers[position].stagedBytes + byteCount}
 }
 
-// sumStagedBytes forgets the transfers whose entries are settled, and sums the others by epoch.
+// sumStagedBytes removes the transfers whose entries are settled, and sums the others by epoch.
 // isDeferred may read the disk, so it runs without the mutex.
 func (m *progressMeter) sumStagedBytes(isDeferred func(shard.Priority, uint64, object.Key) bool) map[object.Epoch]int64 {
 	m.mutex.Lock()

@@ -1,4 +1,4 @@
-// Package scheduler keeps a node's background work out of the way of its users.
+// Package scheduler keeps a node's background work from delaying its users' requests.
 //
 // Work has a Class, which travels in its context. Every resource serves the classes in order of
 // priority, with a floor for each (Queue), and admits background work only while that adds no

@@ -198,7 +198,7 @@ type RequestID struct {
 	Session  uint64 // Random; chosen when the gateway starts.
 	Sequence uint64 // Unique within the session and the shard.
 	// OldestPending is the lowest Sequence that the gateway may still send to
-	// this shard. The shard forgets lower ones and refuses them.
+	// this shard. The shard discards lower ones and refuses them.
 	OldestPending uint64
 }
 

@@ -144,7 +144,7 @@ func (e *emptyRanges) getCommittedCount() uint64 {
 	return e.committedCount
 }
 
-// discardAll forgets every range, including those that open cursors have yet to add.
+// discardAll removes every range, including those that open cursors have yet to add.
 func (e *emptyRanges) discardAll() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -10,7 +10,7 @@ import (
 //msgp:vartuple UpdateManifests ManifestUpdate
 
 // A manifest keeps the names of deleted objects. To erase them without copying the pack's bodies, the
-// leader stores a trimmed manifest as a body in another pack, and the shard forgets the old one's key.
+// leader stores a trimmed manifest as a body in another pack, and the shard erases the old one's key.
 
 // ErrManifestLost reports that a pack's trimmed manifest was in a pack that became unreadable.
 var ErrManifestLost = errors.New("the manifest is lost")

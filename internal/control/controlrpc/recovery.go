@@ -10,7 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
-// saveLostBuckets records what the node would forget by adopting next.
+// saveLostBuckets records what the node would lose by adopting next.
 func (c *Client) saveLostBuckets(next *control.Configuration) error {
 	lost := c.GetConfiguration().FindLostBuckets(next)
 	if len(lost.Buckets) == 0 && len(lost.RevokedKeyIDs) == 0 {

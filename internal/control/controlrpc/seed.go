@@ -32,7 +32,7 @@ func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 
 func seedGroup(ctx context.Context, group *multiraft.Group, known *control.Configuration) error {
 	for page := (control.SeedPage{AttemptID: rand.Text()}); control.GetState(group).Configuration == nil; {
-		// A new witness has no root user until it has heard from another voter.
+		// A new witness has no root user until it has adopted another voter's Configuration.
 		if known.Revision < control.InitialRevision || page.Configuration != nil {
 			return control.ErrNotLeader
 		}

@@ -18,7 +18,7 @@ const nodesPerMove = 8
 func planMembership(v *view) control.Command {
 	c := v.configuration
 	if c.Pending != nil || v.now.Sub(v.leaderSince) < reportLifetime {
-		return nil // A new leader has yet to hear from the nodes.
+		return nil // A new leader has no reports from the nodes yet.
 	}
 	if command := planVoters(v); command != nil {
 		return command

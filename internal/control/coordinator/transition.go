@@ -81,7 +81,7 @@ func (c *Coordinator) sealNodes(ctx context.Context, observed observation, deadl
 // drainShards seals the primary's shards, waits until they have shipped through
 // their seals, and returns the command that ends the switchover.
 func (c *Coordinator) drainShards(ctx context.Context, observed observation) control.Command {
-	// A leader that takes over late still needs time to hear from the shards.
+	// A leader that takes over late still needs time to receive the shards' reports.
 	timeout := max(time.Until(observed.pendingSince.Add(controlrpc.SwitchoverTimeout)), reportLifetime)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

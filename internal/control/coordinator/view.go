@@ -76,7 +76,7 @@ func (v *view) isAlive(node topology.NodeID) bool {
 	return found && v.now.Sub(report.ReceivedAt) < reportLifetime
 }
 
-// isLost reports whether this leader has heard nothing from node for the repair delay.
+// isLost reports whether this leader has received no report from node for the repair delay.
 func (v *view) isLost(node topology.NodeID) bool {
 	cutoff := v.now.Add(-v.configuration.Settings.RepairDelay)
 	return v.leaderSince.Before(cutoff) && v.reports[node].ReceivedAt.Before(cutoff)

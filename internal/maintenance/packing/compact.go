@@ -17,7 +17,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	if err := w.closeAbandonedPacks(ctx); err != nil {
 		return err
 	}
-	// Reclaiming precedes packing, because it makes room on a full cluster.
+	// Reclaiming precedes packing, because it frees space on a full cluster.
 	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy); err != nil {
 		return err
 	}

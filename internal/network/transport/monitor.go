@@ -4,7 +4,7 @@ import "time"
 
 // One ticker per transport drives call timeouts and failure detection, so the
 // hot path arms no timer. Silence is counted in ticks, not measured on a clock:
-// a process that resumes from a pause must not blame its peers for the pause.
+// a process that resumes from a pause must not count the pause as its peers' silence.
 //
 // Only the dialer detects failure, and only while it has traffic in flight, so
 // an idle connection costs nothing. The acceptor acknowledges received bytes
@@ -89,7 +89,7 @@ func (c *connection) checkPeer(now time.Time) {
 	switch {
 	case c.isClosed:
 	case c.isEstablished && silentTicks == keepaliveTicks:
-		// The acceptor may owe no acknowledgement; a probe makes it owe one.
+		// The acceptor may have nothing to acknowledge; a probe requires an acknowledgement.
 		c.isAwaitingBytes.Store(true)
 		c.enqueueLocked(frameHeader{kind: frameKeepalive}, nil)
 	case !c.isEstablished && silentTicks == refusalTicks:

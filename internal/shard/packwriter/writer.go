@@ -2,7 +2,7 @@
 //
 // A caller takes a Pack from Writer.Open, adds bodies to it and calls Commit. It then stores the
 // bodies' extents in rows, with as many commands as it needs, and calls Close. A pack that no row
-// refers to by then is dropped. If the caller dies, the shard's leader closes the pack after HoldTimeout.
+// refers to by then is dropped. If the caller crashes, the shard's leader closes the pack after HoldTimeout.
 package packwriter
 
 import (

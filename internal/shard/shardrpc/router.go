@@ -172,7 +172,7 @@ type attempt struct {
 
 // runAttempt sends a request to the presumed leader of routes and waits for the
 // reply. It does not repeat a slow request, which would add to an overload.
-// Instead it probes the other replicas, and gives up once one of them leads.
+// Instead it probes the other replicas, and cancels the call once one of them leads.
 func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, parts [][]byte) ([]byte, error) {
 	w := r.waiters.Get().(*waiter)
 	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)

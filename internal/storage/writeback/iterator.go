@@ -82,7 +82,7 @@ type baseCursor struct {
 	rows       *pebble.Iterator
 	generation generation
 	keyBuffer  []byte
-	err        error // The first error. Pebble forgets it at the next seek.
+	err        error // The first error. Pebble clears it at the next seek.
 }
 
 func (g generation) newRowIterator(reader pebble.Reader, lower, upper []byte) (*pebble.Iterator, error) {

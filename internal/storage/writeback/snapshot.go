@@ -41,7 +41,7 @@ func (t *Tree) NewSnapshot() (*Snapshot, error) {
 	return &Snapshot{readPoint: point, base: base}, nil
 }
 
-// Get is like Tree.Get. It does not consult the key filter, which forgets deleted keys.
+// Get is like Tree.Get. It does not consult the key filter, which drops deleted keys.
 func (s *Snapshot) Get(key []byte, buffer *[]byte) (value []byte, found bool, err error) {
 	if latest, found := s.view.find(key, s.tree.store.hashKey(key), s.limit); found {
 		*buffer = append((*buffer)[:0], latest.value...)

@@ -62,19 +62,19 @@ type Disk struct {
 
 // Create implements vfs.FS.
 func (d *Disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	d.forgetUnreadablePage(path)
+	d.clearUnreadablePage(path)
 	file, err := d.FS.Create(path, category)
 	return d.wrapFile(path, file, err)
 }
 
 // Link implements vfs.FS.
 func (d *Disk) Link(source, path string) error {
-	d.forgetUnreadablePage(path)
+	d.clearUnreadablePage(path)
 	return d.FS.Link(source, path)
 }
 
-// forgetUnreadablePage keeps a new file at path from inheriting the fault of an older one with the same name.
-func (d *Disk) forgetUnreadablePage(path string) {
+// clearUnreadablePage keeps a new file at path from inheriting the fault of an older one with the same name.
+func (d *Disk) clearUnreadablePage(path string) {
 	d.Faults.unreadableFile.CompareAndSwap(hashFileName(path), 0)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-// The search for one key and epoch gives up after this many steps. Counting
+// The search for one key and epoch stops after this many steps. Counting
 // steps, not time, keeps the result reproducible.
 const (
 	baseStepLimit         = 100_000

@@ -108,7 +108,7 @@ func (s *modelStore) executeWrite() {
 		}
 		if outcomeDraw == 2 {
 			write = withOutcome(Unknown, write)
-			write.End = write.Start // The client gave up before the write committed.
+			write.End = write.Start // The client timed out before the write committed.
 		}
 	}
 	s.history.Append(write)

@@ -1,5 +1,5 @@
 // The panels that show the latest status. Each function returns a panel's children.
-// Every judgment comes from the server; this file only chooses colors.
+// The diagnosis comes from the server; this file only chooses colors.
 
 import { createBadge, createElement, createFigures } from "./dom.js";
 import { SEVERITY_CLASSES, formatBytes, formatCount, formatDateTime, formatPercent, formatSeconds } from "./format.js";

@@ -214,7 +214,7 @@ func (r *columnRead) startHedge() {
 	}
 }
 
-// observeTimings blames a node only if requests that were sent after its own have overtaken it.
+// observeTimings counts a node as late only if requests that were sent after its own have overtaken it.
 func (r *columnRead) observeTimings(start time.Time) {
 	if r.countCells(cellLate) == 0 {
 		r.getHedgePolicy().observeLatency(time.Since(start))

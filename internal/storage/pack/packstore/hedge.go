@@ -12,7 +12,7 @@ const (
 	// maxHedgeDelay is the delay after which a user's read is hedged regardless of the budget.
 	maxHedgeDelay        = 300 * time.Millisecond
 	backgroundHedgeDelay = 2 * time.Second
-	// Each read earns one token, and a hedge costs hedgeCost for each further request. Without this
+	// Each read adds one token, and a hedge costs hedgeCost for each further request. Without this
 	// budget an overloaded cluster would multiply its own load.
 	hedgeCost      = 5
 	maxHedgeTokens = 1000

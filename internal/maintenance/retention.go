@@ -29,17 +29,9 @@ func (w *worker) expireRetained(ctx context.Context) (err error) {
 }
 
 func (w *worker) expireEpoch(ctx context.Context, period shard.RetentionPeriod) error {
-	for from := []byte(nil); ; {
-		var command *shard.ExpireRetention
-		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
-			command, from, err = w.Shard.PlanExpiry(period, from)
-			return err
-		})
-		if err != nil || command == nil {
-			return err
-		}
-		if err := w.Commit(ctx, command); err != nil {
-			return err
-		}
-	}
+	var from []byte
+	return commitPlannedCommands(ctx, w, func() (command *shard.ExpireRetention, err error) {
+		command, from, err = w.Shard.PlanExpiry(period, from)
+		return command, err
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -69,4 +70,24 @@ func (w *worker) Run(ctx context.Context) {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })
 	}
 	tasks.Wait()
+}
+
+// commitPlannedCommands runs plan in a slice of the scheduler and commits its result, until that is nil.
+func commitPlannedCommands[Command interface {
+	shard.Command
+	comparable
+}](ctx context.Context, w *worker, plan func() (Command, error)) error {
+	for {
+		var command, none Command
+		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
+			command, err = plan()
+			return err
+		})
+		if err != nil || command == none {
+			return err
+		}
+		if err := w.Commit(ctx, command); err != nil {
+			return err
+		}
+	}
 }

@@ -3,8 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -201,152 +198,5 @@ func (v *verification) updateProgress(update func()) {
 	update()
 	if v.options.OnProgress != nil {
 		v.options.OnProgress(v.progress)
-	}
-}
-
-type shardComparison struct {
-	*verification
-	id     topology.ShardID
-	bounds map[topology.Site]versionBounds
-}
-
-func (s *shardComparison) compareShard(ctx context.Context) error {
-	for from := new(object.Key); from != nil; {
-		keys, digests, err := s.digestCommonRange(ctx, *from)
-		if err != nil {
-			return err
-		}
-		request := listRequest{Range: keys}
-		for partition := range partitionCount {
-			if digests[0].Partitions[partition] != digests[1].Partitions[partition] {
-				request.Partitions = append(request.Partitions, partition)
-			}
-		}
-		if err := s.comparePartitions(ctx, request); err != nil {
-			return err
-		}
-		s.updateProgress(func() {
-			for index, cluster := range topology.Clusters {
-				s.result.Objects[cluster] += digests[index].ObjectCount
-			}
-			s.progress.ObjectCount += max(digests[0].ObjectCount, digests[1].ObjectCount)
-		})
-		from = keys.To
-	}
-	s.updateProgress(func() { s.progress.FinishedShardCount++ })
-	return nil
-}
-
-// digestCommonRange returns both clusters' digests of one range that starts at
-// from. A cluster that stops early shortens the range, and the other repeats.
-func (s *shardComparison) digestCommonRange(ctx context.Context, from object.Key) (keys keyRange, digests [2]*rangeDigest, err error) {
-	keys.From = from
-	for index := 0; digests[index] == nil; index = 1 - index {
-		digests[index], err = callShard[*rangeDigest](ctx, s.client, shardAddress{topology.Clusters[index], s.id}, methodDigestRange, keys)
-		if err != nil {
-			return keys, digests, err
-		}
-		if next := digests[index].Next; next != nil {
-			keys.To, digests[1-index] = next, nil
-		}
-	}
-	return keys, digests, nil
-}
-
-// comparePartitions records the differences in the partitions of request.
-//
-// A difference counts only if a second reading shows it too. Between the reads
-// of the two clusters, an object can be deleted and its tombstone collected,
-// which looks like a lost record; the second reading then finds it in neither.
-func (s *shardComparison) comparePartitions(ctx context.Context, request listRequest) error {
-	candidates, err := s.findDifferences(ctx, request)
-	if err != nil {
-		return err
-	}
-	confirmed, err := s.recheckDifferences(ctx, request.Range, candidates)
-	if err != nil {
-		return err
-	}
-	remaining := confirmed
-	if s.options.Repair {
-		if remaining, err = s.repairDifferences(ctx, request.Range, confirmed); err != nil {
-			return err
-		}
-	}
-	for key, pair := range confirmed {
-		_, isRemaining := remaining[key]
-		s.addDifference(key, pair, !isRemaining)
-	}
-	return nil
-}
-
-func (s *shardComparison) findDifferences(ctx context.Context, request listRequest) (map[object.Key]recordPair, error) {
-	pairs := map[object.Key]recordPair{}
-	if len(request.Partitions) == 0 {
-		return pairs, nil
-	}
-	for index, cluster := range topology.Clusters {
-		summaries, err := callShard[[]recordSummary](ctx, s.client, shardAddress{cluster, s.id}, methodListRange, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, summary := range summaries {
-			pair := pairs[summary.Key]
-			pair[index] = summary
-			pairs[summary.Key] = pair
-		}
-	}
-	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.classifyDifference(s.bounds).kind == "" })
-	return pairs, nil
-}
-
-// recheckDifferences reads the keys of earlier again and returns those that still differ.
-func (s *shardComparison) recheckDifferences(ctx context.Context, keys keyRange, earlier map[object.Key]recordPair) (map[object.Key]recordPair, error) {
-	request := listRequest{Range: keys}
-	for key := range earlier {
-		request.Partitions = append(request.Partitions, findPartition(key))
-	}
-	pairs, err := s.findDifferences(ctx, request)
-	maps.DeleteFunc(pairs, func(key object.Key, _ recordPair) bool {
-		_, found := earlier[key]
-		return !found
-	})
-	return pairs, err
-}
-
-// repairDifferences ships the diverged records and returns the keys that still differ.
-func (s *shardComparison) repairDifferences(ctx context.Context, keys keyRange, pairs map[object.Key]recordPair) (map[object.Key]recordPair, error) {
-	for key, pair := range pairs {
-		classified := pair.classifyDifference(s.bounds)
-		for index, source := range topology.Clusters {
-			if !classified.isNewer[index] || classified.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
-				continue
-			}
-			if _, err := callShard[struct{}](ctx, s.client, shardAddress{source, s.id}, methodRepairKey, key); err != nil {
-				return nil, fmt.Errorf("repair key %q: %w", key.Name, err)
-			}
-		}
-	}
-	return s.recheckDifferences(ctx, keys, pairs)
-}
-
-func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepaired bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.result.DifferenceCount++
-	if isRepaired {
-		s.result.RepairedCount++
-	}
-	if len(s.result.Differences) < MaxListedDifferences {
-		classified := pair.classifyDifference(s.bounds)
-		s.result.Differences = append(s.result.Differences, Difference{
-			Bucket:     s.buckets.getName(key.GetObjectKey().Bucket),
-			Key:        key.GetObjectKey().Name,
-			VersionID:  key.DescribeVersionID(),
-			Kind:       classified.kind,
-			Registers:  listRegisterNames(classified.registers),
-			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].formatVersions(), topology.ClusterB: pair[1].formatVersions()},
-			IsRepaired: isRepaired,
-		})
 	}
 }

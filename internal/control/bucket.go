@@ -1,15 +1,12 @@
 package control
 
 import (
-	"cmp"
-	"fmt"
 	"iter"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // Bucket describes one incarnation of a bucket.
@@ -109,145 +106,4 @@ func (c *Configuration) FindBucket(reference BucketReference) (*Bucket, error) {
 		return bucket, nil
 	}
 	return nil, ErrNoSuchBucket
-}
-
-// updateBucket passes a copy of the referenced bucket to update, and stores it.
-func (c *Configuration) updateBucket(reference BucketReference, update func(*Bucket)) error {
-	bucket, err := c.FindBucket(reference)
-	if err != nil {
-		return err
-	}
-	updated := *bucket
-	update(&updated)
-	return c.putBucket(updated)
-}
-
-func (c *Configuration) putBucket(bucket Bucket) error {
-	err := c.checkSettingsSize(&bucket)
-	if err == nil {
-		c.changeCatalog(newBucketRow(bucket))
-	}
-	return err
-}
-
-// CreateBucket adds a bucket, unless its name is in use.
-type CreateBucket struct {
-	Name      string
-	Owner     object.UserID
-	Grants    []object.Grant
-	Ownership ObjectOwnership `json:",omitempty"`
-}
-
-func (b CreateBucket) apply(c *Configuration, now time.Time) error {
-	switch existing := c.GetBucket(b.Name); {
-	case existing != nil && existing.Owner == b.Owner:
-		return ErrBucketOwned
-	case existing != nil:
-		return ErrBucketExists
-	case c.GetUser(b.Owner) == nil:
-		return ErrNoSuchUser
-	case c.isAtLimit(kindBucket, MaxBucketCount):
-		return ErrTooManyBuckets
-	}
-	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
-}
-
-// SetBucketGrants replaces a bucket's ACL.
-type SetBucketGrants struct {
-	Bucket BucketReference
-	Grants []object.Grant
-}
-
-func (s SetBucketGrants) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.Grants, bucket.Revisions.Grants = s.Grants, c.getSettingRevision() })
-}
-
-// SetBucketCORS replaces a bucket's CORS rules.
-type SetBucketCORS struct {
-	Bucket BucketReference
-	Rules  []CORSRule
-}
-
-func (s SetBucketCORS) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS, bucket.Revisions.CORS = s.Rules, c.getSettingRevision() })
-}
-
-// BeginBucketDeletion sets Deleting on a bucket, unless an epoch is undrained or pending.
-type BeginBucketDeletion struct {
-	Bucket BucketReference
-}
-
-func (b BeginBucketDeletion) apply(c *Configuration, _ time.Time) error {
-	if c.HasUndrainedEpoch() || c.Pending != nil {
-		return ErrUndrained
-	}
-	return c.updateBucket(b.Bucket, func(bucket *Bucket) {
-		if !bucket.Deleting {
-			bucket.Deleting, bucket.DeletionRevision = true, c.CatalogRevision+1
-		}
-	})
-}
-
-// AbortBucketDeletion ends a bucket's deletion. The raised CatalogRevision lifts the shards' fences.
-type AbortBucketDeletion struct {
-	Bucket           BucketReference
-	DeletionRevision uint64
-}
-
-func (a AbortBucketDeletion) apply(c *Configuration, _ time.Time) error {
-	return c.updateBucket(a.Bucket, func(bucket *Bucket) {
-		if bucket.DeletionRevision == a.DeletionRevision {
-			bucket.Deleting, bucket.DeletionRevision = false, 0
-		}
-	})
-}
-
-// abortBucketDeletions ends every deletion: its fences are on the old primary's shards only.
-func (c *Configuration) abortBucketDeletions() {
-	var rows []catalogRow
-	for bucket := range c.IterateDeletingBuckets() {
-		restored := *bucket
-		restored.Deleting, restored.DeletionRevision = false, 0
-		rows = append(rows, newBucketRow(restored))
-	}
-	if len(rows) > 0 {
-		c.changeCatalog(rows...)
-	}
-}
-
-// DeleteBucket removes a bucket, unless the deletion at DeletionRevision was aborted.
-type DeleteBucket struct {
-	Bucket           BucketReference
-	DeletionRevision uint64
-	Unfenced         topology.Site `json:",omitempty"`
-}
-
-func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
-	bucket, err := c.FindBucket(d.Bucket)
-	if err != nil {
-		return err
-	}
-	if !bucket.Deleting || bucket.DeletionRevision != d.DeletionRevision {
-		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
-	}
-	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
-	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
-		unfenced := &cluster.UnfencedDeletions
-		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)
-		unfenced.Last = max(unfenced.Last, d.DeletionRevision)
-	}
-	return nil
-}
-
-// RecordDeletionFence records that every shard of Cluster has logged the catalog Revision.
-type RecordDeletionFence struct {
-	Cluster  topology.Site
-	Revision uint64
-}
-
-func (r RecordDeletionFence) apply(c *Configuration, _ time.Time) error {
-	if cluster := c.Clusters[r.Cluster]; cluster != nil && cluster.UnfencedDeletions.Last <= r.Revision {
-		cluster.UnfencedDeletions = DeletionRange{}
-	}
-	return nil
 }

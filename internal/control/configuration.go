@@ -109,24 +109,6 @@ type Cluster struct {
 // DefaultMinDrainRate is the initial and the lowest Settings.MinDrainRate. It guarantees that a drain ends.
 const DefaultMinDrainRate = 1000
 
-// Settings holds the options that an operator can change at run time.
-type Settings struct {
-	// AutomaticFailover promotes a healthy standby when the primary stops serving.
-	AutomaticFailover bool `json:"automatic_failover"`
-	// RepairDelay is how long a node is unreachable before its replicas and its
-	// control vote are moved to other nodes.
-	RepairDelay time.Duration `json:"repair_delay"`
-	// MinDrainRate is the rate, in small objects per second and node, below which
-	// a drain is not paced, whatever it does to the latency of users.
-	MinDrainRate int `json:"min_drain_rate"`
-	// MaxFailoverLag is zero until an operator sets it. Read it with GetMaxFailoverLag.
-	MaxFailoverLag time.Duration `json:"max_failover_lag,omitempty"`
-	// Retention is zero until an operator sets it. Read it with GetRetention.
-	Retention time.Duration `json:"retention,omitempty"`
-	// ErasureDeadline is zero until an operator sets it. Read it with GetErasureDeadline.
-	ErasureDeadline time.Duration `json:"erasure_deadline,omitempty"`
-}
-
 // The default and the lowest value of Settings.GetErasureDeadline.
 const (
 	DefaultErasureDeadline = 24 * time.Hour

@@ -196,53 +196,6 @@ func (f FinishVoterChange) apply(c *Configuration, _ time.Time) error {
 	return c.checkRevision(f.Revision)
 }
 
-// ChangeSettings sets the fields of Settings that are not nil.
-type ChangeSettings struct {
-	AutomaticFailover *bool
-	RepairDelay       *time.Duration
-	MinDrainRate      *int
-	Retention         *time.Duration
-	MaxFailoverLag    *time.Duration
-	ErasureDeadline   *time.Duration
-}
-
-func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
-	if s.AutomaticFailover != nil {
-		c.Settings.AutomaticFailover = *s.AutomaticFailover
-	}
-	if s.RepairDelay != nil {
-		if *s.RepairDelay < minRepairDelay {
-			return newInvalidError("repair delay %v is below the minimum of %v", *s.RepairDelay, minRepairDelay)
-		}
-		c.Settings.RepairDelay = *s.RepairDelay
-	}
-	if s.MinDrainRate != nil {
-		if *s.MinDrainRate < DefaultMinDrainRate {
-			return newInvalidError("minimum drain rate %d is below %d", *s.MinDrainRate, DefaultMinDrainRate)
-		}
-		c.Settings.MinDrainRate = *s.MinDrainRate
-	}
-	if s.Retention != nil {
-		if *s.Retention < time.Second {
-			return newInvalidError("retention %v is below %v", *s.Retention, time.Second)
-		}
-		c.Settings.Retention = *s.Retention
-	}
-	if s.ErasureDeadline != nil {
-		if *s.ErasureDeadline < MinErasureDeadline {
-			return newInvalidError("erasure deadline %v is below %v", *s.ErasureDeadline, MinErasureDeadline)
-		}
-		c.Settings.ErasureDeadline = *s.ErasureDeadline
-	}
-	if s.MaxFailoverLag != nil {
-		if *s.MaxFailoverLag < minFailoverLagLimit {
-			return newInvalidError("maximum failover lag %v is below %v", *s.MaxFailoverLag, minFailoverLagLimit)
-		}
-		c.Settings.MaxFailoverLag = *s.MaxFailoverLag
-	}
-	return nil
-}
-
 // SubtractNodes returns the members of nodes that are not in removed.
 func SubtractNodes(nodes, removed []topology.NodeID) []topology.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return slices.Contains(removed, node) })

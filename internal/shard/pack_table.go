@@ -6,7 +6,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:vartuple ReservePacks CommitPack ReplaceLayout ReleasePacks ForgetPacks PackResult
+//msgp:vartuple ReservePacks CommitPack ReplaceLayout ReleasePacks RemovePacks PackResult
 
 // A pack passes through these states, and never returns to an earlier one.
 //
@@ -14,7 +14,7 @@ import (
 //	reserved  hold                 CommitPack; ReleasePacks aborts the reservation
 //	open      hold, layout, usage  ReleasePacks; only now can rows attach to the pack
 //	closed    layout, usage        the release of its last body
-//	dropped   dropped layout       ForgetPacks, once its fragments are deleted
+//	dropped   dropped layout       RemovePacks, once its fragments are deleted
 
 // packSerialBits is the width of the part of a pack number that counts reservations. The
 // shard's incarnation is above it, so a restore from an older table reissues no number.
@@ -180,12 +180,12 @@ func (tx *transaction) dropPackIfUnused(usage *PackUsage) error {
 	return tx.deleteRow(MakeManifestBodyKey(usage.Number))
 }
 
-// ForgetPacks removes dropped packs from the table. It has no result.
-type ForgetPacks struct {
+// RemovePacks removes dropped packs from the table. It has no result.
+type RemovePacks struct {
 	Numbers []uint64
 }
 
-func (c *ForgetPacks) apply(tx *transaction) (any, error) {
+func (c *RemovePacks) apply(tx *transaction) (any, error) {
 	for _, number := range c.Numbers {
 		tx.batch.Delete(makePackKey(prefixDroppedPack, number))
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // refreshQueue limits a node to one refresh in flight. Any client can cause
-// refreshes, by naming an unknown bucket or access key, and they must not crowd
-// out lease renewals.
+// refreshes, by naming an unknown bucket or access key, and they must not delay
+// lease renewals.
 type refreshQueue struct {
 	readLock   chan struct{} // Holds an element during a read, and guards lastNumber.
 	startCount atomic.Uint64 // The number of reads that have started.

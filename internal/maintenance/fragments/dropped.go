@@ -17,7 +17,7 @@ func (w *worker) deleteDroppedPacks(ctx context.Context) error {
 		if len(layouts) == 0 {
 			return w.dropEarlierIncarnations(ctx)
 		}
-		var command shard.ForgetPacks
+		var command shard.RemovePacks
 		for _, layout := range layouts {
 			w.options.Packs.Delete(layout)
 			command.Numbers = append(command.Numbers, layout.ID.Number)

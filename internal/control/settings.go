@@ -1,0 +1,59 @@
+package control
+
+import (
+	"cmp"
+	"time"
+)
+
+// Settings holds the options that an operator can change at run time.
+type Settings struct {
+	// AutomaticFailover promotes a healthy standby when the primary stops serving.
+	AutomaticFailover bool `json:"automatic_failover"`
+	// RepairDelay is how long a node is unreachable before its replicas and its
+	// control vote are moved to other nodes.
+	RepairDelay time.Duration `json:"repair_delay"`
+	// MinDrainRate is the rate, in small objects per second and node, below which
+	// a drain is not paced, whatever it does to the latency of users.
+	MinDrainRate int `json:"min_drain_rate"`
+	// MaxFailoverLag is zero until an operator sets it. Read it with GetMaxFailoverLag.
+	MaxFailoverLag time.Duration `json:"max_failover_lag,omitempty"`
+	// Retention is zero until an operator sets it. Read it with GetRetention.
+	Retention time.Duration `json:"retention,omitempty"`
+	// ErasureDeadline is zero until an operator sets it. Read it with GetErasureDeadline.
+	ErasureDeadline time.Duration `json:"erasure_deadline,omitempty"`
+}
+
+// ChangeSettings sets the fields of Settings that are not nil.
+type ChangeSettings struct {
+	AutomaticFailover *bool
+	RepairDelay       *time.Duration
+	MinDrainRate      *int
+	Retention         *time.Duration
+	MaxFailoverLag    *time.Duration
+	ErasureDeadline   *time.Duration
+}
+
+func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
+	if s.AutomaticFailover != nil {
+		c.Settings.AutomaticFailover = *s.AutomaticFailover
+	}
+	return cmp.Or(
+		changeSetting(&c.Settings.RepairDelay, s.RepairDelay, minRepairDelay, "repair delay %v is below the minimum of %v"),
+		changeSetting(&c.Settings.MinDrainRate, s.MinDrainRate, DefaultMinDrainRate, "minimum drain rate %d is below %d"),
+		changeSetting(&c.Settings.Retention, s.Retention, time.Second, "retention %v is below %v"),
+		changeSetting(&c.Settings.ErasureDeadline, s.ErasureDeadline, MinErasureDeadline, "erasure deadline %v is below %v"),
+		changeSetting(&c.Settings.MaxFailoverLag, s.MaxFailoverLag, minFailoverLagLimit, "maximum failover lag %v is below %v"),
+	)
+}
+
+// changeSetting copies value to setting, unless it is nil. errorFormat takes a value that is too low, and minimum.
+func changeSetting[Value cmp.Ordered](setting, value *Value, minimum Value, errorFormat string) error {
+	if value == nil {
+		return nil
+	}
+	if *value < minimum {
+		return newInvalidError(errorFormat, *value, minimum)
+	}
+	*setting = *value
+	return nil
+}

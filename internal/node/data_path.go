@@ -1,0 +1,84 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
+	"github.com/epochstore/epochstore/internal/replication"
+	"github.com/epochstore/epochstore/internal/replication/healing"
+	"github.com/epochstore/epochstore/internal/replication/restore"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+)
+
+// startDataPath starts the services that store and replicate objects.
+func (n *Node) startDataPath() error {
+	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler})
+	n.stopLater(server.Close)
+	n.startFragmentMaintenance(router, server)
+	n.startHealing(router)
+
+	service := replication.Start(replication.Options{
+		IsShippingUrgent: n.control.IsShippingUrgent,
+		Packs:            n.packs,
+		Scheduler:        n.scheduler,
+		Transport:        n.transport,
+		Router:           router,
+		Server:           server,
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		Logger:           n.options.Logger,
+	})
+	n.replication.Store(service)
+	n.stopLater(service.Close)
+	n.stopLater(restore.Start(restore.Options{
+		Packs:            n.packs,
+		Cluster:          n.options.ID.GetSite(),
+		Router:           router,
+		Server:           server,
+		Host:             n.host,
+		GetConfiguration: n.control.GetConfiguration,
+		Logger:           n.options.Logger,
+	}).Close)
+
+	n.maintenance.Store(maintenance.Start(maintenance.Options{
+		ArePackDisksFull: n.packs.IsFull,
+		Host:             n.host,
+		Control:          n.control,
+		GetConfiguration: n.control.GetConfiguration,
+		GetStableVersion: service.GetStableVersion,
+		Scheduler:        n.scheduler,
+		Now:              n.options.Now,
+		Logger:           n.options.Logger,
+	}))
+	n.stopLater(n.maintenance.Load().Close)
+
+	n.gateway = gateway.New(gateway.Options{
+		Packs:   n.packs,
+		Node:    n.options.ID,
+		Control: n.control,
+		Router:  router,
+		Server:  server,
+		Now:     n.options.Now,
+		Stages:  n.host.GetStages(),
+	})
+	return nil
+}
+
+func (n *Node) startHealing(router *shardrpc.Router) {
+	n.stopLater(healing.Start(healing.Options{
+		Cluster:          n.options.ID.GetSite(),
+		Router:           router,
+		Host:             n.host,
+		Rows:             n.store,
+		Packs:            n.packs,
+		Fragments:        n.fragments,
+		Scheduler:        n.scheduler,
+		GetConfiguration: n.control.GetConfiguration,
+		Delay:            cmp.Or(time.Duration(n.options.Config.PackAgeSeconds)*time.Second, packing.DefaultPackAge),
+		Logger:           n.options.Logger,
+	}).Close)
+}

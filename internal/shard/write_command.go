@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//msgp:vartuple Write Condition WriteResult RequestID
+
+// Operation selects what a Write does.
+type Operation uint8
+
+// The operations of a Write.
+const (
+	// OperationPut sets all four registers from Record. An inline body follows
+	// the command; otherwise every blob of Record.Content.Parts must be staged.
+	// If Record.Content.Upload is set, it completes that upload, and each part
+	// must be the upload's current part of that number.
+	OperationPut Operation = iota + 1
+	// OperationDelete writes a tombstone, whether or not the key has a record.
+	OperationDelete
+	// OperationEdit sets the metadata registers in Registers from Record.
+	OperationEdit
+	// operationCreateLocalUpload is OperationCreateUpload in the first storage format.
+	operationCreateLocalUpload
+	// OperationPutPart adds the staged Part to UploadID, replacing one of the same number.
+	OperationPutPart
+	// OperationAbortUpload discards UploadID and its parts.
+	OperationAbortUpload
+	// OperationCreateUpload starts the multipart upload UploadID. It keeps
+	// Record (owner, checksum algorithm and metadata) for the completion.
+	OperationCreateUpload
+	// OperationDeletePrefix deletes every object and upload whose name starts with Key.Name.
+	OperationDeletePrefix
+)
+
+// Write is a user's change. Its result is a WriteResult.
+type Write struct {
+	Request    RequestID
+	Epoch      object.Epoch // The epoch of the gateway's lease.
+	Revision   uint64       // The gateway's catalog revision.
+	Time       int64        // The gateway's wall clock in Unix milliseconds. It orders nothing.
+	Operation  Operation
+	Key        object.Key
+	Condition  *Condition     // For OperationPut, OperationDelete and OperationEdit.
+	Record     *object.Record // Its versions are ignored.
+	Registers  object.Registers
+	UploadID   *object.UploadID
+	Part       *UploadedPart
+	EditFlags  EditFlags
+	IsLegacy   bool        // See commandDecoder.getTarget.
+	Packed     *PackedBody // Replaces the inline body that would follow the command.
+	Versioning Versioning
+}
+
+// RequestID makes a Write take effect at most once: a repeated request returns
+// the result of the first.
+type RequestID struct {
+	Node     topology.NodeID
+	Session  uint64 // Random; chosen when the gateway starts.
+	Sequence uint64 // Unique within the session and the shard.
+	// OldestPending is the lowest Sequence that the gateway may still send to
+	// this shard. The shard discards lower ones and refuses them.
+	OldestPending uint64
+}
+
+// Condition is evaluated when the write commits.
+type Condition struct {
+	IfAbsent  bool   // If-None-Match: *
+	IfPresent bool   // If-Match: *
+	IfETag    string // If-Match, without quotation marks.
+	// IfLatestVersion, unless zero, must equal Record.GetLatestVersion. Only the first
+	// storage format uses it, because it misses a change that drains in.
+	IfLatestVersion object.Version
+	// IfVersions, unless nil, must equal Record.GetVersions. It ties a write to the
+	// record that the gateway read to authorize it.
+	IfVersions *object.Versions
+	// With VersioningExact, IfNoncurrent requires a higher version of the object, and
+	// IfOnlyVersion that it has no other. They fail with StatusRecordChanged.
+	IfNoncurrent, IfOnlyVersion bool
+}
+
+// WriteStatus says whether a Write took effect, and if not, why.
+type WriteStatus uint8
+
+// Every status but StatusApplied means that the write had no effect.
+const (
+	StatusApplied            WriteStatus = iota
+	StatusEpochSealed                    // The shard has logged a later epoch.
+	StatusBucketFenced                   // Refresh the configuration; retry as a new request.
+	StatusNoSuchKey                      // An edit, IfPresent or IfETag found no object.
+	StatusPreconditionFailed             // IfAbsent or IfETag does not hold.
+	StatusRecordChanged                  // IfVersions does not hold.
+	StatusNoSuchUpload
+	StatusInvalidPart   // A part of the completion has been replaced or is absent.
+	StatusMissingChunks // A blob is incomplete, or was dropped as abandoned.
+	StatusExpired       // Sequence is below OldestPending; nobody awaits this result.
+)
+
+// WriteResult is the result of a Write.
+type WriteResult struct {
+	Status  WriteStatus
+	Version object.Version // Of an applied put, delete or edit.
+	ETag    string         // Of the object whose headers an edit replaced.
+	// DateOffset is Last-Modified minus Write.Time, if the write replaced the headers.
+	DateOffset int64
+	Versions   *object.Versions // Of the record after an edit.
+	// Target is the version that the write added, removed or edited, or else the one that it
+	// found. It is nil under VersioningOff.
+	Target *object.VersionInfo
+}

@@ -281,7 +281,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Pack disks of cluster {{ $labels.affected_site }} are full'
-          action: 'Delete objects, or add disks or nodes.'
+          action: 'Delete objects, add disks or nodes, or shorten the retention of superseded objects.'
 
       - alert: EpochstoreNoSpaceForReplicas
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoSpaceForReplicas"})

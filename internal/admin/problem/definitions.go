@@ -98,7 +98,7 @@ var definitions = []definition{
 	{ReplicationLagging, Warning, time.Minute, "Replication from cluster {site} is lagging",
 		"Compare the link's capacity with the rate of writes."},
 	{PackDiskFull, Warning, 5 * time.Minute, "Pack disks of cluster {site} are full",
-		"Delete objects, or add disks or nodes."},
+		"Delete objects, add disks or nodes, or shorten the retention of superseded objects."},
 	{NoSpaceForReplicas, Warning, 15 * time.Minute, "Nodes of cluster {site} have no space for another replica",
 		"Enlarge their disks or add nodes."},
 	{CertificateExpiring, Warning, 0, "Certificates at site {site} expire within 21 days",

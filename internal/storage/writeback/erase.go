@@ -116,7 +116,6 @@ func (s *Store) rewriteKey(key []byte) error {
 // hold the first and last key of each. Only edits make it replace a manifest.
 func (s *Store) removeObsoleteFiles(ctx context.Context) error {
 	fs, directory := s.options.FS, s.options.Directory
-	isManifest := func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
 	obsolete, err := fs.List(directory)
 	obsolete = slices.DeleteFunc(obsolete, func(name string) bool {
 		return name == flushFileName || !isManifest(name) && !strings.HasSuffix(name, ".sst")

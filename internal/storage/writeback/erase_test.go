@@ -2,14 +2,17 @@ package writeback
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/tools/disksearch"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
@@ -63,4 +66,24 @@ func TestEraseLeavesNoDeletedKeyOrValueInAnyFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A crash between the creation of a manifest and of its marker leaves one that Pebble never deletes.
+func TestEraseEndsAfterCrashDuringManifestRotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk)
+		require.NoError(t, store.Close())
+		path := disk.PathJoin(store.options.Directory, "MANIFEST-900000")
+		require.NoError(t, atomicfile.Write(disk, path, []byte("the name of a deleted object")))
+
+		store = openStore(t, disk)
+		defer store.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.NoError(t, store.Erase(ctx))
+		if _, err := disk.Stat(path); err == nil {
+			t.Errorf("%s remains after Erase", path)
+		}
+	})
 }

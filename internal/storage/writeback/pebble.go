@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -64,15 +65,25 @@ func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 
 // removeUnusedFiles deletes the log files that Pebble creates although its log is disabled.
 // It would replay and flush them, and then wait in Open for any compaction that is due.
-// It also deletes Pebble's record of its options, which has no checksum and fails Open if it is damaged.
+// It also deletes Pebble's record of its options, which has no checksum and fails Open if it is damaged,
+// and a manifest that a crash kept from becoming current, which Pebble would never delete.
 func removeUnusedFiles(fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
+	description, peekError := pebble.Peek(directory, fs) // Open reports its error.
 	for _, name := range names {
-		if strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-") {
+		isAbandoned := peekError == nil && description.Exists && isLaterManifest(name, fs.PathBase(description.ManifestFilename))
+		if isAbandoned || strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "OPTIONS-") {
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		}
 	}
 	return err
+}
+
+func isManifest(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
+
+// isLaterManifest compares the decimal numbers with which the file names end.
+func isLaterManifest(name, currentName string) bool {
+	return isManifest(name) && cmp.Or(cmp.Compare(len(name), len(currentName)), cmp.Compare(name, currentName)) > 0
 }
 
 // pebbleFS adapts the files that Pebble creates.

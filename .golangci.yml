@@ -8,9 +8,11 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - makezero
@@ -25,6 +27,21 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        product:
+          files: ["**/internal/**", "!**/internal/tools/**", "!$test"]
+          deny:
+            - {pkg: github.com/epochstore/epochstore/internal/tools, desc: a node must not depend on the tools that test it}
+        state-machine:
+          files: ["**/internal/shard/*.go", "**/internal/object/*.go", "!$test"]
+          deny:
+            - {pkg: os$, desc: the state machine uses only the row store}
+            - {pkg: net$, desc: the state machine does no network I/O}
+            - {pkg: github.com/epochstore/epochstore/internal/network, desc: the state machine does no network I/O}
+    forbidigo:
+      forbid:
+        - {pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: the state machine takes the time as an argument}
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -32,6 +49,10 @@ linters:
     generated: strict
     presets: [std-error-handling]
     rules:
+      - linters: [forbidigo]
+        path-except: 'internal/(shard|object)/[^/]+\.go$'
+      - linters: [forbidigo]
+        path: '_test\.go$'
       # The io.Reader contract requires ==: a wrapped io.EOF is a failure, not the end of the data.
       - linters: [errorlint]
         source: '[=!]= io\.(EOF|ErrUnexpectedEOF)\b'

@@ -18,6 +18,7 @@ import (
 // catalogFileSlack is how far a catalog file may exceed twice the size of its live rows before it is rewritten.
 const catalogFileSlack = 1 << 20
 
+// ErrDamagedCatalog means that the node must fetch the catalog from another one.
 var ErrDamagedCatalog = errors.New("the catalog file is damaged")
 
 // catalogFile describes the committed prefix of a file with one catalogRow per line.

@@ -95,9 +95,9 @@ func (a *applier) enqueue(task applyTask, isUrgent bool) {
 		isUrgent = isUrgent || task.entries[index].proposals != nil
 	}
 	isUrgent = isUrgent || task.hasSuccessor || a.queuedBytes >= applyWakeBytes
-	a.queue.entries = concatenate(a.queue.entries, task.entries)
-	a.queue.responses = concatenate(a.queue.responses, task.responses)
-	a.queue.reads = concatenate(a.queue.reads, task.reads)
+	a.queue.entries = concatenateSlices(a.queue.entries, task.entries)
+	a.queue.responses = concatenateSlices(a.queue.responses, task.responses)
+	a.queue.reads = concatenateSlices(a.queue.reads, task.reads)
 	a.queue.hasSuccessor = a.queue.hasSuccessor || task.hasSuccessor
 	a.mutex.Unlock()
 	if isUrgent {
@@ -105,8 +105,8 @@ func (a *applier) enqueue(task applyTask, isUrgent bool) {
 	}
 }
 
-// concatenate is append, except that it takes ownership of tail when head is empty.
-func concatenate[T any](head, tail []T) []T {
+// concatenateSlices is append, except that it takes ownership of tail when head is empty.
+func concatenateSlices[T any](head, tail []T) []T {
 	if len(head) == 0 {
 		return tail
 	}

@@ -140,8 +140,8 @@ func (w *partWriter) writeEntry(entry *raftpb.Entry) {
 	w.dataBytes += len(entry.Data)
 }
 
-// finish returns the parts, which are valid until reset.
-func (w *partWriter) finish() [][]byte {
+// finishParts returns the parts, which are valid until reset.
+func (w *partWriter) finishParts() [][]byte {
 	w.parts = append(w.parts, w.scratch[w.partStart:])
 	return w.parts
 }

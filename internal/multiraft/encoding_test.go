@@ -24,7 +24,7 @@ func encodeItems(items []frameItem) []byte {
 			writer.writeProbeReply(item.group, item.reply)
 		}
 	}
-	return bytes.Join(writer.finish(), nil)
+	return bytes.Join(writer.finishParts(), nil)
 }
 
 func decodeItems(frame []byte) ([]frameItem, error) {

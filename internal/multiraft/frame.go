@@ -150,5 +150,5 @@ func (o *outbox) sendFrame(to destination) {
 func (h *Host) sendFrame(to destination, frame *partWriter) bool {
 	h.counters.framesSent.Add(1)
 	defer frame.reset()
-	return h.options.Transport.Send(to.node, to.lane, methodFrame, frame.finish()...)
+	return h.options.Transport.Send(to.node, to.lane, methodFrame, frame.finishParts()...)
 }

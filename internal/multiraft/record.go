@@ -53,7 +53,7 @@ func (w *recordWriter) writeHeader(r *replica) {
 func (w *recordWriter) finishRecord(kind uint8) segmentlog.Location {
 	w.writtenBytes += w.writer.getLength()
 	defer w.writer.reset()
-	return w.log.Append(kind, w.writer.finish()...)
+	return w.log.Append(kind, w.writer.finishParts()...)
 }
 
 // writeEntry logs r's hard state and entry, which follows r's last entry. It returns the location of entry.Data.

@@ -194,5 +194,5 @@ func (h *Host) readSuccessors(payload []byte) ([]byte, error) {
 	}
 	var reply partWriter
 	reply.writeEntries(entries)
-	return slices.Concat(reply.finish()...), nil
+	return slices.Concat(reply.finishParts()...), nil
 }

@@ -30,7 +30,7 @@ type exportRegistry struct {
 	sessions map[uint64]*exportSession
 }
 
-func (e *exportRegistry) add(session *exportSession) uint64 {
+func (e *exportRegistry) addExport(session *exportSession) uint64 {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.sessions == nil {
@@ -42,8 +42,8 @@ func (e *exportRegistry) add(session *exportSession) uint64 {
 	return id
 }
 
-// renew returns the session with id, or nil, and restarts its timeout.
-func (e *exportRegistry) renew(id uint64) *exportSession {
+// renewExport returns the session with id, or nil, and restarts its timeout.
+func (e *exportRegistry) renewExport(id uint64) *exportSession {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	session := e.sessions[id]
@@ -138,14 +138,14 @@ func (h *Host) openExport(payload []byte) ([]byte, error) {
 		return nil, err
 	}
 	h.counters.snapshotsExported.Add(1)
-	return appendUvarints(nil, h.exports.add(&exportSession{group: group.id, appliedIndex: applied.entry.Index, export: export})), nil
+	return appendUvarints(nil, h.exports.addExport(&exportSession{group: group.id, appliedIndex: applied.entry.Index, export: export})), nil
 }
 
 // readExport takes a session ID followed by a request of rowstore.Table.Import.
 func (h *Host) readExport(payload []byte) ([]byte, error) {
 	input := decoder{remaining: payload}
 	id := input.readUvarint()
-	if session := h.exports.renew(id); session != nil {
+	if session := h.exports.renewExport(id); session != nil {
 		session.mutex.RLock()
 		defer session.mutex.RUnlock()
 		if session.export != nil {

@@ -75,7 +75,7 @@ func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
 	counters := tx.getOrCreateCounters(entry.GetEpoch())
 	counters.BacklogObjects++
 	counters.BacklogBytes += entry.Size
-	return tx.enqueue(&tx.state.Dirty, &tx.buffers.dirtyPage, &entry)
+	return tx.enqueueEntry(&tx.state.Dirty, &tx.buffers.dirtyPage, &entry)
 }
 
 // GetDirtyRange returns the positions that bound the dirty list: entries in

@@ -53,8 +53,8 @@ func (tx *transaction) savePage(page *queuePage) {
 	}
 }
 
-// enqueue adds entry to q, whose last page is page.
-func (tx *transaction) enqueue(q *queue, page *queuePage, entry msgp.Marshaler) error {
+// enqueueEntry adds entry to q, whose last page is page.
+func (tx *transaction) enqueueEntry(q *queue, page *queuePage, entry msgp.Marshaler) error {
 	if start := getPageStart(q.Tail); start != page.start {
 		tx.savePage(page)
 		page.start, page.data = start, page.data[:0]

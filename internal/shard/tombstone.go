@@ -20,7 +20,7 @@ type tombstoneEntry struct {
 }
 
 func (tx *transaction) scheduleCollection(key object.Key, version object.Version) error {
-	return tx.enqueue(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: key, Version: version})
+	return tx.enqueueEntry(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: key, Version: version})
 }
 
 // CollectTombstones raises the stable version, and removes a bounded number of

@@ -84,7 +84,7 @@ func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 		}
 		f.StopCluster(clusterA)
 		f.FailOver(clusterB)
-		traffic.mix.ForgetDeletes()
+		traffic.mix.ResetDeletes()
 
 		if isDrainFirst {
 			f.restoreClusterA()

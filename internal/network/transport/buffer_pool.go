@@ -15,13 +15,13 @@ type bufferPool struct {
 	pools [bits.UintSize]freelist.List[[]byte] // Those at index i hold at least 1<<i bytes.
 }
 
-// grow returns buffer, or a copy in a pooled buffer if size more bytes need a large one.
+// growBuffer returns buffer, or a copy in a pooled buffer if size more bytes need a large one.
 // The caller must not use buffer afterwards.
-func (p *bufferPool) grow(buffer []byte, size int) []byte {
+func (p *bufferPool) growBuffer(buffer []byte, size int) []byte {
 	if len(buffer)+size <= max(cap(buffer), maxPrivateBufferSize) {
 		return buffer
 	}
-	defer p.recycle(buffer)
+	defer p.recycleBuffer(buffer)
 	exponent := bits.Len(uint(len(buffer) + size - 1))
 	if pooled := p.pools[exponent].Get(); pooled != nil {
 		return append(*pooled, buffer...)
@@ -29,8 +29,8 @@ func (p *bufferPool) grow(buffer []byte, size int) []byte {
 	return append(make([]byte, 0, 1<<exponent), buffer...)
 }
 
-// recycle returns buffer emptied, or nil if the pool took it.
-func (p *bufferPool) recycle(buffer []byte) []byte {
+// recycleBuffer returns buffer emptied, or nil if the pool took it.
+func (p *bufferPool) recycleBuffer(buffer []byte) []byte {
 	if cap(buffer) <= maxPrivateBufferSize {
 		return buffer[:0]
 	}

@@ -32,7 +32,7 @@ func (t *Transport) Call(ctx context.Context, to topology.NodeID, lane Lane, met
 	case result := <-results:
 		return result.payload, result.err
 	case <-ctx.Done():
-		handle.table.remove(handle.id)
+		handle.table.removeCall(handle.id)
 		return nil, ctx.Err()
 	}
 }
@@ -79,7 +79,7 @@ func (t *Transport) submitLocal(method Method, call pendingCall, parts [][]byte)
 	request := &Request{From: t.options.Self, Payload: joinPayload(parts), transport: t}
 	isOpen := t.context.Err() == nil
 	if call.done != nil {
-		request.callID, isOpen = t.local.add(call)
+		request.callID, isOpen = t.local.addCall(call)
 	}
 	if !isOpen {
 		return callHandle{}, newNotSentError(ErrClosed)

@@ -24,8 +24,8 @@ type callTable struct {
 	isClosed bool
 }
 
-// add returns the call's ID, or false if the table is closed. IDs rise from 1.
-func (t *callTable) add(call pendingCall) (uint64, bool) {
+// addCall returns the call's ID, or false if the table is closed. IDs rise from 1.
+func (t *callTable) addCall(call pendingCall) (uint64, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
@@ -39,7 +39,7 @@ func (t *callTable) add(call pendingCall) (uint64, bool) {
 	return t.lastID, true
 }
 
-func (t *callTable) remove(id uint64) (pendingCall, bool) {
+func (t *callTable) removeCall(id uint64) (pendingCall, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	call, found := t.calls[id]
@@ -47,15 +47,15 @@ func (t *callTable) remove(id uint64) (pendingCall, bool) {
 	return call, found
 }
 
-// complete delivers a reply frame, unless the call has already ended.
-func (t *callTable) complete(id uint64, kind frameKind, payload []byte) {
-	if call, found := t.remove(id); found {
+// completeCall delivers a reply frame, unless the call has already ended.
+func (t *callTable) completeCall(id uint64, kind frameKind, payload []byte) {
+	if call, found := t.removeCall(id); found {
 		call.done(decodeReply(kind, payload))
 	}
 }
 
-// expire fails the calls whose deadline has passed and returns how many remain.
-func (t *callTable) expire(now time.Time) int {
+// expireCalls fails the calls whose deadline has passed and returns how many remain.
+func (t *callTable) expireCalls(now time.Time) int {
 	var expired []pendingCall
 	t.mutex.Lock()
 	for id, call := range t.calls {
@@ -81,7 +81,7 @@ func (t *callTable) removeAll() map[uint64]pendingCall {
 	return calls
 }
 
-// close is removeAll, after which add fails.
+// close is removeAll, after which addCall fails.
 func (t *callTable) close() map[uint64]pendingCall {
 	t.mutex.Lock()
 	t.isClosed = true

@@ -65,7 +65,7 @@ func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte
 	header := frameHeader{kind: frameMessage, method: method}
 	if call.done != nil {
 		header.kind = frameCall
-		header.callID, _ = c.calls.add(call) // The table of a connection is never closed.
+		header.callID, _ = c.calls.addCall(call) // The table of a connection is never closed.
 		c.queuedCallID = header.callID
 	}
 	c.isAwaitingBytes.Store(true)
@@ -90,7 +90,7 @@ func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 
 func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
 	previousSize := len(c.queue)
-	c.queue = appendFrame(c.transport.buffers.grow(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
+	c.queue = appendFrame(c.transport.buffers.growBuffer(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
 	c.addUnsentBytes(len(c.queue) - previousSize)
 	c.hasSent = true
 	c.transport.counters.framesSent.Add(1)
@@ -140,7 +140,7 @@ func (c *connection) writeFrames(s *session) error {
 		if err != nil {
 			return err
 		}
-		batch = c.transport.buffers.recycle(batch)
+		batch = c.transport.buffers.recycleBuffer(batch)
 	}
 }
 
@@ -160,7 +160,7 @@ func (c *connection) readFrames(s *session) error {
 		case isRequest:
 			c.serveRequest(s.peer, header, payload)
 		default:
-			c.calls.complete(header.callID, header.kind, payload)
+			c.calls.completeCall(header.callID, header.kind, payload)
 		}
 	}
 }

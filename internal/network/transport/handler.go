@@ -124,7 +124,7 @@ func (r *Request) sendResponse(kind frameKind, parts ...[]byte) {
 	switch {
 	case r.callID == 0:
 	case r.connection == nil:
-		r.transport.local.complete(r.callID, kind, joinPayload(parts))
+		r.transport.local.completeCall(r.callID, kind, joinPayload(parts))
 	default:
 		r.connection.sendFrame(frameHeader{kind: kind, callID: r.callID}, parts)
 	}

@@ -42,7 +42,7 @@ func (t *Transport) runMonitor() {
 		case <-ticker.C:
 		}
 		now := time.Now()
-		t.local.expire(now)
+		t.local.expireCalls(now)
 		for _, c := range t.listConnections() {
 			if c.link == nil {
 				c.acknowledgeReceipt()
@@ -74,7 +74,7 @@ func (c *connection) acknowledgeReceipt() {
 
 // checkPeer is the dialer's tick.
 func (c *connection) checkPeer(now time.Time) {
-	pendingCallCount := c.calls.expire(now)
+	pendingCallCount := c.calls.expireCalls(now)
 	hasReceived := c.hasReceived.Swap(false)
 	failCalls := func() {}
 

@@ -128,7 +128,7 @@ func (i *Import) StageBodies(rows []snapshot.Row, bodies [][]byte) error {
 		if len(bodies[index]) == 0 {
 			absent := newAbsentBody(row.BodyLength, row.BodyCRC)
 			batch.Set(row.Key, row.Value, absent)
-			i.absentBodies.add(row.Key, absent)
+			i.absentBodies.addBody(row.Key, absent)
 			continue
 		}
 		body := Body{Location: s.log.AppendBody(bodies[index]), CRC: row.BodyCRC}
@@ -158,7 +158,7 @@ func (i *Import) Commit() error {
 	}
 	t.active.Store(i.tree)
 	for key, body := range i.absentBodies.clone() {
-		t.lostBodies.add([]byte(key), body)
+		t.lostBodies.addBody([]byte(key), body)
 	}
 	t.store.trees.RenameTree(getStagingTreeID(t.id), getActiveTreeID(t.id))
 	t.resetStagingLocked()

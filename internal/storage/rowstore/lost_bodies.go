@@ -37,8 +37,8 @@ type lostBodySet struct {
 	bodies map[string]Body
 }
 
-// add reports whether body is new to the set.
-func (l *lostBodySet) add(key []byte, body Body) bool {
+// addBody reports whether body is new to the set.
+func (l *lostBodySet) addBody(key []byte, body Body) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.bodies == nil {
@@ -49,7 +49,7 @@ func (l *lostBodySet) add(key []byte, body Body) bool {
 	return isNew
 }
 
-func (l *lostBodySet) remove(key []byte, body Body) {
+func (l *lostBodySet) removeBody(key []byte, body Body) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.bodies[string(key)] == body {
@@ -109,7 +109,7 @@ func (t *Table) retryLostBodies(ctx context.Context) {
 		if _, err := t.ReadBody([]byte(key), body, nil); errors.Is(err, ErrBodyCorrupt) {
 			failureCount++
 		} else {
-			t.lostBodies.remove([]byte(key), body) // It was repaired or deleted.
+			t.lostBodies.removeBody([]byte(key), body) // It was repaired or deleted.
 		}
 	}
 }

@@ -124,7 +124,7 @@ func Open(options Options) (*Log, error) {
 	}
 	l.startSegmentLocked(l.firstNewSegment)
 	writer := &writer{log: l}
-	if err := writer.commit(); err != nil {
+	if err := writer.commitBatch(); err != nil {
 		return nil, errors.Join(err, writer.closeFile(), lock.Close())
 	}
 	go writer.run()
@@ -262,7 +262,7 @@ func (l *Log) GetSegmentSize() int { return l.options.SegmentSize }
 func (l *Log) GetSegmentPath(segment uint32) string { return l.segments.getPath(segment) }
 
 // ListSegments returns the segments on disk in ascending order.
-func (l *Log) ListSegments() []Segment { return l.segments.list() }
+func (l *Log) ListSegments() []Segment { return l.segments.listSegments() }
 
 // Remove deletes a completed segment. Reads that are in progress finish.
 func (l *Log) Remove(segment uint32) error {
@@ -270,7 +270,7 @@ func (l *Log) Remove(segment uint32) error {
 		return fmt.Errorf("cannot remove segment %d while segment %d is being written", segment, durableSegment)
 	}
 	defer l.measureSpace()
-	return l.segments.remove(segment)
+	return l.segments.removeSegment(segment)
 }
 
 // GetStatistics returns the current counters.

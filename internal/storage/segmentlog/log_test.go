@@ -298,7 +298,7 @@ func FuzzRecovery(f *testing.F) {
 		damaged = damaged[:len(damaged)-int(truncatedLength)%len(damaged)]
 		disk := vfs.NewMem()
 		require.NoError(t, disk.MkdirAll(testDirectory, 0o700))
-		file, err := (&segmentSet{fs: disk, directory: testDirectory}).create(1, damaged)
+		file, err := (&segmentSet{fs: disk, directory: testDirectory}).createSegment(1, damaged)
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 

@@ -17,7 +17,7 @@ func (l *Log) recoverSegments() error {
 	}
 	l.segments = segments
 	l.firstNewSegment = 1
-	existing := segments.list()
+	existing := segments.listSegments()
 	if len(existing) == 0 {
 		return nil
 	}
@@ -90,7 +90,7 @@ func ReleasePreallocation(fileSystem vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	for _, segment := range segments.list() {
+	for _, segment := range segments.listSegments() {
 		file, err := fileSystem.OpenReadWrite(segments.getPath(segment.ID), vfs.WriteCategoryUnspecified)
 		if err == nil {
 			err = errors.Join(truncateFile(file, int(segment.Size)), file.Close())

@@ -33,7 +33,7 @@ func (l *Log) Replay(fromSegment uint32, visitor Visitor) error {
 		return fmt.Errorf("%w: segment %d and all later ones are missing from %s", ErrCorrupt, fromSegment, l.options.Directory)
 	}
 	expectedID := fromSegment
-	for _, segment := range l.segments.list() {
+	for _, segment := range l.segments.listSegments() {
 		if segment.ID < fromSegment || segment.ID >= l.firstNewSegment {
 			continue
 		}

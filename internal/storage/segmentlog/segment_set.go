@@ -80,7 +80,7 @@ func (s *segmentSet) getPath(id uint32) string {
 	return s.fs.PathJoin(s.directory, fmt.Sprintf("%010d%s", id, segmentSuffix))
 }
 
-func (s *segmentSet) list() []Segment {
+func (s *segmentSet) listSegments() []Segment {
 	s.mutex.Lock()
 	segments := make([]Segment, 0, len(s.sizes))
 	for id, size := range s.sizes {
@@ -106,9 +106,9 @@ func (s *segmentSet) setSize(id, size uint32) {
 	s.sizes[id] = size
 }
 
-// create returns the writable file of a new segment. The file gets its name
+// createSegment returns the writable file of a new segment. The file gets its name
 // only after header is durable, so an invalid header is always corruption.
-func (s *segmentSet) create(id uint32, header []byte) (vfs.File, error) {
+func (s *segmentSet) createSegment(id uint32, header []byte) (vfs.File, error) {
 	temporaryPath := s.fs.PathJoin(s.directory, temporaryFileName)
 	file, err := s.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -181,9 +181,9 @@ func (s *segmentSet) dropReaderLocked(id uint32) {
 	}
 }
 
-// remove deletes a segment. It does not sync the directory: a segment that
+// removeSegment deletes a segment. It does not sync the directory: a segment that
 // reappears after a crash is unreferenced and is removed again.
-func (s *segmentSet) remove(id uint32) error {
+func (s *segmentSet) removeSegment(id uint32) error {
 	s.mutex.Lock()
 	delete(s.sizes, id)
 	s.dropReaderLocked(id)

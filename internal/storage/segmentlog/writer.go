@@ -66,12 +66,12 @@ func (w *writer) commitUntilClosed() error {
 		l.mutex.Lock()
 		isClosing := l.isClosing
 		l.mutex.Unlock()
-		if err := w.commit(); err != nil {
+		if err := w.commitBatch(); err != nil {
 			return err
 		}
 		if isClosing {
 			w.appendConfirmation()
-			return w.commit()
+			return w.commitBatch()
 		}
 	}
 }
@@ -82,9 +82,9 @@ func (w *writer) appendConfirmation() {
 	w.log.appendLocked(recordHeader{recordType: recordConfirmation}, nil)
 }
 
-// commit makes everything appended so far durable and runs the callbacks that
+// commitBatch makes everything appended so far durable and runs the callbacks that
 // wait for it.
-func (w *writer) commit() error {
+func (w *writer) commitBatch() error {
 	l := w.log
 	l.mutex.Lock()
 	durablePosition := l.durablePosition.Load()
@@ -120,7 +120,7 @@ func (w *writer) writeExtents() error {
 				return err
 			}
 		}
-		w.preallocate(int64(offset) + int64(len(extent.data)))
+		w.preallocateSpace(int64(offset) + int64(len(extent.data)))
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (w *writer) writeExtents() error {
 	return nil
 }
 
-func (w *writer) preallocate(size int64) {
+func (w *writer) preallocateSpace(size int64) {
 	if size <= w.allocatedSize || w.log.IsFull() { // The index needs its share of the reserve.
 		return
 	}
@@ -158,7 +158,7 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 		}
 	}
 	w.segment, w.allocatedSize = segment, 0
-	file, err := w.log.segments.create(segment, header)
+	file, err := w.log.segments.createSegment(segment, header)
 	w.file = file
 	return err
 }

@@ -80,7 +80,7 @@ func (b *Batch) addEntry(key []byte, isDeletion bool, valueParts [][]byte) {
 		b.err = fmt.Errorf("key has %d bytes, expected at most %d", len(key), maxKeyLength)
 	}
 	if b.err == nil {
-		b.last = b.view.memtables[0].add(key, b.tree.store.hashKey(key), isDeletion, valueParts)
+		b.last = b.view.memtables[0].addEntry(key, b.tree.store.hashKey(key), isDeletion, valueParts)
 	}
 }
 

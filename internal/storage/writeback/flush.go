@@ -103,7 +103,7 @@ func (s *Store) freezeTrees() *flush {
 	trees := maps.Clone(s.trees)
 	s.mutex.Unlock()
 	for id, tree := range trees {
-		v := tree.freeze()
+		v := tree.freezeMemtable()
 		if v == nil { // The tree was dropped, and another may have taken its ID.
 			f.releaseViews()
 			return s.freezeTrees()

@@ -36,7 +36,7 @@ func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error
 	}
 	var sorted sortedLists[int]
 	compareKeys := func(a, b int) int { return bytes.Compare(keys[a], keys[b]) }
-	sorted.add(uncached, compareKeys)
+	sorted.addList(uncached, compareKeys)
 
 	rows, err := t.generation.newRowIterator(t.store.database, nil, nil)
 	if err != nil {

@@ -61,8 +61,8 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 	return word.Load()&mask == mask
 }
 
-// add reports whether it changed the filter.
-func (f *keyFilter) add(hash uint64) bool {
+// addHash reports whether it changed the filter.
+func (f *keyFilter) addHash(hash uint64) bool {
 	word, mask := f.locateBits(hash)
 	if word.Load()&mask == mask {
 		return false
@@ -168,7 +168,7 @@ func (t *Tree) rebuildFilterIfDue() error {
 	}
 	scannedCount := 0
 	err := scanRange(s.database, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindRow+1, nil), func(key, _ []byte) bool {
-		next.add(s.hashKey(key[keyPrefixSize:]))
+		next.addHash(s.hashKey(key[keyPrefixSize:]))
 		if scannedCount++; scannedCount%filterScanStepLength == 0 {
 			s.pauseCompaction()
 			return s.lifetime.Err() == nil

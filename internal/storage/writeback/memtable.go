@@ -82,8 +82,8 @@ func (m *memtable) findSlotLocked(key []byte, hash uint64) *uint64 {
 	}
 }
 
-// find returns the latest version of key at or below limit.
-func (m *memtable) find(key []byte, hash uint64, limit position) (latest entry, found bool) {
+// findEntry returns the latest version of key at or below limit.
+func (m *memtable) findEntry(key []byte, hash uint64, limit position) (latest entry, found bool) {
 	m.mutex.Lock()
 	record := position(*m.findSlotLocked(key, hash))
 	m.mutex.Unlock()
@@ -113,8 +113,8 @@ func (m *memtable) getEntry(p, limit position) (latest entry, found bool) {
 	return latest, true
 }
 
-// add appends a version of key, and returns its position.
-func (m *memtable) add(key []byte, hash uint64, isDeletion bool, valueParts [][]byte) position {
+// addEntry appends a version of key, and returns its position.
+func (m *memtable) addEntry(key []byte, hash uint64, isDeletion bool, valueParts [][]byte) position {
 	valueLength := 0
 	for _, part := range valueParts {
 		valueLength += len(part)

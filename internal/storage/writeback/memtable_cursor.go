@@ -29,7 +29,7 @@ func (m *memtable) appendCursors(cursors []cursor, limit position) []cursor {
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
 	keyRecords, keys := m.getKeys()
-	order.lists.add(keys[order.keyCount:], func(a, b position) int { return bytes.Compare(keyRecords.getKey(a), keyRecords.getKey(b)) })
+	order.lists.addList(keys[order.keyCount:], func(a, b position) int { return bytes.Compare(keyRecords.getKey(a), keyRecords.getKey(b)) })
 	order.keyCount = len(keys)
 	for _, list := range order.lists {
 		cursors = append(cursors, &memtableCursor{memtable: m, limit: limit, keyRecords: keyRecords, keys: list})

@@ -28,20 +28,20 @@ const (
 
 // pauseFlush halves its pause for each eighth of the next flush that has accumulated.
 func (s *Store) pauseFlush() {
-	s.pause(maxFlushPause >> max(0, 8*(s.unflushedBytes.Load()-s.flushBytes)/s.flushBytes))
+	s.pauseWork(maxFlushPause >> max(0, 8*(s.unflushedBytes.Load()-s.flushBytes)/s.flushBytes))
 }
 
 // pauseCompaction halves its pause for each sublevel beyond those that start a compaction.
 func (s *Store) pauseCompaction() {
 	if s.manualCompactionCount.Load() > 0 { // An operator is waiting.
-		s.pause(minPause)
+		s.pauseWork(minPause)
 		return
 	}
-	s.pause(maxCompactionPause >> max(0, s.sublevelCount.Load()-level0CompactionThreshold/2))
+	s.pauseWork(maxCompactionPause >> max(0, s.sublevelCount.Load()-level0CompactionThreshold/2))
 }
 
-// pause prefers to sleep, which lets the runtime poll the network. Yielding does not.
-func (s *Store) pause(duration time.Duration) {
+// pauseWork prefers to sleep, which lets the runtime poll the network. Yielding does not.
+func (s *Store) pauseWork(duration time.Duration) {
 	if duration < minPause || s.lifetime.Err() != nil {
 		runtime.Gosched()
 	} else {

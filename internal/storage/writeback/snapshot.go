@@ -43,7 +43,7 @@ func (t *Tree) NewSnapshot() (*Snapshot, error) {
 
 // Get is like Tree.Get. It does not consult the key filter, which drops deleted keys.
 func (s *Snapshot) Get(key []byte, buffer *[]byte) (value []byte, found bool, err error) {
-	if latest, found := s.view.find(key, s.tree.store.hashKey(key), s.limit); found {
+	if latest, found := s.view.findEntry(key, s.tree.store.hashKey(key), s.limit); found {
 		*buffer = append((*buffer)[:0], latest.value...)
 		return *buffer, !latest.isDeletion, nil
 	}

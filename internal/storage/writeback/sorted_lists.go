@@ -12,8 +12,8 @@ const sortStepLength = 1024
 // than twice as long as the next.
 type sortedLists[T any] [][]T
 
-// add sorts in a copy of elements, at a cost that does not depend on the earlier ones, amortized.
-func (s *sortedLists[T]) add(elements []T, compare func(a, b T) int) {
+// addList sorts in a copy of elements, at a cost that does not depend on the earlier ones, amortized.
+func (s *sortedLists[T]) addList(elements []T, compare func(a, b T) int) {
 	for step := range slices.Chunk(elements, sortStepLength) {
 		list, lists := slices.Clone(step), *s
 		slices.SortFunc(list, compare)

@@ -82,7 +82,7 @@ func (t *Tree) getInView(v *view, limit position, key []byte, buffer *[]byte) (v
 // getFromMemory sets *buffer to the value of key, unless only Pebble knows it.
 func (t *Tree) getFromMemory(v *view, limit position, key []byte, buffer *[]byte) (found, isKnown bool) {
 	hash := t.store.hashKey(key)
-	if latest, found := v.find(key, hash, limit); found {
+	if latest, found := v.findEntry(key, hash, limit); found {
 		*buffer = append((*buffer)[:0], latest.value...)
 		return !latest.isDeletion, true
 	}
@@ -103,9 +103,9 @@ func (t *Tree) rotateMemtableLocked() {
 	})
 }
 
-// freeze returns a reference to a view in which every committed batch is outside
+// freezeMemtable returns a reference to a view in which every committed batch is outside
 // the first memtable, or nil if the tree is closed.
-func (t *Tree) freeze() *view {
+func (t *Tree) freezeMemtable() *view {
 	t.writeLock <- struct{}{}
 	defer func() { <-t.writeLock }()
 	t.rotateMemtableLocked()

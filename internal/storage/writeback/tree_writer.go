@@ -30,7 +30,7 @@ func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error 
 		for ; next != nil && count < prefetchLength; next, count = source.next(), count+1 {
 			entries[count], hashes[count] = *next, tree.store.hashKey(next.key)
 		}
-		w.prefetch(hashes[:count])
+		w.prefetchEntries(hashes[:count])
 		for index := range count {
 			if err := w.writeEntry(&entries[index], hashes[index]); err != nil {
 				return err
@@ -40,8 +40,8 @@ func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error 
 	return w.filter.save(writer, tree.generation, w.filterDelta)
 }
 
-// prefetch loads what writeEntry will change. Only a flush changes it, so no lock is needed.
-func (w *treeWriter) prefetch(hashes []uint64) {
+// prefetchEntries loads what writeEntry will change. Only a flush changes it, so no lock is needed.
+func (w *treeWriter) prefetchEntries(hashes []uint64) {
 	var sum uint64
 	for _, hash := range hashes {
 		word, _ := w.filter.locateBits(hash)
@@ -61,11 +61,11 @@ func (w *treeWriter) writeEntry(latest *entry, hash uint64) error {
 		w.filter.deletionCount++
 		return w.writer.Delete(w.keyBuffer)
 	}
-	if w.filter.add(hash) {
+	if w.filter.addHash(hash) {
 		w.filterDelta = binary.LittleEndian.AppendUint64(w.filterDelta, hash)
 	}
 	if w.nextFilter != nil {
-		w.nextFilter.add(hash)
+		w.nextFilter.addHash(hash)
 	}
 	return w.writer.Set(w.keyBuffer, latest.value)
 }

@@ -27,13 +27,13 @@ func (v *view) release() {
 	}
 }
 
-// find returns the latest version of key. It sees the first memtable through limit.
-func (v *view) find(key []byte, hash uint64, limit position) (latest entry, found bool) {
+// findEntry returns the latest version of key. It sees the first memtable through limit.
+func (v *view) findEntry(key []byte, hash uint64, limit position) (latest entry, found bool) {
 	for index, m := range v.memtables {
 		if index > 0 {
 			limit = m.getCommitted()
 		}
-		if latest, found = m.find(key, hash, limit); found {
+		if latest, found = m.findEntry(key, hash, limit); found {
 			break
 		}
 	}

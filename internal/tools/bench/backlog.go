@@ -35,7 +35,7 @@ type BacklogSummary struct {
 	LiveByteCount int64 `json:"non_superseded_bytes"`
 }
 
-func (s *BacklogSummary) add(other BacklogSummary) {
+func (s *BacklogSummary) addSummary(other BacklogSummary) {
 	s.ChangeCount += other.ChangeCount
 	s.ObjectCount += other.ObjectCount
 	s.UrgentCount += other.UrgentCount

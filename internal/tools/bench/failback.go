@@ -161,7 +161,7 @@ func (f *failback) collectFigures(ctx context.Context) (err error) {
 		return err
 	}
 	for _, summary := range summaries {
-		result.Backlog.add(summary)
+		result.Backlog.addSummary(summary)
 	}
 	result.DrainChangesPerSecond = float64(result.Backlog.ChangeCount) / result.DrainSeconds
 	result.DrainObjectsPerSecond = float64(result.Backlog.ObjectCount) / result.DrainSeconds

@@ -148,7 +148,7 @@ func (g *Generator) BuildBacklog(backlog BacklogRequest, _ *None) error {
 	})
 	g.backlogEnd = g.driver.GetHistory().Len()
 	g.urgentChanges = g.sampleUrgentChanges()
-	g.mix.ForgetDeletes()
+	g.mix.ResetDeletes()
 	return err
 }
 

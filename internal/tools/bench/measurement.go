@@ -109,7 +109,7 @@ func (m *Measurement) recordWriteTime(epoch object.Epoch, at time.Duration) {
 	}
 }
 
-func (m *Measurement) add(other *Measurement) {
+func (m *Measurement) addMeasurement(other *Measurement) {
 	m.Writes.Add(other.Writes)
 	m.Reads.Add(other.Reads)
 	m.UnpulledWrites.Add(other.UnpulledWrites)

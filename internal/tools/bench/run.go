@@ -177,7 +177,7 @@ func (r *run) measureWindows(ctx context.Context, start time.Time, length time.D
 	totals := make([]Measurement, count)
 	for _, measurements := range replies {
 		for index := range measurements {
-			totals[index].add(&measurements[index])
+			totals[index].addMeasurement(&measurements[index])
 		}
 	}
 	return totals, err

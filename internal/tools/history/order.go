@@ -40,7 +40,7 @@ func (c *keyChecker) newObjectFloor(operation *Operation) floor {
 	return proved
 }
 
-func (f *floor) raise(other *floor) {
+func (f *floor) raiseTo(other *floor) {
 	if other.versions[ContentIndex] > f.versions[ContentIndex] {
 		f.isPresent, f.edits = other.isPresent, other.edits
 	} else if other.versions[ContentIndex] == f.versions[ContentIndex] {
@@ -73,13 +73,13 @@ func (c *keyChecker) checkRealTimeOrder() {
 		c.completions = slices.DeleteFunc(c.completions, func(pending completion) bool {
 			hasEnded := pending.operation.End < operation.Start
 			if hasEnded {
-				floors[pending.operation.Cluster].raise(&pending.floor)
+				floors[pending.operation.Cluster].raiseTo(&pending.floor)
 			}
 			return hasEnded
 		})
 		bound := floors[operation.Cluster]
 		if operation.IsAcknowledgedWrite() || operation.IsPrimary && (operation.IsDrained || operation.Pull == PullMerged) {
-			bound.raise(&floors[operation.Cluster.GetPeer()])
+			bound.raiseTo(&floors[operation.Cluster.GetPeer()])
 		} else if c.options.OnStaleRead != nil && operation.IsPrimary && !operation.Kind.IsWrite() {
 			c.reportIfStale(operation, bound, &floors[operation.Cluster.GetPeer()])
 		}
@@ -100,7 +100,7 @@ func (c *keyChecker) checkRealTimeOrder() {
 
 // reportIfStale calls Options.OnStaleRead unless read respects peer as well as bound.
 func (c *keyChecker) reportIfStale(read *Operation, bound floor, peer *floor) {
-	bound.raise(peer)
+	bound.raiseTo(peer)
 	if read.Outcome == NotFound {
 		if _, isExplained := c.explainAbsence(read, &bound); !isExplained {
 			c.options.OnStaleRead(read, bound.proofs[ContentIndex])

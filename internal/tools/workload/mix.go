@@ -137,8 +137,8 @@ func (m *Mix) ObserveReply(operation *history.Operation) {
 	}
 }
 
-// ForgetDeletes assumes again that every hot key exists, as on a cluster that has none of the backlog.
-func (m *Mix) ForgetDeletes() {
+// ResetDeletes assumes again that every hot key exists, as on a cluster that has none of the backlog.
+func (m *Mix) ResetDeletes() {
 	for index := range m.isDeleted {
 		m.isDeleted[index].Store(false)
 	}

@@ -244,7 +244,46 @@ No client got a wrong answer. The faults showed elsewhere, and each now has a te
 
 Only a counter exposed the worst fault, because the load soon overwrites the damaged object. So check invariants as well as answers.
 
-Open: two runs left 3.5 and 18 MB of fragments that no pack table listed. They probably belong to packs that a killed node never committed,
-whose reservations are held for ten minutes even through `compact`. Under load and faults, `compact` took up to 42 s.
+Under load and faults, `compact` took up to 42 s.
 
 Not exercised: power loss, EIO, peak load, concurrent writers of one key, bound edits, dates, key revocation and rolling upgrades.
+
+## A second audit of the same features
+
+Another reader took over that checker, read the shard, maintenance and replication code, and added four scenarios.
+
+| Scenario | What it checks |
+|---|---|
+| Shared key | Six writers of one key, half with `If-Match`, through a switchover, kills and a failover on a 100 ms link: order, lost updates, stale reads |
+| Outage edits | Bound and unbound edits and dates for three sizes, with clocks 30 s apart; a key that is revoked while one cluster is down |
+| Isolation | Writes beside 160 large CORS documents; reads beside 128 stalled downloads; the parts of a deleted bucket |
+| Cancelled repair | One of four nearly full nodes stays down past the repair delay and returns |
+
+The space check had two allowances, for interrupted uploads and for transfers that 1.0.0 left unfinished. They hid 45 and 84 MiB in two
+runs that passed. Both are gone: after everything is deleted, `compact` must leave no fragment at all.
+
+| Fault | How it showed | Cause and fix |
+|---|---|---|
+| A purge over an open upload of 1.0.0 stopped every sweep of its shard | Reading | Validation refused the sweep. Its test had bypassed validation, and the shard's tests no longer can |
+| A shard that was restored from an old replica revived purged retained copies | Reading, then a simulation | The peer had collected the prefix tombstone. It now keeps a purge history |
+| Erasure and `compact` could wait forever on a node that had been killed | Two runs | A crash while Pebble replaces its manifest leaves one that it never deletes. A planted file reproduces the wait, but the two runs' files were not kept, so that cause is inferred |
+| `compact` left packs whose writer had died or lost its leadership | 3.5 to 56 MiB of fragments | They were held for ten minutes. `compact` now aborts those that make no progress for ten seconds |
+| `compact` left the chunks of interrupted uploads | Hidden by the allowances | They looked like paused uploads. A gateway now renews its blob every two seconds |
+| `shard restore` reported a lost node and then succeeded | One run, on a saturated disk | A node starts its shards in turn, and the timeout covered them all. It now restarts with each new leader. This has no test |
+
+**The purge history.** Deleting every retained copy in a restore is simpler, but loses the only copy of superseded uploads. Keeping
+prefix tombstones through the retention keeps their names past the erasure deadline. So each shard keeps 65,536 slots with a hash and a
+version. No purge is missed. A copy is deleted wrongly only if two purges that the replica missed share a slot with a prefix of its
+name. A peer that was itself rebuilt since the purge has no history of it.
+
+**Aborting every old reservation** in `compact` would also have worked, but each gateway holds unused ones, and its next upload would be
+written twice. So the disks report the reservations that have fragments.
+
+Wrong guesses about the endless erasure: a leaked iterator, an open snapshot, and a reference that Pebble's metrics release late. A stress
+test of the index and 111 runs of `compact` did not reproduce it.
+
+A hundred nodes that synced to one disk took 0.5 s per write, at which a switchover rightly refuses to start. The scenarios now run in
+parallel on tmpfs. Two checks were wrong and were narrowed. An upload that 1.0.0 opened on the old primary is absent from the new one until
+its own cluster is the primary again. And retained copies can fill a standby, which then needs a shorter retention before it catches up.
+
+Four scenarios ran to their end under the race detector, which reported nothing.

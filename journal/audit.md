@@ -269,7 +269,7 @@ runs that passed. Both are gone: after everything is deleted, `compact` must lea
 | Erasure and `compact` could wait forever on a node that had been killed | Two runs | A crash while Pebble replaces its manifest leaves one that it never deletes. A planted file reproduces the wait, but the two runs' files were not kept, so that cause is inferred |
 | `compact` left packs whose writer had died or lost its leadership | 3.5 to 56 MiB of fragments | They were held for ten minutes. `compact` now aborts those that make no progress for ten seconds |
 | `compact` left the chunks of interrupted uploads | Hidden by the allowances | They looked like paused uploads. A gateway now renews its blob every two seconds |
-| `shard restore` reported a lost node and then succeeded | One run, on a saturated disk | A node starts its shards in turn, and the timeout covered them all. It now restarts with each new leader. This has no test |
+| `shard restore` reported a lost node and then succeeded | One run, on a saturated disk | A node starts its shards in turn, and the timeout covered them all. It now restarts with each new leader |
 
 **The purge history.** Deleting every retained copy in a restore is simpler, but loses the only copy of superseded uploads. Keeping
 prefix tombstones through the retention keeps their names past the erasure deadline. So each shard keeps 65,536 slots with a hash and a

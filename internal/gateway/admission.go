@@ -46,6 +46,8 @@ const (
 	// refused before its body is read.
 	maxUploadDelay   = 2 * time.Second
 	minUploadBacklog = 8 << 20
+	// minUploadCount covers three clients that send ten parts at a time. They slow down with the disks, but give up after a few refusals.
+	minUploadCount = 32
 	// These bound the queue that users' packs add to the network and to disks that also hold a log.
 	minPackBacklog, maxPackBacklog = 128 << 10, 64 << 20
 	maxPackDelay                   = 300 * time.Millisecond
@@ -87,7 +89,7 @@ func newAdmission() *admission {
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkReads:    semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
-		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
+		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, MinCount: minUploadCount, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
 		packWrites:    &scheduler.Backlog{MinBytes: minPackBacklog, InitialBytes: 1 << 20, MaxBytes: maxPackBacklog, MaxDelay: maxPackDelay},
 		pools:         make([]freelist.List[buffer], findSizeClass(maxUploadPackSize)+1),
 	}

@@ -86,6 +86,24 @@ func TestUploadsThatTheDiskKeepsUpWithAreNotRefused(t *testing.T) {
 	})
 }
 
+func TestSlowDiskRefusesNoPartOfADefaultClient(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.writeDelay.Store(int64(8 * time.Millisecond)) // About 8 MB/s of packs.
+		data := makeData(maxUploadPackSize)
+		var connections sync.WaitGroup
+		for range 10 {
+			connections.Go(func() {
+				for range 2 {
+					if _, err := h.putData("key", data, Condition{}); err != nil {
+						h.t.Errorf("upload failed: %v", err)
+					}
+				}
+			})
+		}
+		connections.Wait()
+	})
+}
+
 func TestSlowDiskRefusesLargeUploadsAtOnceAndServesSmallOnes(t *testing.T) {
 	const uploadCount, rampCount, maxSmallWriteLatency = 1500, 1000, 2 * time.Second
 	runHarness(t, func(h *harness) {

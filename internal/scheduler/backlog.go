@@ -16,6 +16,8 @@ const backlogSampleWeight = 1.0 / 16
 type Backlog struct {
 	// MinBytes are always admitted. With less in flight, a round trip reflects the latency and not the rate.
 	MinBytes int64
+	// MinCount operations are admitted whatever their delay.
+	MinCount int
 	// InitialBytes are admitted before the rate is known, and MaxBytes at most.
 	InitialBytes, MaxBytes int64
 	MaxDelay               time.Duration
@@ -23,6 +25,7 @@ type Backlog struct {
 	mutex                  sync.Mutex
 	waiters                []*backlogWaiter
 	inFlight, waitingBytes int64
+	inFlightCount          int
 	secondsPerByte         float64
 }
 
@@ -39,7 +42,7 @@ func (b *Backlog) IsFull() bool {
 }
 
 func (b *Backlog) isFullLocked() bool {
-	return b.inFlight >= b.MaxBytes || b.inFlight >= b.MinBytes && float64(b.inFlight)*b.secondsPerByte > b.MaxDelay.Seconds()
+	return b.inFlight >= b.MaxBytes || b.inFlight >= b.MinBytes && b.inFlightCount >= b.MinCount && float64(b.inFlight)*b.secondsPerByte > b.MaxDelay.Seconds()
 }
 
 // GetByteCount returns the bytes that are in flight or waiting.
@@ -83,11 +86,13 @@ func (b *Backlog) chargeLocked(byteCount int64) (release func()) {
 		b.secondsPerByte = b.MaxDelay.Seconds() / float64(b.InitialBytes)
 	}
 	b.inFlight += byteCount
+	b.inFlightCount++
 	start, sharedBytes := time.Now(), max(b.inFlight, b.MinBytes)
 	return func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.inFlight -= byteCount
+		b.inFlightCount--
 		b.secondsPerByte += backlogSampleWeight * (time.Since(start).Seconds()/float64(sharedBytes) - b.secondsPerByte)
 		b.admitWaitersLocked()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,12 +19,13 @@ func TestConcurrentProposalsShareEntries(t *testing.T) {
 		var outcomes []<-chan error
 		for range 200 {
 			outcomes = append(outcomes, c.proposeAsync(c.getGroup(node0), 100))
+			synctest.Wait() // The worst case: the loop sees each proposal before the next arrives.
 		}
 		for _, outcome := range outcomes {
 			c.check(<-outcome)
 		}
-		if count := c.getHost(node0).GetStatistics().ProposedEntries; count > 2 {
-			t.Errorf("200 proposals made %d entries, expected at most 2", count)
+		if count := c.getHost(node0).GetStatistics().ProposedEntries; count != 3 {
+			t.Errorf("200 proposals made %d entries, expected 2 in flight and 1 for all others", count)
 		}
 		c.check(c.read(c.getGroup(node0)))
 		c.verify(threeNodes...)

@@ -79,13 +79,23 @@ func (l *load) expectNoFailure(t *testing.T) {
 	t.Helper()
 	var longest time.Duration
 	for operation := range l.GetHistory().All() {
-		hasLostRace := operation.Kind.IsBound() && operation.Status == http.StatusPreconditionFailed
+		hasLostRace := operation.Kind.IsBound() && operation.Status == http.StatusPreconditionFailed && l.overlapsContentWrite(operation)
 		if !operation.Outcome.IsAnswer() && !hasLostRace {
 			t.Fatalf("a request failed: %v", operation)
 		}
 		longest = max(longest, operation.GetLatency())
 	}
 	t.Logf("%d requests; the longest took %v", l.GetHistory().Len(), longest)
+}
+
+// overlapsContentWrite reports whether an acknowledged upload or delete of the same key was concurrent with edit.
+func (l *load) overlapsContentWrite(edit *history.Operation) bool {
+	for write := range l.GetHistory().All() {
+		if write.Key == edit.Key && write.IsAcknowledgedWrite() && !write.Kind.IsEdit() && write.Start <= edit.End && edit.Start <= write.End {
+			return true
+		}
+	}
+	return false
 }
 
 func runJSONCommand[Output any](cluster *testcluster.Cluster, arguments ...string) (output Output) {

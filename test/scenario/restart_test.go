@@ -38,6 +38,11 @@ func TestNodeWithCorruptLogRecoversFromPeers(t *testing.T) {
 	if log, err := os.ReadFile(f.GetLogPath(damaged)); !bytes.Contains(log, []byte("replaying an entry with a damaged body")) {
 		t.Errorf("node %s did not report the damage (read error: %v)", damaged, err)
 	}
+	f.WaitUntil("the node has repaired the body without a read", func() bool {
+		log, err := os.ReadFile(f.GetLogPath(damaged))
+		f.RequireNoError(err)
+		return bytes.Contains(log, []byte("repaired a corrupt body from another replica"))
+	})
 
 	// With a peer stopped, the recovered node is part of every quorum.
 	peer := topology.NewNodeID(clusterA, 1)

@@ -161,6 +161,30 @@ func TestCompactionYieldsToUsersUnlessSpaceIsShort(t *testing.T) {
 	}
 }
 
+func TestSmallBodiesAreRelocatedInShortBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, syncLatency = 4000, 10 * time.Millisecond
+		disk := vfs.NewCrashableMem()
+		r := openReplica(t, disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && disk.PathDir(operation.Path) == "/log" {
+				time.Sleep(syncLatency)
+			}
+			return nil
+		})))
+		r.putOneByteBodies(rowCount, 0)
+		tree := r.table.active.Load()
+		relocated := make(chan error)
+		go func() {
+			relocated <- r.store.scanBodies(t.Context(), tree, func(page []KeyedRow) error { return r.table.relocateBodies(t.Context(), tree, page) })
+		}()
+		time.Sleep(syncLatency / 2)
+		if count := r.store.GetStatistics().RelocatedBytes; count != relocationBatchRowCount {
+			t.Errorf("%d of %d bodies were relocated before the first sync, expected %d", count, rowCount, relocationBatchRowCount)
+		}
+		requireNoError(t, <-relocated)
+	})
+}
+
 func TestScrubYieldsToUsers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rowCount = 2*scanPageRowCount + 1

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,10 @@ import (
 
 // RuleVersions is the rule of VersionedKey.
 const RuleVersions Rule = "a versioned key keeps every version, in order, until it is removed (P1, P2, P4)"
+
+// ErrExpiryUnshipped means that a final read of the standby must be repeated. Lifecycle
+// rules keep writing after the clients have stopped, and one has just expired a null version.
+var ErrExpiryUnshipped = errors.New("the standby shows a null version that has expired on the primary")
 
 // VersionedKey checks one key of a versioned bucket, to which one client sends one request at a
 // time. So the order of the acknowledged writes is known without the server's version numbers.
@@ -159,6 +164,8 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 	}
 	for _, version := range covered {
 		switch isShown := slices.ContainsFunc(shown, func(other ObjectVersion) bool { return other.ID == version.ID }); {
+		case isShown && reply.IsFinal && !reply.IsPrimary && k.hasExpiredOnlyIn(reply.Cluster.GetPeer(), version):
+			return ErrExpiryUnshipped
 		case isShown && mustReflect(version.removedIn):
 			return fmt.Errorf("cluster %s shows the removed version %s", reply.Cluster, version.ID)
 		case isShown:
@@ -171,6 +178,12 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 		}
 	}
 	return nil
+}
+
+// hasExpiredOnlyIn reports whether version is a null version that a rule selects and no request has removed, and only cluster has lacked it.
+func (k *VersionedKey) hasExpiredOnlyIn(cluster topology.Site, version *acknowledgedVersion) bool {
+	return version.isNull() && !version.mayBeRemoved && slices.Contains(k.versions[:k.expirableCount], version) &&
+		slices.Contains(version.removedIn, cluster) && !slices.Contains(version.removedIn, cluster.GetPeer())
 }
 
 // identifyVersion reports whether a request wrote shown. A request of unknown outcome accounts for one version.

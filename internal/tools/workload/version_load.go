@@ -235,7 +235,10 @@ func (c *versionClient) listVersions(key int, isFinal bool) (reply *history.Oper
 		}
 	}
 	reply.IsFinal = isFinal
-	c.addViolation(key, errors.Join(err, c.keys[key].CheckListing(reply, listed)))
+	if err = errors.Join(err, c.keys[key].CheckListing(reply, listed)); errors.Is(err, history.ErrExpiryUnshipped) {
+		return &history.Operation{Outcome: history.Refused}, nil // The caller retries, and fails unless the expiry arrives.
+	}
+	c.addViolation(key, err)
 	return reply, listed
 }
 

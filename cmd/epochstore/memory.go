@@ -14,6 +14,10 @@ const (
 	// The limit stays 1/minHeadroomDivisor above the live heap, so that a node
 	// which needs more than the target does not collect continuously.
 	minHeadroomDivisor = 5
+	// A collection costs what it must scan, which excludes the buffers of bodies. So garbage
+	// may grow to garbagePerScannedByte times that size, or to minGarbageBytes, even below the target.
+	garbagePerScannedByte = 4
+	minGarbageBytes       = 96 << 20
 )
 
 // limitRuntimeMemory keeps the garbage collector from doubling a large heap. It
@@ -26,16 +30,19 @@ func limitRuntimeMemory() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/total:bytes"},
+		{Name: "/gc/scan/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	liveBytes, overheadBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	for _, heapClass := range samples[2:] {
+	for _, heapClass := range samples[3:] {
 		overheadBytes -= heapClass.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(targetRuntimeMemory, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
+	garbageBytes := max(minGarbageBytes, garbagePerScannedByte*samples[2].Value.Uint64())
+	targetBytes := min(targetRuntimeMemory, overheadBytes+liveBytes+garbageBytes)
+	debug.SetMemoryLimit(int64(max(targetBytes, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
 	// The next collection frees this object. It holds a pointer, so it shares no allocation.
 	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory() }, struct{}{})
 }

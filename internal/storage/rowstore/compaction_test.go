@@ -181,7 +181,7 @@ func TestSmallBodiesAreRelocatedInShortBatches(t *testing.T) {
 		if count := r.store.GetStatistics().RelocatedBytes; count != relocationBatchRowCount {
 			t.Errorf("%d of %d bodies were relocated before the first sync, expected %d", count, rowCount, relocationBatchRowCount)
 		}
-		requireNoError(t, <-relocated)
+		require.NoError(t, <-relocated)
 	})
 }
 

@@ -108,7 +108,9 @@ func (v view) applyKeyEdits(key object.Key, version *object.Record) error {
 
 // applyKeyEdit returns version with the registers of edit, if it is above base.
 func applyKeyEdit(version object.Record, base object.Version, edit object.Record) object.Record {
-	if !version.HasContent() || !version.Content.Version.After(base) {
+	// A null delete marker shares its record with the version that it replaces, which the peer may have edited already.
+	isNull := version.IsVisible() && version.GetVersionID() == object.NullVersionID
+	if !version.HasContent() && !isNull || !version.Content.Version.After(base) {
 		return version
 	}
 	edited := edit.FindNewerRegisters(new(object.NewTombstone(edit.Content.Version)))

@@ -30,6 +30,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
+| [upload-admission](upload-admission.md) | Admitting a few uploads on slow disks |
 | [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
 | [peers](peers.md) | Closing the gap to MinIO and SeaweedFS |
 | [separate-machines](separate-machines.md) | The first drains on separate machines |

@@ -74,3 +74,26 @@ A model reproduces [a similar tail](switchover.md#the-18-s-request).
   the leader's first entry, the two followers looked wiped, and each waited for the other forever. A test reproduced it in every run. A disk
   that holds a term no longer counts as empty. Whether this was the cause is unknown.
 - 8,192 closed-loop clients with real sizes overloaded 40 nodes while a backlog was built, and 15,071 writes ended with a timeout or status 500, not with `SlowDown`.
+
+## Growth at 3878ab2
+
+One deployment of 2 x 20 nodes of 4 cores at commit 3878ab2, with no added delay, grew through `--filler-objects`. At each size it drained 1 million
+changes of 1 KiB under 10,000 writes/s. Object counts are estimated from request counts.
+
+| Objects | 2 million | 12 million | 100 million | 100 million, `index_memory_bytes` 2 GiB |
+|---|---|---|---|---|
+| Index of one node | not measured | 0.65 GB | 4.5 GB | |
+| Peak node memory | 431 MB | 787 MB | 648 MB; 1.0 GB under saturating uploads at 70 million | 4.1 GB |
+| Restart of a cluster | 2.1 s | 1.8 s | 4.1 s | 4.0 s |
+| Drain | 7.9 s | 9.0 s | 11.3 s | 10.0 s |
+| Server CPU during the drain, per foreground write | 3.6 ms | 3.8 ms | 6.9 ms | 5.8 ms |
+| Listing of 1,000 keys, median | 24 ms | 31 ms | 25 to 29 ms | 23 to 26 ms |
+| Refilling a wiped node | not measured | 13 s | 109 s | |
+| Closed-loop uploads/s | 118,000 | 144,000 | about 55,000 at 70 million | 88,000 |
+
+At 12 million objects one node of the new primary was down, and the requests sent to it failed. The third drain ran in a new bucket, 20 s after a restart,
+and the fourth in a bucket of 32 million. `verify` had not finished at 100 million when it was stopped after 55 s.
+
+That commit's key filter had a fixed size and turned itself off at about 5 million records a node. The filter now grows with the records, and this table has not been measured again.
+
+At f554eaf, closed-loop uploads of 4 KiB on 10, 20 and 40 nodes of 4 cores reached 36,200, 78,400 and 142,800 a second.

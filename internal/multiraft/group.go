@@ -165,7 +165,14 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	}
 	g.proposals = append(g.proposals, next)
 	g.queuedBytes += len(next.data)
-	return g.inFlight.user < maxUserEntriesInFlight || g.queuedBytes >= pipelineBytes, nil
+	return g.admitsUserEntryLocked(g.inFlight), nil
+}
+
+// admitsUserEntryLocked reports whether the queued proposals of users may follow the entries in flight.
+// A node that is short of processor time keeps only one in flight.
+func (g *Group) admitsUserEntryLocked(inFlight entryCounts) bool {
+	return inFlight.user == 0 || g.queuedBytes >= pipelineBytes ||
+		inFlight.user < maxUserEntriesInFlight && !g.host.options.Scheduler.IsContended()
 }
 
 // ReadIndex calls done with nil once the state machine reflects every command
@@ -206,7 +213,7 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 func (g *Group) takeProposals(inFlight entryCounts, tick int) (users, background []proposal) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.proposals) > 0 && (inFlight.user < maxUserEntriesInFlight || g.queuedBytes >= pipelineBytes) {
+	if len(g.proposals) > 0 && g.admitsUserEntryLocked(inFlight) {
 		users, g.lastUserTick = g.proposals, tick
 		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
 		inFlight.user++

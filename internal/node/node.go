@@ -112,6 +112,8 @@ func (n *Node) openStorage() error {
 		OnFatal:      options.OnFatal,
 		SegmentSize:  options.SegmentSize,
 		ReserveBytes: options.Config.ReserveBytes,
+
+		MeasureCommitInterval: n.scheduler.MeasureCommitInterval,
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ const elasticShare = 1.0 / 8
 type processors struct {
 	dispatcher
 	runningCount int
+	runQueue     runQueueMeter
 }
 
 func newProcessors() *processors {
@@ -39,19 +40,21 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 		}
 		defer s.processors.endSlice(time.Now())
 	}
-	defer runtime.Gosched()
+	defer s.processors.runQueue.yieldProcessor()
 	return work()
 }
 
-// endSlice charges the wall time of a slice, which includes one pass through the run
-// queue. So the busier the processors are, the less elastic work they get.
+// endSlice charges the wall time of a slice, and a pause that grows with the contention for the
+// processors. Most of a slice's cost comes later and elsewhere: in messages, syncs and applying.
 func (p *processors) endSlice(start time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.runningCount--
+	pause := passesPerSlice * p.runQueue.getContention()
 	if count := getElasticProcessorCount(); count < 1 {
-		p.postponeLocked(min(time.Duration(float64(time.Since(start))*(1/count-1)), maxSlicePause))
+		pause += time.Duration(float64(time.Since(start)) * (1/count - 1))
 	}
+	p.postponeLocked(min(pause, maxSlicePause))
 	p.dispatchLocked()
 }
 

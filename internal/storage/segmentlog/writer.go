@@ -54,6 +54,9 @@ func (w *writer) commitUntilClosed() error {
 				idleTimer.Reset(confirmationDelay)
 				isTimerRunning = true
 			}
+			if measureInterval := l.options.MeasureCommitInterval; measureInterval != nil {
+				time.Sleep(time.Until(w.lastCommit.Add(measureInterval())))
+			}
 		case <-idleTimer.C:
 			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
 				idleTimer.Reset(remaining)

@@ -29,3 +29,9 @@ outgoing voter, which lets a membership stay a list of voters plus two IDs.
   six, but a joint quorum can be three.
 
 No speed was measured: a move takes as many entries as before.
+
+## A leader that removed itself
+
+In 1 of about 60 runs of a simulation, a canceled repair returned the leadership to the outgoing voter of a joint configuration while a third voter died.
+That leader committed the final change and stepped down before the commit index had travelled, so the two survivors stayed joint and elected nobody.
+The outgoing voter now neither takes the leadership nor proposes that change, and the commit of a change is announced at once.

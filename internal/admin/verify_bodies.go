@@ -53,7 +53,10 @@ func (s *Server) handleBodyChecks() {
 		if group == nil {
 			return nil, errNotLeader
 		}
-		return group.GetStatus().Voters, nil
+		// The leader comes first and reads the packs, because only its layouts are current.
+		self := s.options.Transport.GetSelf()
+		followers := slices.DeleteFunc(slices.Clone(group.GetStatus().Voters), func(node topology.NodeID) bool { return node == self })
+		return append([]topology.NodeID{self}, followers...), nil
 	})
 	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []shard.BodyKey) ([]object.Key, error) {
 		return led.FindBodyOwners(ctx, bodies)
@@ -96,6 +99,11 @@ func (v *verification) checkVoters(ctx context.Context, address shardAddress, vo
 	for index, node := range reachable {
 		if err := v.checkReplica(ctx, node, shardRequest[bodyCheckRequest]{address.id, bodyCheckRequest{IncludesPacked: index == 0}}, &total); err != nil {
 			return fmt.Errorf("read the bodies of shard %d on node %s: %w", address.id, node, err)
+		}
+	}
+	if len(total.Unreadable) > 0 { // A replica that was removed meanwhile has outdated rows.
+		if current, err := callShard[[]topology.NodeID](ctx, v.client, address, methodListVoters, struct{}{}); err != nil || !slices.Equal(current, voters) {
+			return cmp.Or(err, fmt.Errorf("the voters of shard %d changed from %v to %v during the check", address.id, voters, current))
 		}
 	}
 	var owners []object.Key

@@ -169,6 +169,8 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	const stalledTicks = 20
 	isStalled := len(r.unsynced) > 0 && r.loop.tick-r.unsynced[0].tick > stalledTicks
 	switch {
+	case r.applied.membership.outgoing == r.self:
+		return r.applied.membership.voters
 	case isStalled || r.isLeaving() || r.group.host.isHandingOff.Load():
 		return r.desiredVoters
 	case r.isSlow(r.self):
@@ -187,7 +189,7 @@ func (r *replica) convergeLeadership() {
 		return
 	}
 	for _, node := range r.listTransferTargets() {
-		if node != r.self && r.applied.membership.isVoter(node) && r.isCaughtUp(node) {
+		if current := r.applied.membership; node != r.self && node != current.outgoing && current.isVoter(node) && r.isCaughtUp(node) {
 			r.leader.nextTransferTick = r.loop.tick + retryTicks
 			r.node.TransferLeader(uint64(node))
 			return
@@ -199,10 +201,12 @@ func (r *replica) convergeLeadership() {
 //
 // An append without entries announces a commit index or checks for a lost
 // message. A shard sends one only to a follower that has had no append in this
-// tick; otherwise the next entry or heartbeat does the same at no cost.
+// tick; otherwise the next entry or heartbeat does the same at no cost. The
+// commit of a membership change is announced at once.
 func (r *replica) routeAppend(to topology.NodeID, message *raftpb.Message) bool {
 	peer := r.leader.getFollower(to)
-	if len(message.Entries) == 0 && peer.lastAppendTick == r.loop.tick && !r.group.id.IsControl() {
+	isChangingMembership := r.loop.tick < r.leader.nextChangeTick
+	if len(message.Entries) == 0 && peer.lastAppendTick == r.loop.tick && !isChangingMembership && !r.group.id.IsControl() {
 		return false
 	}
 	peer.lastAppendTick = r.loop.tick

@@ -35,7 +35,9 @@ func planMembershipChange(current membership, desired []topology.NodeID, leader 
 	isCaughtUp func(topology.NodeID) bool,
 ) (raftpb.ConfChangeV2, bool) {
 	if current.isJoint() {
-		return raftpb.ConfChangeV2{}, true // The empty change leaves the joint configuration.
+		// The empty change leaves the joint configuration. The outgoing voter must not commit it: the others
+		// would need its vote until they learn of the commit, and it would no longer be there to tell them.
+		return raftpb.ConfChangeV2{}, current.outgoing != leader
 	}
 	for _, node := range current.learners {
 		if !slices.Contains(desired, node) {

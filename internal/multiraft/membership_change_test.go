@@ -91,3 +91,12 @@ func TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters(t *testi
 		c.verify(node0, node1, node3)
 	})
 }
+
+func TestOutgoingLeaderDoesNotLeaveTheJointConfiguration(t *testing.T) {
+	joint := membership{voters: allNodes[:4], incoming: node3, outgoing: node2}
+	for _, leader := range joint.voters {
+		if _, found := planMembershipChange(joint, allNodes[:3], leader, func(topology.NodeID) bool { return true }); found != (leader != node2) {
+			t.Errorf("leader %s plans a change: %v, expected one from every voter but %s", leader, found, node2)
+		}
+	}
+}

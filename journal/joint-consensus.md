@@ -30,8 +30,9 @@ outgoing voter, which lets a membership stay a list of voters plus two IDs.
 
 No speed was measured: a move takes as many entries as before.
 
-## A leader that removed itself
+## A canceled move
 
-In 1 of about 60 runs of a simulation, a canceled repair returned the leadership to the outgoing voter of a joint configuration while a third voter died.
-That leader committed the final change and stepped down before the commit index had travelled, so the two survivors stayed joint and elected nobody.
-The outgoing voter now neither takes the leadership nor proposes that change, and the commit of a change is announced at once.
+In about 1 of 60 runs of a simulation, a repair was canceled during its joint configuration, a third voter died, and the shard never elected a leader again.
+The first guess was the outgoing voter, which had become the leader and committed its own removal. It now neither takes the leadership nor proposes that change,
+but the failure recurred. The cause was in the coordinator: a report from before the move listed the restored placement's voters, so it finished the cancellation
+and destroyed the incoming replica, on which the joint quorum depended. A report now says which placement its leader converges on.

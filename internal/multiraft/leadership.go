@@ -39,6 +39,7 @@ type leadership struct {
 	nextChangeTick   int       // The earliest tick for the next membership change.
 	nextTransferTick int
 	followerShortage segmentlog.Shortage
+	lastChangeIndex  uint64 // Of the latest membership change that this leader proposed.
 }
 
 // follower is what a leader knows of a peer.
@@ -135,14 +136,12 @@ func (r *replica) tickLeadership() {
 			r.node.ReportSnapshot(uint64(node), raft.SnapshotFailure)
 		}
 	}
-	if shortage := r.findFollowerShortage(); shortage != leader.followerShortage {
-		leader.followerShortage = shortage
-		r.publishStatus()
-	}
+	leader.followerShortage = r.findFollowerShortage()
 	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {
 		r.convergeMembership()
 		r.convergeLeadership()
 	}
+	r.publishStatus()
 }
 
 func (r *replica) isActive(node topology.NodeID) bool {

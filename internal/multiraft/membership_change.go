@@ -22,6 +22,7 @@ func (r *replica) convergeMembership() {
 	// While an earlier change is unapplied, Raft appends an empty entry instead.
 	if r.node.ProposeConfChange(change) == nil {
 		r.leader.lastIndex++
+		r.leader.lastChangeIndex = r.leader.lastIndex
 	}
 }
 

@@ -99,6 +99,8 @@ type Status struct {
 	// Voters and Learners are the membership that this replica has applied.
 	Voters   []topology.NodeID `json:"voters"`
 	Learners []topology.NodeID `json:"learners,omitempty"`
+	// TargetVoters are the voters toward which a leader converges. It is empty while a change may be unapplied.
+	TargetVoters []topology.NodeID `json:"target_voters,omitempty"`
 	// Recovering is true while the replica may not vote: its peers have not yet
 	// confirmed its disk, or the disk is old or empty and has not caught up.
 	Recovering bool `json:"recovering"`

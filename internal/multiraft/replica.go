@@ -258,6 +258,9 @@ func (r *replica) publishStatus() {
 	}
 	if r.leader != nil {
 		status.followerShortage = r.leader.followerShortage
+		if applied := r.applied.entry; applied.Term == r.leader.term && applied.Index >= r.leader.lastChangeIndex {
+			status.TargetVoters = r.desiredVoters
+		}
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

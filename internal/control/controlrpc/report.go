@@ -39,12 +39,13 @@ type DiskUsage struct {
 
 // ShardReport is a leader's view of its shard.
 type ShardReport struct {
-	Shard   topology.ShardID  `json:"shard"`
-	Term    uint64            `json:"term"`
-	Voters  []topology.NodeID `json:"voters"`
-	Version object.Version    `json:"version"`
-	Shipped object.Version    `json:"shipped"`
-	Backlog control.Backlog   `json:"backlog,omitzero"`
+	Shard        topology.ShardID  `json:"shard"`
+	Term         uint64            `json:"term"`
+	Voters       []topology.NodeID `json:"voters"`
+	TargetVoters []topology.NodeID `json:"target_voters"` // See multiraft.Status.
+	Version      object.Version    `json:"version"`
+	Shipped      object.Version    `json:"shipped"`
+	Backlog      control.Backlog   `json:"backlog,omitzero"`
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
 	// CopiedIncarnation is the incarnation of the other cluster that has a

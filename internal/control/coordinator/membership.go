@@ -57,10 +57,13 @@ func planShards(v *view, site topology.Site) control.Command {
 	activeMoveCount := 0
 	for shard := range cluster.Departing {
 		report, hasLeader := reports[shard]
-		if hasLeader && haveSameNodes(report.Voters, cluster.Placement[shard]) {
+		// After a cancellation, a report from before the move has the right voters too, although the
+		// group may have come to depend on the departing replica. So only a leader that knows the placement counts.
+		isCurrent := haveSameNodes(report.TargetVoters, cluster.Placement[shard])
+		if isCurrent && haveSameNodes(report.Voters, cluster.Placement[shard]) {
 			return control.FinishMove{Revision: c.Revision, Cluster: site, Shard: shard}
 		}
-		if move, found := planCancellation(v, site, report); hasLeader && found {
+		if move, found := planCancellation(v, site, report); isCurrent && found {
 			return control.SetReplicas{Revision: c.Revision, Cluster: site, Move: move}
 		}
 		// A move that cannot proceed must not block the others.

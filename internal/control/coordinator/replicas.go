@@ -51,6 +51,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			Shipped: status.Shipped,
 			Backlog: control.Backlog{Objects: status.BacklogObjects, Bytes: status.BacklogBytes, Age: status.GetBacklogAge(now)},
 
+			TargetVoters:        raftStatus.TargetVoters,
 			RestoredIncarnation: raftStatus.GetIncarnation(),
 		}
 		if !status.IsCopying {

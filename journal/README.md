@@ -34,7 +34,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
 | [processor-contention](processor-contention.md) | Batching and draining when the processors are short |
 | [peers](peers.md) | Closing the gap to MinIO and SeaweedFS |
-| [separate-machines](separate-machines.md) | The first drains on separate machines |
+| [separate-machines](separate-machines.md) | Drains on separate machines, and the runs that failed |
 | [pacing](pacing.md) | The pacer, which the scheduler replaced |
 | [background-bursts](background-bursts.md) | Bursts of background work under the pacer |
 | [bulk-windows](bulk-windows.md) | The first windows for large bodies |

@@ -75,6 +75,62 @@ A model reproduces [a similar tail](switchover.md#the-18-s-request).
   that holds a term no longer counts as empty. Whether this was the cause is unknown.
 - 8,192 closed-loop clients with real sizes overloaded 40 nodes while a backlog was built, and 15,071 writes ended with a timeout or status 500, not with `SlowDown`.
 
+## With packs and the scheduler
+
+Eight slices of 2 x 5 machines ran side by side, and the builds swapped between rounds. The drain of 2.5 million changes, on the same machines:
+
+| Slice | 63c24dd | Write p99 (ms) | 4153aa2 | Write p99 without pulls (ms) |
+|---|---|---|---|---|
+| 1 | 69.3 s | 32, 40 | 45.8 s | 35, 35 |
+| 2 | 101.6 s | 40, 149 | 78.0 s | 35, 47 |
+| 3 | 87.2 s | 30, 75 | 54.7 s | 33, 42 |
+| 4 | 99.4 s | 34, 111 | 43.6 s | 23, 34 |
+| 5 | 119.3 s | 35, 127 | 48.3 s | 35, 37 |
+
+The gain has a cost. In these runs' baselines the median read rose from 5.7-6.7 ms to 8.3-10.2 ms, and the read p99 from 15-19 ms to 19-30 ms. Server CPU per write
+rose by 38% there and by 22% in steady runs. Peak memory rose from 540 to about 890 MB. The causes were not separated.
+
+### The stale window
+
+It was under 5 s in only two of these five runs. A pull gives up 250 ms after its round trip, and a new leader has no filter of the backlog at first. One such read extends the
+window. On a capped link the pulled p99 was 297 to 324 ms, which is that deadline. Slices 1 and 3 had windows of about 30 s with no node marked slow during the drain, so
+such marks are not the whole cause. The benchmark should count the stale reads as well.
+
+### Slow nodes that were only busy
+
+Nodes were marked slow by their round trips on seven of eight slices, apart from the injected faults. Most marks came while closed-loop clients built the backlog, and many ended within a minute.
+In both full-scale runs the marks included a38, a39 and a0, the three replicas of one shard. So the cause may be that shard's load, which moving its leader does not remove.
+
+### A run that failed
+
+The second full-scale failback (d431760) ended after 16 of 20 million changes of its backlog, because one write got status 503 in 100 attempts. Up to five nodes of the primary were marked slow, and
+the set changed seven times in 80 s. Four snapshots were installed, the last three in 7 to 12 s each, although no node had stopped. Shard 38 moved from a39 to a38 and then to a0.
+From about the first of these moves, its replicas in turn received 150 to 290 MB/s where they had received 45, and the cluster's write rate fell from 190,000 to as little as 20,000 a second.
+
+The likely sequence is that a transfer leaves a lagging follower in need of a snapshot, which saturates the new leader's network and causes the next mark. That is not proven, and it is not fixed.
+The run was not repeated.
+
+### A wider window on the link
+
+Replies wait behind the other cluster's data, so an experiment let the link's window tolerate a whole base round trip of queueing instead of half. With 10 MB/s for each node, one run took
+76.8 s against 81.5 to 85.6 s, on other machines and a later commit. Its write p99 rose from 50 to 89 ms. It was not kept. One cap for the whole cluster gave 56.4 s with no change, so
+most of the loss is in the split of the link. A video queues one chunk at a time behind up to 512 photos, which leaves the videos for last.
+
+### Listings past the limit
+
+At 30,000 listings a second, fewer succeeded than at 10,000, with about half of the primary's cores busy. A listing needs all 40 nodes, so a refusal by one wastes the work of the others.
+The rates in between were not tried, and no profile was taken.
+
+### Runs that did not complete
+
+| Run | What is known |
+|---|---|
+| Real sizes on a capped link, 63c24dd | Drained in 153.5 s; stopped during the check |
+| 2,500 writes/s of real sizes, one run each of 58292ec and 63c24dd | Stopped after 85 s with no result. They were the slowest of their round, so the ranges may be optimistic |
+| A starved node during a drain, 4153aa2 | Drained in 94.7 s; stopped during the check |
+| `compact` at full scale | Stopped after 45 s, when it had finished the primary. It reported unshipped changes on one shard although the load had ended |
+| Four runs with a node fault and two failbacks | Errors of the procedure; no figures |
+
 ## Growth at 3878ab2
 
 One deployment of 2 x 20 nodes of 4 cores at commit 3878ab2, with no added delay, grew through `--filler-objects`. At each size it drained 1 million

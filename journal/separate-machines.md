@@ -88,7 +88,7 @@ Eight slices of 2 x 5 machines ran side by side, and the builds swapped between 
 | 5 | 119.3 s | 35, 127 | 48.3 s | 35, 37 |
 
 The gain has a cost. In these runs' baselines the median read rose from 5.7-6.7 ms to 8.3-10.2 ms, and the read p99 from 15-19 ms to 19-30 ms. Server CPU per write
-rose by 38% there and by 22% in steady runs. Peak memory rose from 540 to about 890 MB. The causes were not separated.
+rose by 39% there and by 22% in steady runs. Peak memory rose from 540 to about 890 MB. The causes were not separated.
 
 ### The stale window
 

@@ -36,6 +36,23 @@ Where the nodes' own load fills their processors (2 x 3 nodes of two threads, 14
 481 ms without them (the last on untouched memory), and 7.1 and 9.1 with them. On idle cores it was 2.3 ms before and 2.4 after.
 The change has not been timed on separate machines.
 
+## What is left
+
+The default failback without its final check, one run per row, at 37907e5 unless stated. The host's delay is the time that the virtual CPUs waited during the whole run.
+
+| Variant | Drain (s) | Restart (s) | Write p99, and its median second (ms) | Host's delay (s) |
+|---|---|---|---|---|
+| 63c24dd without staggered starts and slack | 40.8 | 1.6 | 508, 57 | 244 |
+| Staggered starts | 38.0 | 5.8 | 1,163, 93 | 45 |
+| The same with 41 offer batches in flight, one entry and commits 4 ms apart | 39.6 | 5.5 | 627, 97 | 108 |
+| Staggered starts and slack | 29.5 | 6.0 | 473, 67 | 2 |
+| The same again | 51.0 | 5.9 | 1,065, 133 | 154 |
+| All of these together | 32.5 | 5.6 | 508, 76 | 46 |
+
+We had blamed the simultaneous boot, but the spike only moves to the third second. So this is a regression of the product too: the restart takes 2 s longer than
+that of 63c24dd, with or without the stagger. The likely cause is that the old primary has no users, so nothing limits its elastic work, whereas the pacer
+also limited the sender. In a profile of its first two seconds, applying took 36% and reading offers 23%.
+
 ## Rejected
 
 | Change | Result |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -92,7 +93,12 @@ func (r *request) serveRequest() (err error) {
 	if err := r.server.gateway.AdmitRequest(); err != nil {
 		return err
 	}
-	if err := r.identifyRequest(); err != nil {
+	// A restarted node holds a read until it has a current catalog. Authenticating first would use the stored one.
+	var catalogError error
+	if isRead := r.Method == http.MethodGet || r.Method == http.MethodHead; isRead && r.server.control.IsRefusingReads() {
+		_, catalogError = r.server.control.BeginRead(r.server.ctx)
+	}
+	if err := cmp.Or(r.identifyRequest(), catalogError); err != nil {
 		return err
 	}
 	for attempt := 1; ; attempt++ {

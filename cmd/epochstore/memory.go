@@ -23,7 +23,7 @@ const (
 // limitRuntimeMemory keeps the garbage collector from doubling a large heap. It
 // sets the runtime's soft memory limit now and after every collection, unless the
 // operator has set GOMEMLIMIT.
-func limitRuntimeMemory() {
+func limitRuntimeMemory(isDraining func() bool) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -42,7 +42,10 @@ func limitRuntimeMemory() {
 	}
 	garbageBytes := max(minGarbageBytes, garbagePerScannedByte*samples[2].Value.Uint64())
 	targetBytes := min(targetRuntimeMemory, overheadBytes+liveBytes+garbageBytes)
+	if isDraining() { // Otherwise a drain's allocations would triple the collections that users wait for.
+		targetBytes = targetRuntimeMemory
+	}
 	debug.SetMemoryLimit(int64(max(targetBytes, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
 	// The next collection frees this object. It holds a pointer, so it shares no allocation.
-	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory() }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory(isDraining) }, struct{}{})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -53,7 +54,8 @@ func runNode(ctx context.Context, options node.Options) error {
 	// A closed terminal or log pipe must not stop a node, and nothing needs a signal to be reloaded.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
-	limitRuntimeMemory()
+	options.Scheduler = scheduler.New()
+	limitRuntimeMemory(options.Scheduler.IsDraining)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	options.OnFatal = func(err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -26,8 +27,9 @@ type Options struct {
 	ID     topology.NodeID
 	// OnFatal is called when the node can no longer give right answers, as after a failed fsync.
 	// It must stop the node.
-	OnFatal func(error)
-	Logger  *slog.Logger
+	OnFatal   func(error)
+	Logger    *slog.Logger
+	Scheduler *scheduler.Scheduler // Defaults to a new one.
 
 	FS           vfs.FS
 	TLS          *tls.Config     // Defaults to the node's files in certificate_directory.

@@ -228,6 +228,7 @@ func (w *worker) addDeferred(command *shard.Acknowledge, deferred shard.Deferred
 		command.AddCoalesced(&deferred.Entry, into)
 	} else {
 		command.Deferred = append(command.Deferred, deferred)
+		command.FirstDeferred = command.Deferred[0].Entry.OldestChange.Version
 	}
 }
 

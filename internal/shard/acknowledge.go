@@ -84,6 +84,8 @@ type Acknowledge struct {
 	Counters  CounterUpdate
 	Results   []byte // An EntryResult for each position from From on; zero if it has none.
 	Coalesced []CoalescedEntry
+	// FirstDeferred is the oldest change of Deferred, or zero in a command of release 1.0.0.
+	FirstDeferred object.Version
 }
 
 // CoalescedEntry says that the deferred entry at Into also stands for the changes of the entry at Position.
@@ -113,6 +115,9 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	if a.From != state.Dirty.Head || a.To < a.From || a.To > state.Claimed || uint64(len(a.Results)) > a.To-a.From {
 		return nil, nil
+	}
+	if state.DeferredCount == 0 {
+		state.FirstDeferred = a.FirstDeferred
 	}
 	for index := range a.Deferred {
 		tx.addDeferred(&a.Deferred[index])

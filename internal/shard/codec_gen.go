@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
@@ -49,6 +49,11 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.Coalesced[za0002].Position)
 		o = msgp.AppendUint64(o, z.Coalesced[za0002].Into)
+	}
+	o, err = z.FirstDeferred.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstDeferred")
+		return
 	}
 	return
 }
@@ -224,6 +229,14 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FirstDeferred.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstDeferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -246,6 +259,7 @@ func (z *Acknowledge) Msgsize() (s int) {
 	for za0002 := range z.Coalesced {
 		s += 1 + z.Coalesced[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
+	s += z.FirstDeferred.Msgsize()
 	return
 }
 
@@ -7524,8 +7538,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -7588,6 +7602,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Erasure.Number)
 	o = msgp.AppendInt64(o, z.Erasure.StartedAt)
+	o, err = z.FirstDeferred.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstDeferred")
+		return
+	}
 	return
 }
 
@@ -7886,6 +7905,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FirstDeferred.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstDeferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7908,7 +7935,7 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize()
 	return
 }
 

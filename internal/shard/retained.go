@@ -104,7 +104,7 @@ func (tx *transaction) mayBeUnshipped(row *recordRow, version object.Version) (b
 	switch {
 	case state.DeferredCount == 0:
 		return isQueued && !state.OldestDirty.Version.After(version), nil
-	case !version.After(state.Stable) || !state.hasBacklog(version.Epoch):
+	case !version.After(state.Stable) || state.FirstDeferred.After(version) || !state.hasBacklog(version.Epoch):
 		return false, nil
 	case isQueued:
 		return true, nil

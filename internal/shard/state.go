@@ -39,6 +39,8 @@ type state struct {
 
 	Erasure Erasure
 
+	FirstDeferred object.Version // While there are deferred entries, every change below it is shipped.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -287,3 +287,6 @@ parallel on tmpfs. Two checks were wrong and were narrowed. An upload that 1.0.0
 its own cluster is the primary again. And retained copies can fill a standby, which then needs a shorter retention before it catches up.
 
 Four scenarios ran to their end under the race detector, which reported nothing.
+
+A repeat at c4ef147 found one read by a revoked key. A restarted node authenticated it with its stored catalog, held it until its first contact
+with the control group, and then served it. The node now waits before it authenticates.

@@ -79,3 +79,9 @@ and maintenance gets a thirty-second of an applier's time while users write.
 A key that changed faster than it shipped added a deferred entry per round, and each held one of the shard's 64 slots while it waited for the key. An index row per
 deferred key would have cost every large object a write. The leader instead remembers recent deferrals in a small cache, and clears a new entry
 if an older one exists whose shipment has not read the record yet. A miss costs one more entry and nothing else.
+
+## The limit on garbage
+
+A later limit of four times the scannable heap, made for stalled clients, took the collections of a slice's drain from about 3 to 8 a second, and write p99 to between
+2.0 and 3.9 times the baseline (three slices, c4ef147). With the limit lifted during a drain they were 3 to 4 a second, and 1.6 to 1.8 times (0aa94a6).
+Those three slices were other machines with slower baselines, and their drains took 58 to 78 s against 40 to 45, so only the count of collections is attributable.

@@ -58,3 +58,28 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	cluster.RunCommand("allow-stale-reads", "a")
 	expectStatus("with the operator's exemption", 0, "/photos/key", http.StatusOK)
 }
+
+func TestRestartedNodeRefusesAKeyThatWasRevokedMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{})
+	client := cluster.NewClient(cluster.GetEndpoints(a)[0])
+	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
+	_, err := client.PutObject(t.Context(), "photos", "key", strings.NewReader("body"), 4, minio.PutObjectOptions{})
+	cluster.RequireNoError(err)
+	cluster.WaitUntilDrained()
+	signed, err := cluster.NewClient(cluster.GetEndpoints(b)[0]).PresignedGetObject(t.Context(), "photos", "key", time.Hour, nil)
+	cluster.RequireNoError(err)
+	cluster.StopCluster(b)
+	cluster.RunCommand("user", "revoke", cluster.GetConfig().Root.AccessKey)
+
+	// The read arrives before the node's first contact with the control group, and waits for it.
+	cluster.IsolateCluster(b)
+	cluster.BootCluster(b)
+	defer time.AfterFunc(300*time.Millisecond, cluster.HealLink).Stop()
+	response, err := (&http.Client{Transport: cluster.NewTransport()}).Get(signed.String())
+	cluster.RequireNoError(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("GET with the revoked key returned status %d, expected 403 or 503", response.StatusCode)
+	}
+}

@@ -38,3 +38,24 @@ Pulls made the benchmark's probe of deletes meaningless, because its reads pulle
   after the first megabyte, it still sent 8.4 of 8.4 MB of photos and 18.9 of 18.9 MB of videos. For a photo it sent back the peer's own newer body.
 - While the receiver elected a leader, the router repeated each chunk in flight to every replica, without a credit: 20.0 MB for a video of 12.6.
   A request that holds a credit is now sent once, and a heartbeat finds the leader.
+
+## Stale reads long after the first filter
+
+The stale window was 44 s at full scale and 14 to 34 s on one machine. It ends with the last stale read, so one event sets it. A trace of every
+pull in two small failbacks found no key missing from a filter and no error of the checker. One run had a window of 0.8 s. The other had one stall
+of the machine, which gave 70 stale reads and a window of 4.3 s. The other causes below were found by reading, and each has a test.
+
+| Cause | Change |
+|---|---|
+| A request gave up 250 ms after the round trip (37 of the 70 reads). An election on the sender takes 600 ms | It waits while the peer's shard is available, up to 950 ms |
+| After one late pull, no request pulled until the next reply (the other 33) | Probes decide availability, and a late pull does not |
+| A new leader had no filter, and then pulled nothing | Without a filter every key matches |
+| A new leader served reads before its worker had started | The first request starts the worker |
+| A new leader on either side needed a connection, which takes three round trips | The probes keep the connections to all replicas open |
+| Pull number 129 of a shard was skipped | It queues |
+
+Copying the filter to followers was rejected without being built. It triples the memory, the settled keys would have to follow, and a restarted
+replica would still have none. Raising the timeout alone would hold requests for a second whenever the link fails.
+
+In virtual time on a 40 ms link, where a commit takes no time, 100 concurrent pulls take exactly one round trip. Two queues that only show under load were
+removed without a separate measurement: the sender read a packed body as background work, behind credits and the drain's connection, and the merge yielded its processor.

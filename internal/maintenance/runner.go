@@ -35,6 +35,7 @@ type RunnerOptions[W Worker] struct {
 // Runner keeps one worker for each shard that the node leads.
 type Runner[W Worker] struct {
 	options    RunnerOptions[W]
+	context    context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wake       chan struct{}
@@ -52,14 +53,16 @@ type runningWorker[W Worker] struct {
 // StartRunner returns a runner that follows the node's leaderships until Close.
 func StartRunner[W Worker](options RunnerOptions[W]) *Runner[W] {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &Runner[W]{options: options, cancel: cancel, wake: make(chan struct{}, 1), workers: map[topology.ShardID]runningWorker[W]{}}
-	r.goroutines.Go(func() { r.run(ctx) })
+	r := &Runner[W]{options: options, context: ctx, cancel: cancel, wake: make(chan struct{}, 1), workers: map[topology.ShardID]runningWorker[W]{}}
+	r.goroutines.Go(r.run)
 	return r
 }
 
 // Close stops every worker and waits for it.
 func (r *Runner[W]) Close() {
+	r.mutex.Lock()
 	r.cancel()
+	r.mutex.Unlock()
 	r.goroutines.Wait()
 }
 
@@ -73,13 +76,25 @@ func (r *Runner[W]) GetWorker(id topology.ShardID) W {
 	return r.workers[id].worker
 }
 
-func (r *Runner[W]) run(ctx context.Context) {
+// GetOrStartWorker is GetWorker, but first starts the worker of a term that has just begun.
+func (r *Runner[W]) GetOrStartWorker(id topology.ShardID) W {
+	r.mutex.RLock()
+	running, exists := r.workers[id]
+	r.mutex.RUnlock()
+	if exists && running.leader.Group.GetStatus().Term == running.leader.Term {
+		return running.worker
+	}
+	r.reconcileWorkers()
+	return r.GetWorker(id)
+}
+
+func (r *Runner[W]) run() {
 	ticker := time.NewTicker(reconcileInterval)
 	defer ticker.Stop()
 	for {
-		r.reconcileWorkers(ctx)
+		r.reconcileWorkers()
 		select {
-		case <-ctx.Done():
+		case <-r.context.Done():
 			return
 		case <-r.wake:
 		case <-ticker.C:
@@ -87,9 +102,12 @@ func (r *Runner[W]) run(ctx context.Context) {
 	}
 }
 
-func (r *Runner[W]) reconcileWorkers(ctx context.Context) {
+func (r *Runner[W]) reconcileWorkers() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.context.Err() != nil {
+		return
+	}
 	for id, running := range r.workers {
 		status := running.leader.Group.GetStatus()
 		if !status.IsLeader || status.Term != running.leader.Term || r.options.IsOutdated != nil && r.options.IsOutdated(running.worker) {
@@ -99,19 +117,19 @@ func (r *Runner[W]) reconcileWorkers(ctx context.Context) {
 	}
 	for _, group := range r.options.Host.ListGroups() {
 		if status := group.GetStatus(); status.IsLeader && !group.GetID().IsControl() {
-			r.startWorkerLocked(ctx, group, status.Term)
+			r.startWorkerLocked(group, status.Term)
 		}
 	}
 }
 
 // startWorkerLocked starts a worker for group, unless it has one.
-func (r *Runner[W]) startWorkerLocked(ctx context.Context, group *multiraft.Group, term uint64) {
+func (r *Runner[W]) startWorkerLocked(group *multiraft.Group, term uint64) {
 	if _, exists := r.workers[topology.ShardID(group.GetID())]; exists {
 		return
 	}
 	leader := newLeader(group, term, r.options.Logger)
 	worker := r.options.NewWorker(leader)
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(r.context)
 	r.workers[leader.ID] = runningWorker[W]{worker: worker, leader: leader, cancel: cancel}
 	r.goroutines.Go(func() {
 		for leader.WaitForReadIndex(ctx) != nil {

@@ -5,6 +5,7 @@ package replication
 import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -248,6 +249,70 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *probeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LedShards)))
+	for za0001 := range z.LedShards {
+		o = msgp.AppendUint32(o, uint32(z.LedShards[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *probeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LedShards")
+			return
+		}
+		if cap(z.LedShards) >= int(zb0002) {
+			z.LedShards = (z.LedShards)[:zb0002]
+		} else {
+			z.LedShards = make([]topology.ShardID, zb0002)
+		}
+		for za0001 := range z.LedShards {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LedShards", za0001)
+					return
+				}
+				z.LedShards[za0001] = topology.ShardID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *probeReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.LedShards) * (msgp.Uint32Size))
 	return
 }
 

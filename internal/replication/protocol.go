@@ -7,12 +7,14 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 //go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace scheduler.Class with:uint8
 //msgp:replace object.Epoch with:uint32
-//msgp:vartuple header pullRequest chunkQuery chunkRun
+//msgp:replace topology.ShardID with:uint32
+//msgp:vartuple header pullRequest probeReply chunkQuery chunkRun
 
 // Every request is a header followed by the method's payload.
 const (
@@ -28,6 +30,8 @@ const (
 	methodGetFilter
 	// methodPull carries a pullRequest. The reply is an encoded shard.Merge with at most one offer.
 	methodPull
+	// methodProbe goes to a node, not to a shard, and has no header. It carries a pullRequest without a key. The reply is a probeReply.
+	methodProbe
 )
 
 // header identifies the two ends of a request.
@@ -48,6 +52,11 @@ type pullRequest struct {
 	Epoch          object.Epoch
 	Key            object.Key
 	ContentVersion object.Version // The sender's. Only a later body is returned.
+}
+
+// probeReply lists the shards for which a node can serve the pulls of the probe's epoch.
+type probeReply struct {
+	LedShards []topology.ShardID
 }
 
 // chunkQuery asks which chunks of some blobs the receiver already stores.

@@ -8,22 +8,26 @@ import (
 	"github.com/bits-and-blooms/bloom/v3"
 
 	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	// pullLane carries nothing else between the clusters during a drain.
+	// pullLane carries only pulls and probes between the clusters during a drain.
 	pullLane = transport.LaneRequest
-	// Requests wait for a pull until pullGracePeriod after its round trip, and at most for maxPullWait.
-	pullGracePeriod = 250 * time.Millisecond
-	maxPullWait     = time.Second
+	// maxPullWait covers an election in the other cluster, and keeps a request under one second.
+	maxPullWait = 950 * time.Millisecond
+	// availabilityCheckInterval is how often a waiting request checks that the peer's shard is still available.
+	availabilityCheckInterval = probeInterval / 4
 	// pullTimeout ends a pull for which no request waits any longer.
 	pullTimeout = 15 * time.Second
-	// maxPullsInFlight bounds the memory of one shard's replies.
+	// maxPullsInFlight bounds the memory of one shard's replies. Further pulls wait.
 	maxPullsInFlight = 128
 )
 
@@ -31,61 +35,61 @@ const (
 // earlier epoch of the peer is undrained. It implements shardrpc.Puller. All its state is soft: a pull is an
 // offer that arrives early, and the peer's dirty entry remains until the drain reaches it.
 type puller struct {
-	worker  *worker
-	context context.Context // The worker's.
-	epoch   object.Epoch    // The current one. Only changes of earlier epochs are pulled.
-	keys    staleKeySet
+	worker *worker
+	epoch  object.Epoch // The current one. Only changes of earlier epochs are pulled.
+	keys   staleKeySet
+	slots  chan struct{} // One element per pull that has been sent.
 
 	mutex    sync.Mutex
 	inFlight map[object.Key]*pull
-	// lateSince is the start of the last pull that missed its deadline. Unless the peer
-	// has replied to anything since, it counts as unreachable and no request waits.
-	lateSince time.Time
 }
 
 // pull is the transfer of one object, which all requests for it share.
 type pull struct {
-	startedAt, deadline time.Time
-	done                chan struct{} // Closed when result is set.
-	result              shardrpc.PullResult
+	done   chan struct{} // Closed when result is set.
+	result shardrpc.PullResult
 }
 
-// updatePuller gives the shard a puller with a filter while it needs one, and none otherwise.
-func (w *worker) updatePuller(ctx context.Context) error {
-	configuration := w.options.GetConfiguration()
-	isNeeded := configuration.HasUndrainedEpoch() && configuration.GetPrimary() == w.cluster &&
-		w.getPeerShippedVersion().GetLastEndedEpoch()+1 < configuration.Epoch
-	p := w.puller.Load()
-	if p != nil && (!isNeeded || p.epoch != configuration.Epoch) {
-		w.removePuller()
-		p = nil
-	}
-	if !isNeeded {
+func (s *Service) mayPull(configuration *control.Configuration) bool {
+	return configuration.HasUndrainedEpoch() && configuration.GetPrimary() == s.cluster
+}
+
+// findPuller is the node's shardrpc.PullerLookup. It also serves the first request of a term.
+func (s *Service) findPuller(id topology.ShardID) shardrpc.Puller {
+	if !s.mayPull(s.options.GetConfiguration()) {
 		return nil
 	}
-	if p == nil {
-		p = &puller{worker: w, context: scheduler.WithClass(ctx, scheduler.ClassUrgent), epoch: configuration.Epoch, inFlight: map[object.Key]*pull{}}
-		w.puller.Store(p)
+	if w := s.runner.GetOrStartWorker(id); w != nil {
+		if p := w.updatePuller(); p != nil {
+			return p
+		}
 	}
-	if !p.keys.needsFilter() {
+	return nil
+}
+
+// updatePuller creates the shard's puller if it needs one and removes it otherwise. It returns that puller or nil.
+func (w *worker) updatePuller() *puller {
+	p, configuration := w.puller.Load(), w.options.GetConfiguration()
+	if !w.mayPull(configuration) || w.getPeerShippedVersion().GetLastEndedEpoch()+1 >= configuration.Epoch {
+		w.puller.CompareAndSwap(p, nil)
+	} else if p == nil || p.epoch != configuration.Epoch {
+		w.puller.CompareAndSwap(p, &puller{worker: w, epoch: configuration.Epoch, slots: make(chan struct{}, maxPullsInFlight), inFlight: map[object.Key]*pull{}})
+	}
+	return w.puller.Load()
+}
+
+// updateFilter waits for the peer and installs the filter of its backlog, if the shard has a puller that needs one.
+func (w *worker) updateFilter(ctx context.Context) error {
+	p := w.updatePuller()
+	if p == nil || !p.keys.needsFilter() {
 		return nil
 	}
-	return p.fetchFilter()
-}
-
-func (w *worker) removePuller() {
-	if p := w.puller.Swap(nil); p != nil {
-		w.options.Server.RemovePuller(w.ID, p)
-	}
-}
-
-// fetchFilter waits for the peer and installs the filter of its backlog. That also opens the connection of pullLane.
-func (p *puller) fetchFilter() error {
-	w := p.worker
-	if err := w.waitForPeer(p.context); err != nil {
+	ctx = scheduler.WithClass(ctx, scheduler.ClassUrgent)
+	if err := w.waitForPeer(ctx); err != nil {
 		return err
 	}
-	reply, err := p.callPeer(p.context, methodGetFilter, &pullRequest{Epoch: p.epoch})
+	// On pullLane, a filter of megabytes would delay the pulls.
+	reply, err := w.callPeer(ctx, request{method: methodGetFilter, payload: [][]byte{codec.Encode(&pullRequest{Epoch: p.epoch})}})
 	if err != nil {
 		return err
 	}
@@ -93,23 +97,21 @@ func (p *puller) fetchFilter() error {
 	if err := filter.UnmarshalBinary(reply); err != nil {
 		return err
 	}
-	if err := p.context.Err(); err != nil { // The next worker may have added its puller already.
-		return err
-	}
 	p.keys.setFilter(filter)
-	w.options.Server.AddPuller(w.ID, p)
 	return nil
 }
 
-func (p *puller) callPeer(ctx context.Context, method transport.Method, query *pullRequest) ([]byte, error) {
-	return p.worker.callPeer(ctx, request{method: method, lane: pullLane, payload: [][]byte{codec.Encode(query)}})
+func (w *worker) isPeerAvailable() bool {
+	return w.peers.isAvailable(w.ID, w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].Placement[w.ID])
 }
 
-// MayBeStale implements shardrpc.Puller.
-func (p *puller) MayBeStale(key object.Key) bool { return p.keys.contains(key) }
+// ShouldPull implements shardrpc.Puller.
+func (p *puller) ShouldPull(key object.Key) bool {
+	return p.keys.contains(key) && p.worker.isPeerAvailable()
+}
 
 // StartPull implements shardrpc.Puller.
-func (p *puller) StartPull(key object.Key, local *object.Record) (wait func() shardrpc.PullResult) {
+func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc.PullResult {
 	query := &pullRequest{Epoch: p.epoch, Key: key}
 	if local != nil {
 		query.ContentVersion = local.Content.Version
@@ -120,48 +122,34 @@ func (p *puller) StartPull(key object.Key, local *object.Record) (wait func() sh
 		}
 		return nil
 	}
-	repliedAt, roundTrip := p.worker.progress.getPeerContact()
-	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.inFlight[key]
-	if current == nil && p.MayBeStale(key) && repliedAt.After(p.lateSince) && len(p.inFlight) < maxPullsInFlight {
-		current = &pull{startedAt: now, deadline: now.Add(min(roundTrip+pullGracePeriod, maxPullWait)), done: make(chan struct{})}
-		if !p.worker.startGoroutine(func() { p.runPull(current, query) }) {
+	if current == nil {
+		current = &pull{done: make(chan struct{})}
+		if !p.keys.contains(key) || !p.worker.startGoroutine(func() { p.runPull(current, query) }) {
 			return nil
 		}
 		p.inFlight[key] = current
 	}
-	if current == nil || !now.Before(current.deadline) {
-		return nil
-	}
 	return func() shardrpc.PullResult { return p.waitForPull(current) }
 }
 
+// waitForPull waits while the peer's shard is available, for at most maxPullWait.
 func (p *puller) waitForPull(awaited *pull) shardrpc.PullResult {
-	select {
-	case <-awaited.done:
-		return awaited.result
-	case <-time.After(time.Until(awaited.deadline)):
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if awaited.startedAt.After(p.lateSince) {
-		p.lateSince = awaited.startedAt
+	for start := time.Now(); time.Since(start) < maxPullWait && p.worker.isPeerAvailable(); {
+		select {
+		case <-awaited.done:
+			return awaited.result
+		case <-time.After(availabilityCheckInterval):
+		}
 	}
 	return shardrpc.PullIncomplete
 }
 
-// runPull settles the key unless the pull fails. If the body is too large, the peer ships it next.
 func (p *puller) runPull(started *pull, query *pullRequest) {
-	p.worker.counters.pulls.Add(1)
-	offered, isMerged, err := p.mergePeerRecord(query)
-	if isMerged && query.Key.IsCurrentVersion() {
-		isMerged, err = p.confirmCurrentVersion(query.Key, offered)
-	}
-	if err == nil {
-		p.keys.settleKey(hashKey(query.Key))
-	} else if p.context.Err() == nil {
+	isMerged, err := p.pullObject(query)
+	if err != nil && p.worker.context.Err() == nil {
 		p.worker.LogFailure("pull an object", err)
 	}
 	if started.result = shardrpc.PullIncomplete; isMerged {
@@ -173,11 +161,31 @@ func (p *puller) runPull(started *pull, query *pullRequest) {
 	close(started.done)
 }
 
+// pullObject settles the key unless it fails. If the body is too large, the peer ships it next.
+func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
+	ctx, cancel := context.WithTimeout(p.worker.context, maxPullWait)
+	defer cancel()
+	if wait.AcquireSlot(ctx, p.slots) != nil {
+		return false, shardrpc.ErrOverloaded
+	}
+	defer func() { <-p.slots }()
+	p.worker.counters.pulls.Add(1)
+	offered, isMerged, err := p.mergePeerRecord(query)
+	if isMerged && query.Key.IsCurrentVersion() {
+		isMerged, err = p.confirmCurrentVersion(query.Key, offered)
+	}
+	if err == nil {
+		p.keys.settleKey(hashKey(query.Key))
+	}
+	return isMerged, err
+}
+
 // mergePeerRecord also returns the key of the peer's record, or zero unless that is visible.
 func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerged bool, err error) {
-	ctx, cancel := context.WithTimeout(p.context, pullTimeout)
+	// A user waits, so neither the peer's read nor the merge queues behind the drain.
+	ctx, cancel := context.WithTimeout(scheduler.WithClass(p.worker.context, scheduler.ClassUser), pullTimeout)
 	defer cancel()
-	reply, err := p.callPeer(ctx, methodPull, query)
+	reply, err := p.worker.callPeer(ctx, request{method: methodPull, lane: pullLane, payload: [][]byte{codec.Encode(query)}})
 	if err != nil {
 		return offered, false, err
 	}
@@ -185,8 +193,7 @@ func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerg
 	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 && merge.Offers[0].Record.IsVisible() {
 		offered = merge.Offers[0].Key
 	}
-	// A user waits for this merge, so it does not queue behind the slice of the drain that is in flight.
-	outcomes, err := p.worker.receiveOffers(scheduler.WithClass(ctx, scheduler.ClassUser), &header{UsesPacks: false}, reply)
+	outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)
 	return offered, err == nil && (len(outcomes) == 0 || shard.Outcome(outcomes[0]) != shard.OutcomeNeedContent), err
 }
 

@@ -34,7 +34,7 @@ func (h *harness) waitUntilPulling(site topology.Site) {
 	start := time.Now()
 	h.waitUntil("the filter has arrived", func() bool {
 		current := h.getWorker(site).puller.Load()
-		return current != nil && !current.keys.needsFilter()
+		return current != nil && !current.keys.needsFilter() && current.worker.isPeerAvailable()
 	})
 	if time.Since(start) > 2*time.Second {
 		h.t.Errorf("the filter took %v to arrive", time.Since(start))
@@ -64,12 +64,15 @@ func (h *harness) requireRead(name string, expectedVersion object.Version, expec
 // maxPullDuration allows one round trip and a commit.
 const maxPullDuration = linkRoundTrip * 3 / 2
 
+// maxTransferDuration bounds a pull on a link that the drain saturates.
+const maxTransferDuration = 250 * time.Millisecond
+
 func TestReadPullsOnceThroughTheLog(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var photo, shared object.Version
 		h.startSlowDrain(func() { photo, shared = h.uploadObject("photo", object.ChunkSize), h.uploadObject("shared", photoSize) })
 		time.Sleep(2 * time.Second)
-		h.requireRead("photo", photo, shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("photo", photo, shardrpc.PullMerged, maxTransferDuration)
 		h.requireRead("photo", photo, shardrpc.PullNone, 0)
 		if reply := h.readObject(clusterB, "photo"); len(reply.Body) != object.ChunkSize {
 			h.t.Errorf("the log holds %d bytes of the pulled body; its pack address is %v", len(reply.Body), reply.Packed)
@@ -102,6 +105,7 @@ func TestCurrentKeysAreNotPulled(t *testing.T) {
 			time.Sleep(time.Second) // The earlier changes are read before the epoch ends.
 			versions["drained"] = h.deleteObject("drained")
 			h.uploadObject("overwritten", photoSize)
+			h.requireNoError(h.getWorker(clusterA).AdvanceEpoch(h.t.Context(), 2)) // These two are read after it.
 		})
 		versions["overwritten"] = h.uploadObject("overwritten", thumbnailSize)
 		h.requireShippedWithin(5*time.Second, "drained", versions["drained"])
@@ -119,7 +123,7 @@ func TestOfferReadBeforeTheEpochEndedDoesNotPreventPull(t *testing.T) {
 		time.Sleep(2 * roundInterval)
 		h.startSlowDrain(func() { last = h.uploadObject("key", photoSize) })
 		h.requireShippedWithin(time.Second, "key", first)
-		h.requireRead("key", last, shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("key", last, shardrpc.PullMerged, maxTransferDuration)
 	})
 }
 
@@ -133,7 +137,7 @@ func TestPurgeAppliesWithTheFilter(t *testing.T) {
 			purge, upload = h.applyWrite("album/", shard.Write{Operation: shard.OperationDeletePrefix}, nil), h.uploadObject("album/1", photoSize)
 		})
 		h.requireRead("album/0", purge, shardrpc.PullNone, 0)
-		h.requireRead("album/1", upload, shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("album/1", upload, shardrpc.PullMerged, maxTransferDuration)
 		h.finishDrain()
 	})
 }
@@ -160,7 +164,7 @@ func TestOnlyDependentWritesPull(t *testing.T) {
 			}
 		}
 		// An edit of the current epoch leaves the content stale.
-		h.requireRead("key3", h.revokeGrants("key3"), shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("key3", h.revokeGrants("key3"), shardrpc.PullMerged, maxTransferDuration)
 		h.finishDrain()
 	})
 }
@@ -175,7 +179,7 @@ func TestPulledVideoMovesToTheFront(t *testing.T) {
 		h.waitUntilPulling(clusterB)
 		time.Sleep(time.Second) // Every shipment has begun.
 		for _, name := range names[8:] {
-			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, pullGracePeriod)
+			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
 			h.requireRead(name, object.Version{}, shardrpc.PullNone, 0)
 			h.waitUntil(name+" has shipped", func() bool { return h.hasVersion(clusterB, name, object.Version{}) })
 		}
@@ -199,14 +203,14 @@ func TestRequestsStopWaitingForUnreachablePeer(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		h.cutLink()
 		time.Sleep(linkRoundTrip)
-		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 2*maxPullDuration+pullGracePeriod)
+		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 2*maxPullDuration+maxTransferDuration)
 		h.requireRead("first", object.Version{}, shardrpc.PullNone, 0)
 		h.requireRead("last", object.Version{}, shardrpc.PullNone, 0)
 		time.Sleep(time.Minute)
 		h.network.Heal()
 		time.Sleep(4 * time.Second)
 		h.requireRead("last", last, shardrpc.PullMerged, maxPullWait)
-		h.requireRead("first", last.GetPrevious(), shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("first", last.GetPrevious(), shardrpc.PullMerged, maxTransferDuration)
 	})
 }
 
@@ -234,7 +238,7 @@ func TestSecondFailoverReversesPulls(t *testing.T) {
 		h.setDisksFull(clusterA, false)
 		h.failOver()
 		h.waitUntilPulling(clusterA)
-		h.requireRead("of b", version, shardrpc.PullMerged, pullGracePeriod)
+		h.requireRead("of b", version, shardrpc.PullMerged, maxTransferDuration)
 		if reply := h.readObject(clusterB, "of a"); reply.Pull != shardrpc.PullNone || reply.Record != nil {
 			h.t.Errorf("the standby has pulled: %+v", reply.Record)
 		}

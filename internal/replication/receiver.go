@@ -25,7 +25,7 @@ type requestHandler func(w *worker, ctx context.Context, received *header, paylo
 // windows bound their number.
 func (s *Service) registerHandler(method transport.Method, handler requestHandler) {
 	s.options.Server.Handle(method, func(request shardrpc.Request) {
-		w := s.runner.GetWorker(request.ID)
+		w := s.runner.GetOrStartWorker(request.ID)
 		serve := func() {
 			if reply, err := w.serveRequest(s.context, request.Payload, handler); err != nil {
 				request.ReplyError(err)

@@ -47,6 +47,7 @@ type Service struct {
 	link       *scheduler.Resource // To the other cluster.
 	drainFloor *rate.Limiter       // Received offers that are merged however busy the node is.
 	retrySlots chan struct{}       // One element per deferred entry that awaits a retry.
+	peers      *peerMonitor
 	counters   counters
 
 	context    context.Context
@@ -63,6 +64,7 @@ func Start(options Options) *Service {
 		cluster:    options.Transport.GetSelf().GetSite(),
 		link:       options.Scheduler.NewResource(),
 		drainFloor: rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
+		peers:      newPeerMonitor(),
 		retrySlots: make(chan struct{}, maxRetryingEntries),
 	}
 	s.context, s.cancel = context.WithCancel(context.Background())
@@ -78,6 +80,9 @@ func Start(options Options) *Service {
 	s.registerHandler(methodStageChunk, (*worker).stageChunk)
 	s.registerHandler(methodGetFilter, (*worker).serveFilter)
 	s.registerHandler(methodPull, (*worker).servePull)
+	options.Transport.Handle(methodProbe, s.serveProbe)
+	options.Server.SetPullerLookup(s.findPuller)
+	s.goroutines.Go(s.runPeerMonitor)
 	return s
 }
 

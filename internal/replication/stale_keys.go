@@ -39,7 +39,7 @@ func newKeyFilter(keyCount int64) *bloom.BloomFilter {
 // a filter of the peer's backlog and have not been settled since. It is safe for concurrent use.
 type staleKeySet struct {
 	mutex  sync.Mutex
-	filter *bloom.BloomFilter // Nil until the first has arrived.
+	filter *bloom.BloomFilter // Nil until the first has arrived. Every key matches until then.
 	// These are exact, because a false positive would hide a change.
 	settled             map[keyHash]struct{}
 	settledBeforeFilter map[keyHash]struct{}
@@ -48,7 +48,7 @@ type staleKeySet struct {
 func (s *staleKeySet) contains(key object.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.filter == nil || !s.matchesFilter(key) {
+	if s.filter != nil && !s.matchesFilter(key) {
 		return false
 	}
 	hash := hashKey(key)

@@ -64,7 +64,6 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 // Run runs the pipelines and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
-	defer w.removePuller()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferPipeline(ctx) })
@@ -76,7 +75,7 @@ func (w *worker) Run(ctx context.Context) {
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
 		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
-		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updatePuller},
+		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updateFilter},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

@@ -7,8 +7,8 @@ type Class uint8
 
 // The classes, in order of priority.
 const (
-	ClassUser        Class = iota // A client's request.
-	ClassUrgent                   // Pulls, and the deletes and permission edits of a drain.
+	ClassUser        Class = iota // A client's request, and a pull that it waits for.
+	ClassUrgent                   // The deletes and permission edits of a drain.
 	ClassIngest                   // Work that must keep up with users' writes: steady replication and packing.
 	ClassRepair                   // Restoring lost redundancy.
 	ClassDrain                    // Shipping a backlog: a drain, a catch-up or a rebuild.

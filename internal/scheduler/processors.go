@@ -34,7 +34,11 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if s.mustYield(GetClass(ctx)) {
+	class := GetClass(ctx)
+	if class == ClassUser {
+		return work()
+	}
+	if s.mustYield(class) {
 		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
 			return err
 		}

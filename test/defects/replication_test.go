@@ -7,8 +7,8 @@ import "testing"
 func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 	patch{
 		"internal/replication/puller.go",
-		"outcomes, err := p.worker.receiveOffers(scheduler.WithClass(ctx, scheduler.ClassUser), &header{UsesPacks: false}, reply)",
-		"var outcomes []byte; go p.worker.receiveOffers(p.context, &header{}, reply)",
+		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",
+		"var outcomes []byte; go p.worker.receiveOffers(p.worker.context, &header{}, reply)",
 	}.requireTestFailure(t, "./internal/tools/simulation", "TestSeededPullsNeverRegress", "reads neither lag nor regress")
 }
 

@@ -79,8 +79,14 @@ func (r *Router) probeLeader(route *route, silent topology.NodeID, current *tick
 }
 
 func (r *Router) handleAnnouncement(request *transport.Request) {
-	routes := r.routes[request.From.GetSite()]
-	if reference, _, err := decodeHeader(request.Payload); err == nil && int(reference.ID) < len(routes) {
-		routes[reference.ID].leader.Store(uint32(request.From))
+	if reference, _, err := decodeHeader(request.Payload); err == nil {
+		r.RecordLeader(reference.ID, request.From)
+	}
+}
+
+// RecordLeader redirects the requests to shard id of the cluster of leader, including those that await a reply.
+func (r *Router) RecordLeader(id topology.ShardID, leader topology.NodeID) {
+	if routes := r.routes[leader.GetSite()]; int(id) < len(routes) {
+		routes[id].leader.Store(uint32(leader))
 	}
 }

@@ -3,6 +3,7 @@ package shardrpc
 import (
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -21,26 +22,26 @@ const (
 
 // Puller merges single objects from the other cluster into one shard, ahead of the drain.
 type Puller interface {
-	// MayBeStale reports whether the other cluster may have a change to key that the shard lacks. It does not block.
-	MayBeStale(key object.Key) bool
+	// ShouldPull reports whether the other cluster is available and may have a change to key that the shard lacks. It does not block.
+	ShouldPull(key object.Key) bool
 	// StartPull returns a function that waits briefly for the pull of key, or nil if there is
 	// nothing to wait for. local is the shard's record, which may be nil. It does not block.
 	StartPull(key object.Key, local *object.Record) (wait func() PullResult)
 }
 
-// AddPuller makes the requests to shard id that depend on an object's state use puller.
-func (s *Server) AddPuller(id topology.ShardID, puller Puller) { s.pullers.Store(id, puller) }
+// PullerLookup returns the Puller of a shard that this node leads, or nil if it needs none. It does not block.
+type PullerLookup func(topology.ShardID) Puller
 
-// RemovePuller undoes AddPuller, unless another Puller has replaced puller.
-func (s *Server) RemovePuller(id topology.ShardID, puller Puller) {
-	s.pullers.CompareAndDelete(id, puller)
-}
+// SetPullerLookup makes the requests that depend on an object's state use the Puller that lookup returns.
+func (s *Server) SetPullerLookup(lookup PullerLookup) { s.pullerLookup.Store(&lookup) }
 
 // findPuller returns nil unless the record of key may be stale. A request must read the record
 // afterwards: in the other order, the drain could replace it between the two steps.
 func (s *Server) findPuller(id topology.ShardID, key object.Key) Puller {
-	if puller, found := s.pullers.Load(id); found && puller.(Puller).MayBeStale(key) {
-		return puller.(Puller)
+	if lookup := s.pullerLookup.Load(); lookup != nil {
+		if puller := (*lookup)(id); puller != nil && puller.ShouldPull(key) {
+			return puller
+		}
 	}
 	return nil
 }
@@ -61,7 +62,9 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 	}
 	go func(request Request) {
 		request.pull = wait()
-		if !s.readWorkers.submitTask(readTask{request: request, handler: s.handleReadObject}) {
+		if !request.Group.GetStatus().IsLeader { // The merge may have failed for that reason, so the next leader repeats it.
+			request.ReplyError(multiraft.ErrNotLeader)
+		} else if !s.readWorkers.submitTask(readTask{request: request, handler: s.handleReadObject}) {
 			request.ReplyError(ErrOverloaded)
 		}
 	}(request)

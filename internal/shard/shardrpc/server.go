@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -39,7 +40,7 @@ type Server struct {
 	readWorkers   *workerPool
 	bulkWorkers   *workerPool
 	uploads       uploadBacklogs
-	pullers       sync.Map // From topology.ShardID to Puller. It is empty unless an epoch is undrained.
+	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
 	scheduler     *scheduler.Scheduler
 

@@ -35,10 +35,7 @@ type FailbackResult struct {
 	SupersededShare         float64 `json:"superseded_share"`    // Of the backlog's objects.
 	// RestartSeconds ends when every shard of the old primary answers.
 	RestartSeconds float64 `json:"restart_seconds"`
-	// StaleWindowSeconds ends with the last read that missed an acknowledged change of the old primary,
-	// unless the missed body has 1 MB or more. LargeStaleWindowSeconds covers those.
-	StaleWindowSeconds        float64 `json:"stale_window_seconds"`
-	LargeStaleWindowSeconds   float64 `json:"stale_window_over_1_mb_seconds"`
+	StaleReads
 	LinkRoundTripMilliseconds float64 `json:"link_round_trip_ms"`
 	// UrgentSeconds ends when the new primary has merged every delete and ACL change that needs no body, without pulls.
 	UrgentSeconds float64 `json:"deletes_and_acls_visible_seconds"`

@@ -43,7 +43,7 @@ type Generator struct {
 	backlogStart, backlogEnd int
 	urgentChanges            []history.Operation
 	foreground               *foreground
-	staleReads               StaleReads
+	staleReads               []staleRead
 	archivedCount            atomic.Int64 // The uploads of UploadArchive.
 }
 

@@ -8,40 +8,60 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/history"
 )
 
-// StaleReads holds, from the start of the foreground load, the end of the last
-// read that missed an acknowledged change of the old primary.
+// staleRead is a read that missed an acknowledged change of the old primary.
+type staleRead struct {
+	end       time.Duration // From the start of the foreground load.
+	isLarge   bool          // The missed content has at least smallBodySize bytes.
+	hasPulled bool          // It waited for a pull, which was incomplete.
+}
+
+// StaleReads summarizes the stale reads since the restart of the old primary.
 type StaleReads struct {
-	LastSmall time.Duration
-	LastLarge time.Duration // The missed content has at least smallBodySize bytes.
+	// StaleWindowSeconds ends with the last one, unless the missed body has 1 MB or more. LargeStaleWindowSeconds covers those.
+	StaleWindowSeconds      float64 `json:"stale_window_seconds"`
+	LargeStaleWindowSeconds float64 `json:"stale_window_over_1_mb_seconds"`
+	// StaleReadCount counts those of StaleWindowSeconds. IncompletePullCount of them waited for a pull, and the others did not.
+	StaleReadCount      int `json:"stale_reads"`
+	IncompletePullCount int `json:"stale_reads_after_incomplete_pull"`
 }
 
 // newStaleReadObserver returns the history.Options.OnStaleRead that fills g.staleReads.
 func (g *Generator) newStaleReadObserver() func(read, missedContent *history.Operation) {
 	var mutex sync.Mutex
 	return func(read, missedContent *history.Operation) {
-		last := &g.staleReads.LastSmall
-		if missedContent != nil && g.driver.GetBodySize(missedContent) >= smallBodySize {
-			last = &g.staleReads.LastLarge
-		}
+		isLarge := missedContent != nil && g.driver.GetBodySize(missedContent) >= smallBodySize
 		mutex.Lock()
 		defer mutex.Unlock()
-		*last = max(*last, read.End-g.foreground.origin)
+		g.staleReads = append(g.staleReads, staleRead{read.End - g.foreground.origin, isLarge, read.Pull != history.PullNone})
 	}
 }
 
-// GetStaleReads returns what Check has found.
-func (g *Generator) GetStaleReads(_ None, reads *StaleReads) error {
-	*reads = g.staleReads
+// GetStaleReads summarizes what Check has found. restartedAt counts from the start of the foreground load.
+func (g *Generator) GetStaleReads(restartedAt time.Duration, summary *StaleReads) error {
+	for _, read := range g.staleReads {
+		switch seconds := (read.end - restartedAt).Seconds(); {
+		case seconds < 0:
+		case read.isLarge:
+			summary.LargeStaleWindowSeconds = max(summary.LargeStaleWindowSeconds, seconds)
+		default:
+			summary.StaleWindowSeconds = max(summary.StaleWindowSeconds, seconds)
+			if summary.StaleReadCount++; read.hasPulled {
+				summary.IncompletePullCount++
+			}
+		}
+	}
 	return nil
 }
 
 // measureStaleWindows must follow checkHistory.
 func (f *failback) measureStaleWindows(ctx context.Context) error {
-	replies, err := callGenerators[StaleReads](ctx, f.generators, "GetStaleReads", None{})
-	result, restartedAt := &f.result, f.restartedAt.Sub(f.foregroundStartedAt)
-	for _, reads := range replies {
-		result.StaleWindowSeconds = max(result.StaleWindowSeconds, (reads.LastSmall - restartedAt).Seconds())
-		result.LargeStaleWindowSeconds = max(result.LargeStaleWindowSeconds, (reads.LastLarge - restartedAt).Seconds())
+	summaries, err := callGenerators[StaleReads](ctx, f.generators, "GetStaleReads", f.restartedAt.Sub(f.foregroundStartedAt))
+	total := &f.result.StaleReads
+	for _, summary := range summaries {
+		total.StaleWindowSeconds = max(total.StaleWindowSeconds, summary.StaleWindowSeconds)
+		total.LargeStaleWindowSeconds = max(total.LargeStaleWindowSeconds, summary.LargeStaleWindowSeconds)
+		total.StaleReadCount += summary.StaleReadCount
+		total.IncompletePullCount += summary.IncompletePullCount
 	}
 	return err
 }

@@ -62,6 +62,7 @@ func (r *FailbackResult) Format() string {
 	t.addDrain(r)
 	t.addRow("  old primary up", "%.1f s", r.RestartSeconds)
 	t.addRow("  stale window", "%.1f s (bodies over 1 MB: %.1f s)", r.StaleWindowSeconds, r.LargeStaleWindowSeconds)
+	t.addRow("  stale reads", "%s, of which %s waited for a pull", formatCount(r.StaleReadCount), formatCount(r.IncompletePullCount))
 	t.addRow("  deletes and ACLs visible", "%.1f s (%s objects)", r.UrgentSeconds, formatCount(r.Backlog.UrgentCount))
 	t.addRow("  clusters agree", "%.1f s", r.AgreeSeconds)
 	t.addRow("  superseded", "%.1f%% of objects", 100*r.SupersededShare)

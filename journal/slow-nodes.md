@@ -50,3 +50,19 @@ failed, and only the victim was marked.
 
 At a load average of 400, with a median write of 300 ms, four runs marked no healthy node. They did not mark the victims of `slow-cpu` and
 `slow-network` either, which were no outliers there.
+
+## Marking only a node whose demotion pays
+
+The ratio of 1.75 was wrong on separate machines. It marked hosts that lost 10 to 20% of their processor time, and the three replicas of a hot shard
+([separate-machines.md](separate-machines.md#slow-nodes-that-were-only-busy)). With two shards a node, each mark makes two other nodes lead three, and those end the drain last.
+The model had treated a node at three times the median as one to find, and had no load in it.
+
+| Change | Reason |
+|---|---|
+| The excess must be four times the median, bounded to 5-20 ms, and at least 1.5 times the median | Stolen time triples a round trip. A ratio of 5 alone would miss 30 ms of delay at the 8 ms median of peak load |
+| A node with 1.2 times the median traffic is busy, unless it has served that much at a normal latency | Followers keep a hot shard's bytes, and its reads move to the next leader. Without the exception, a real fault on a hot node would be ignored |
+| A round trip starts when its tick was due | A starved leader sends heartbeats only while it runs, so its own samples looked normal, and the lower median chose them |
+| Leaderships move along a shortest path to a node that leads two fewer | Two slow neighbors in the ring left two nodes with four shards each |
+
+Dividing a node's latency by its share of the traffic was rejected without being built: queueing is not linear, so a saturated node would still be marked.
+The new rule was fitted to the model and to the figures above, not run on separate machines.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,6 +19,8 @@ type Latencies struct {
 	RoundTrips map[topology.NodeID]time.Duration `json:"round_trips,omitempty"`
 	// Sync is the wait for the log's disk. It is zero if the node wrote nothing.
 	Sync time.Duration `json:"sync,omitempty"`
+	// TrafficBytes is the load under which they were measured: the bytes that the node sent to and received from other nodes.
+	TrafficBytes uint64 `json:"traffic_bytes,omitempty"`
 }
 
 // GetLatencies returns the latest measurements. The caller must not modify their map.
@@ -54,7 +57,10 @@ type latencyMeter struct {
 	roundTrips map[topology.NodeID]*latencyWindow
 	syncs      latencyWindow
 	syncStarts []time.Duration // Of the syncs in progress, oldest first.
-	published  atomic.Pointer[Latencies]
+	// tickDelay is how late the current tick began. Its heartbeats leave that much later, as a request would.
+	tickDelay     time.Duration
+	trafficTotals [latencyWindowTicks + 1]uint64 // At the end of the last ticks, the latest first.
+	published     atomic.Pointer[Latencies]
 }
 
 func newLatencyMeter() *latencyMeter {
@@ -67,7 +73,7 @@ func (m *latencyMeter) addRoundTrip(peer topology.NodeID, latency time.Duration)
 	if m.roundTrips[peer] == nil {
 		m.roundTrips[peer] = new(latencyWindow)
 	}
-	m.roundTrips[peer].addSample(latency)
+	m.roundTrips[peer].addSample(m.tickDelay + latency)
 }
 
 func (m *latencyMeter) beginSync(now time.Duration) { m.syncStarts = append(m.syncStarts, now) }
@@ -81,11 +87,14 @@ func (m *latencyMeter) endSyncs(pendingCount int, now time.Duration) {
 	m.syncStarts = slices.Delete(m.syncStarts, 0, endedCount)
 }
 
-func (m *latencyMeter) endTick(now time.Duration) {
+func (m *latencyMeter) endTick(now time.Duration, traffic transport.Statistics) {
 	if len(m.syncStarts) > 0 && now-m.syncStarts[0] > tickInterval { // A stalled disk completes no sync.
 		m.syncs.addSample(now - m.syncStarts[0])
 	}
 	latencies := Latencies{RoundTrips: make(map[topology.NodeID]time.Duration, len(m.roundTrips))}
+	copy(m.trafficTotals[1:], m.trafficTotals[:])
+	m.trafficTotals[0] = traffic.BytesSent + traffic.BytesReceived
+	latencies.TrafficBytes = m.trafficTotals[0] - m.trafficTotals[latencyWindowTicks]
 	latencies.Sync, _ = m.syncs.endTick()
 	for peer, window := range m.roundTrips {
 		if mean, hasSamples := window.endTick(); hasSamples {

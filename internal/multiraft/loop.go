@@ -116,7 +116,8 @@ func (l *loop) run() {
 		select {
 		case <-l.inbox.signal:
 			l.runRound(false)
-		case <-ticker.C:
+		case dueAt := <-ticker.C:
+			l.latencies.tickDelay = time.Since(dueAt)
 			l.runRound(true)
 		case <-l.host.ctx.Done():
 			return
@@ -211,7 +212,7 @@ func (l *loop) handleFrame(frame receivedFrame) {
 
 func (l *loop) handleTick() {
 	l.tick++
-	l.latencies.endTick(l.host.getUptime())
+	l.latencies.endTick(l.host.getUptime(), l.host.options.Transport.GetStatistics())
 	watermarks := Watermarks{}
 	for _, replica := range l.replicas {
 		replica.handleTick()

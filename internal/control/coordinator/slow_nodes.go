@@ -12,10 +12,18 @@ import (
 
 // journal/slow-nodes.md gives the reasons for these values.
 const (
-	// A node is an outlier at outlierRatio times the cluster's median latency. It is
-	// normal again below normalRatio times the median.
-	outlierRatio = 1.75
-	normalRatio  = 1.5
+	// An outlier exceeds the cluster's median latency by excessFactor times that median, within the bounds of its signal,
+	// and by at least minExcessFactor times. It is normal again below half of that excess.
+	excessFactor    = 4
+	minExcessFactor = 1.5
+	// An outlier also has gapRatio times the latency of all but the slowest few nodes.
+	gapRatio = 1.5
+	// A node is busy, not slow, at busyRatio times both the median traffic and the most that it has served at a normal latency.
+	busyRatio = 1.2
+	// minBusyTrafficBytes is the least traffic per second that can explain a latency.
+	minBusyTrafficBytes = 1 << 20
+	// capacityRoundCount is the number of consecutive normal rounds that show that a node can serve their mean traffic.
+	capacityRoundCount = int(5 * time.Second / planInterval)
 	// One node can be slow, and one more for every nodesPerSlowNode in its cluster.
 	nodesPerSlowNode = 10
 	// detectionRoundCount is well above the second for which one stall raises a node's latencies.
@@ -31,41 +39,39 @@ const (
 // signal holds one kind of latency for the nodes of a cluster that have a measurement.
 type signal struct {
 	symptom control.Symptom
-	// minExcess is the least difference from the median that justifies moving work.
-	minExcess time.Duration
-	latencies map[topology.NodeID]time.Duration
-	sorted    []time.Duration
+	// Less than minExcess above the median does not pay for moving work. maxExcess does, unless the median is as high.
+	minExcess, maxExcess time.Duration
+	latencies            map[topology.NodeID]time.Duration
+	sorted               []time.Duration
 }
 
-func newSignal(symptom control.Symptom, minExcess time.Duration, latencies map[topology.NodeID]time.Duration) signal {
-	return signal{symptom, minExcess, latencies, slices.Sorted(maps.Values(latencies))}
+func newSignal(symptom control.Symptom, minExcess, maxExcess time.Duration, latencies map[topology.NodeID]time.Duration) signal {
+	return signal{symptom, minExcess, maxExcess, latencies, slices.Sorted(maps.Values(latencies))}
 }
 
-func getLowerMedian(sorted []time.Duration) time.Duration { return sorted[(len(sorted)-1)/2] }
+func getLowerMedian[T cmp.Ordered](sorted []T) T { return sorted[(len(sorted)-1)/2] }
 
 func getMaxSlowCount(nodeCount int) int { return 1 + nodeCount/nodesPerSlowNode }
+
+// getSeverity returns the excess of node over the median, as a multiple of an outlier's. It is zero without a measurement.
+func (s signal) getSeverity(node topology.NodeID) float64 {
+	latency, found := s.latencies[node]
+	if !found {
+		return 0
+	}
+	median := getLowerMedian(s.sorted)
+	return float64(latency-median) / max(float64(min(max(excessFactor*median, s.minExcess), s.maxExcess)), minExcessFactor*float64(median))
+}
 
 // isOutlier also requires a gap between node and all but the slowest few nodes.
 // Latencies that are spread without such a gap indicate an overloaded cluster.
 func (s signal) isOutlier(node topology.NodeID) bool {
 	nodeCount := len(s.sorted)
-	if nodeCount < 3 {
-		return false
-	}
-	latency, median := s.latencies[node], getLowerMedian(s.sorted)
-	highestOfRest := s.sorted[nodeCount-1-getMaxSlowCount(nodeCount)]
-	return latency >= median+s.minExcess && float64(latency) >= max(outlierRatio*float64(median), normalRatio*float64(highestOfRest))
+	return nodeCount >= 3 && s.getSeverity(node) >= 1 &&
+		float64(s.latencies[node]) >= gapRatio*float64(s.sorted[nodeCount-1-getMaxSlowCount(nodeCount)])
 }
 
-// isElevated is false for a node without a measurement.
-func (s signal) isElevated(node topology.NodeID) bool {
-	latency, found := s.latencies[node]
-	if !found {
-		return false
-	}
-	median := getLowerMedian(s.sorted)
-	return float64(latency) >= normalRatio*float64(median) && latency >= median+s.minExcess/2
-}
+func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(node) >= 0.5 }
 
 // measureSignals derives the nodes' latencies from their reports. A round trip counts for both of its
 // ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
@@ -96,8 +102,39 @@ func (v *view) measureSignals(site topology.Site) []signal {
 		}
 	}
 	return []signal{
-		newSignal(control.SymptomRoundTrip, 3*time.Millisecond, roundTrips),
-		newSignal(control.SymptomSync, 20*time.Millisecond, syncs), // A quorum commits without the slowest disk.
+		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 20*time.Millisecond, roundTrips),
+		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs), // A quorum commits without the slowest disk.
+	}
+}
+
+func (v *view) getTraffic(node topology.NodeID) float64 {
+	return float64(v.reports[node].Latencies.TrafficBytes)
+}
+
+// getOrdinaryTraffic returns the traffic that any of nodes is expected to serve at a normal latency.
+func (v *view) getOrdinaryTraffic(nodes []topology.NodeID) float64 {
+	var traffic []float64
+	for _, node := range nodes {
+		traffic = append(traffic, v.getTraffic(node))
+	}
+	slices.Sort(traffic)
+	return max(getLowerMedian(traffic), minBusyTrafficBytes)
+}
+
+// capacityEstimate finds the highest traffic that a node has served at a normal latency for capacityRoundCount rounds.
+type capacityEstimate struct {
+	provenTraffic float64
+	trafficSum    float64 // Of the last roundCount rounds.
+	roundCount    int
+}
+
+func (c *capacityEstimate) addRound(traffic float64, isElevated bool) {
+	c.trafficSum += traffic
+	switch c.roundCount++; {
+	case isElevated:
+		*c = capacityEstimate{provenTraffic: c.provenTraffic}
+	case c.roundCount == capacityRoundCount:
+		*c = capacityEstimate{provenTraffic: max(c.provenTraffic, c.trafficSum/float64(c.roundCount))}
 	}
 }
 
@@ -113,15 +150,20 @@ type latencyHistory struct {
 	recoveryRoundCount  int
 	roundsSinceRecovery int
 	isSlow              bool
+	capacity            capacityEstimate
 }
 
-func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, isSlow bool) {
-	if index := slices.IndexFunc(signals, func(s signal) bool { return s.isOutlier(node) }); index >= 0 {
+func (h *latencyHistory) addRound(node topology.NodeID, signals []signal, traffic, ordinaryTraffic float64, isSlow bool) {
+	isElevated := slices.ContainsFunc(signals, func(s signal) bool { return s.isElevated(node) })
+	h.capacity.addRound(traffic, isElevated)
+	// The load of a busy node would stay with its replicas, or overload the next leader.
+	isBusy := traffic > busyRatio*max(ordinaryTraffic, h.capacity.provenTraffic)
+	if index := slices.IndexFunc(signals, func(s signal) bool { return s.isOutlier(node) }); index >= 0 && !isBusy {
 		h.outlierScore, h.symptom = min(h.outlierScore+1, detectionRoundCount), signals[index].symptom
 	} else {
 		h.outlierScore = max(h.outlierScore-2, 0)
 	}
-	if h.normalRounds++; slices.ContainsFunc(signals, func(s signal) bool { return s.isElevated(node) }) {
+	if h.normalRounds++; isElevated {
 		h.normalRounds = max(h.normalRounds-elevatedRoundPenalty, 0)
 	}
 	if !isSlow {
@@ -144,11 +186,12 @@ func (h *latencyHistory) getRecoveryRoundCount() int {
 // evaluateRound adds the current reports to the histories, and returns the nodes of site that are slow now.
 func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.SlowNode {
 	health, nodes, signals := v.configuration.Clusters[site].Health, v.configuration.ListNodeIDs(site), v.measureSignals(site)
+	ordinaryTraffic := v.getOrdinaryTraffic(nodes)
 	for _, node := range nodes {
 		if d[node] == nil {
 			d[node] = new(latencyHistory)
 		}
-		d[node].addRound(node, signals, health.GetSymptom(node) != "")
+		d[node].addRound(node, signals, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
 	}
 	slowNodes := slices.DeleteFunc(slices.Clone(health.SlowNodes), func(slow control.SlowNode) bool {
 		return !slices.Contains(nodes, slow.Node) || d[slow.Node].normalRounds >= d[slow.Node].getRecoveryRoundCount()

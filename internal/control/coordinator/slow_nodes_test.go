@@ -21,6 +21,8 @@ type latencyRing struct {
 	random   *rand.Rand
 	// factors scales the round trips of each node. Otherwise their median is 3 ms, and their p99 is 14 ms.
 	factors []float64
+	delays  []time.Duration // Added to the round trips of each node.
+	loads   []float64       // Scales the traffic of each node, which is otherwise 40 MB a second.
 }
 
 func getRingNode(index int) topology.NodeID { return topology.NewNodeID(topology.ClusterA, index) }
@@ -28,6 +30,7 @@ func getRingNode(index int) topology.NodeID { return topology.NewNodeID(topology
 func newLatencyRing(nodeCount int) *latencyRing {
 	cluster := new(control.Cluster)
 	r := &latencyRing{health: &cluster.Health, detector: slowNodeDetector{}, random: rand.New(rand.NewPCG(1, 2)), factors: slices.Repeat([]float64{1}, nodeCount)}
+	r.delays, r.loads = make([]time.Duration, nodeCount), slices.Clone(r.factors)
 	r.view.reports = map[topology.NodeID]controlrpc.ReceivedReport{}
 	r.view.configuration = &control.Configuration{Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: cluster}}
 	for index := range nodeCount {
@@ -43,10 +46,11 @@ func (r *latencyRing) drawReports() {
 		for _, follower := range []int{(leader + 1) % len(r.factors), (leader + 2) % len(r.factors)} {
 			for range 10 {
 				milliseconds := 3 * math.Exp(0.66*r.random.NormFloat64()) * max(r.factors[leader], r.factors[follower])
-				roundTrips[getRingNode(follower)] += time.Duration(milliseconds * float64(time.Millisecond) / 10)
+				roundTrips[getRingNode(follower)] += (time.Duration(milliseconds*float64(time.Millisecond)) + r.delays[leader] + r.delays[follower]) / 10
 			}
 		}
-		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: multiraft.Latencies{RoundTrips: roundTrips}}}
+		latencies := multiraft.Latencies{RoundTrips: roundTrips, TrafficBytes: uint64(40e6 * r.loads[leader])}
+		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: latencies}}
 	}
 }
 
@@ -64,26 +68,64 @@ func (r *latencyRing) runUntilChange(timeout time.Duration) time.Duration {
 	return timeout
 }
 
-func TestOnlyTheNodeWithTripleRoundTripsIsSlow(t *testing.T) {
-	for _, nodeCount := range []int{3, 4, 10, 40} {
-		ring := newLatencyRing(nodeCount)
-		ring.factors[1] = 3
-		if elapsed := ring.runUntilChange(time.Minute); elapsed > 4*time.Second {
-			t.Errorf("%d nodes: detection took %v", nodeCount, elapsed)
-		}
-		ring.runUntilChange(5 * time.Minute)
-		if found := ring.health.ListSlowNodeIDs(); !slices.Equal(found, []topology.NodeID{getRingNode(1)}) {
-			t.Errorf("%d nodes: %v are slow, expected a1", nodeCount, found)
+// requireDetection requires node 1 to be slow within 4 s, and to remain the only slow node.
+func (r *latencyRing) requireDetection(t *testing.T, name string) {
+	t.Helper()
+	if elapsed := r.runUntilChange(time.Minute); elapsed > 4*time.Second {
+		t.Errorf("%s, %d nodes: detection took %v", name, len(r.factors), elapsed)
+	}
+	r.runUntilChange(5 * time.Minute)
+	if found := r.health.ListSlowNodeIDs(); !slices.Equal(found, []topology.NodeID{getRingNode(1)}) {
+		t.Errorf("%s, %d nodes: %v are slow, expected a1", name, len(r.factors), found)
+	}
+}
+
+func TestOnlyTheImpairedNodeIsSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		clusterFactor, nodeFactor float64
+		delay                     time.Duration
+	}{
+		"30 ms of delay":              {1, 1, 30 * time.Millisecond},
+		"30 ms of delay at peak load": {2.5, 2.5, 30 * time.Millisecond},
+		"starved on a fast network":   {0.2, 0.2, 8 * time.Millisecond},
+		"eight times the round trips": {1, 8, 0},
+	} {
+		for _, nodeCount := range []int{3, 4, 10, 40} {
+			ring := newLatencyRing(nodeCount)
+			ring.factors = slices.Repeat([]float64{test.clusterFactor}, nodeCount)
+			ring.factors[1], ring.delays[1] = test.nodeFactor, test.delay
+			ring.requireDetection(t, name)
 		}
 	}
 }
 
+func TestReplicasOfHotShardAreSlowOnlyAtLoadThatTheyHaveServed(t *testing.T) {
+	ring := newLatencyRing(40)
+	runHotShard := func(load, factor float64) {
+		t.Helper()
+		for node := range 3 {
+			ring.loads[node], ring.factors[node] = load, factor
+		}
+		if ring.runUntilChange(time.Minute); len(ring.health.SlowNodes) > 0 {
+			t.Fatalf("%v are slow at %v times the traffic and %v times the round trips", ring.health.SlowNodes, load, factor)
+		}
+	}
+	runHotShard(1, 1)
+	runHotShard(1.5, 20)
+	runHotShard(1.5, 1)
+	runHotShard(3, 20)
+	runHotShard(1.5, 1)
+	ring.delays[1] = 30 * time.Millisecond
+	ring.requireDetection(t, "a hot node with 30 ms of delay")
+}
+
 func TestNoNodeIsSlowWithoutALastingOutlier(t *testing.T) {
 	for name, getFactor := range map[string]func(node, nodeCount, second int) float64{
-		"healthy":        func(int, int, int) float64 { return 1 },
-		"uniformly slow": func(int, int, int) float64 { return 50 },
-		"half slow":      func(node, nodeCount, _ int) float64 { return []float64{50, 1}[2*node/nodeCount] },
-		"brief stalls":   func(node, _, second int) float64 { return []float64{100, 1}[min(1, node+second%3)] },
+		"healthy":         func(int, int, int) float64 { return 1 },
+		"uniformly slow":  func(int, int, int) float64 { return 50 },
+		"half slow":       func(node, nodeCount, _ int) float64 { return []float64{50, 1}[2*node/nodeCount] },
+		"stolen CPU time": func(node, _, _ int) float64 { return []float64{3, 1}[min(1, node)] },
+		"brief stalls":    func(node, _, second int) float64 { return []float64{100, 1}[min(1, node+second%3)] },
 	} {
 		for _, nodeCount := range []int{3, 10, 20} {
 			ring := newLatencyRing(nodeCount)

@@ -9,23 +9,66 @@ import (
 
 // ReplaceLeaders returns a copy of shards in which no preferred leader is one of avoided, unless all
 // replicas of its shard are. Each such shard prefers the replica that leads the fewest shards instead.
+// If that replica then leads two more than another node, further leaderships move toward that node.
 func ReplaceLeaders(shards [][]topology.NodeID, avoided []topology.NodeID) [][]topology.NodeID {
-	isAvoided := func(node topology.NodeID) bool { return slices.Contains(avoided, node) }
-	ledCounts := map[topology.NodeID]int{}
+	a := leaderAssignment{shards: slices.Clone(shards), avoided: avoided, ledCounts: map[topology.NodeID]int{}}
 	for _, replicas := range shards {
-		ledCounts[replicas[0]]++
+		a.ledCounts[replicas[0]]++
 	}
-	shards = slices.Clone(shards)
 	for shard, replicas := range shards {
-		if !isAvoided(replicas[0]) {
+		if !a.isAvoided(replicas[0]) {
 			continue
 		}
-		if candidates := slices.DeleteFunc(slices.Clone(replicas), isAvoided); len(candidates) > 0 {
-			leader := slices.MinFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(ledCounts[x], ledCounts[y]) })
-			ledCounts[leader]++
-			shards[shard] = slices.Clone(replicas)
-			shards[shard][0], shards[shard][slices.Index(replicas, leader)] = leader, replicas[0]
+		if candidates := slices.DeleteFunc(slices.Clone(replicas), a.isAvoided); len(candidates) > 0 {
+			leader := slices.MinFunc(candidates, func(x, y topology.NodeID) int { return cmp.Compare(a.ledCounts[x], a.ledCounts[y]) })
+			a.setLeader(shard, leader)
+			a.rebalanceFrom(leader)
 		}
 	}
-	return shards
+	return a.shards
+}
+
+type leaderAssignment struct {
+	shards    [][]topology.NodeID
+	avoided   []topology.NodeID
+	ledCounts map[topology.NodeID]int
+}
+
+func (a leaderAssignment) isAvoided(node topology.NodeID) bool {
+	return slices.Contains(a.avoided, node)
+}
+
+func (a leaderAssignment) setLeader(shard int, leader topology.NodeID) (previous topology.NodeID) {
+	replicas := slices.Clone(a.shards[shard])
+	previous = replicas[0]
+	replicas[0], replicas[slices.Index(replicas, leader)] = leader, previous
+	a.shards[shard] = replicas
+	a.ledCounts[previous]--
+	a.ledCounts[leader]++
+	return previous
+}
+
+// rebalanceFrom searches breadth-first for the nearest node that leads two shards fewer than source, and moves
+// one leadership along each edge of the path. The nodes in between keep their counts.
+func (a leaderAssignment) rebalanceFrom(source topology.NodeID) {
+	incomingShards := map[topology.NodeID]int{source: -1}
+	for queue := []topology.NodeID{source}; len(queue) > 0; queue = queue[1:] {
+		node := queue[0]
+		if a.ledCounts[node]+2 <= a.ledCounts[source] {
+			for node != source {
+				node = a.setLeader(incomingShards[node], node)
+			}
+			return
+		}
+		for shard, replicas := range a.shards {
+			if replicas[0] != node {
+				continue
+			}
+			for _, follower := range replicas[1:] {
+				if _, isVisited := incomingShards[follower]; !isVisited && !a.isAvoided(follower) {
+					incomingShards[follower], queue = shard, append(queue, follower)
+				}
+			}
+		}
+	}
 }

@@ -84,3 +84,18 @@ and 12% for the appliers. Most socket writes are now a request or its reply, whi
 During a drain on one machine the cores were about 77% busy, yet the threads of each primary node spent 1.1 s per second waiting in
 the kernel's run queues. The worst seconds are those in which the old primary's processes boot. That tail follows from sharing
 cores, and none of the scheduler settings above moved it.
+
+## Entries for a lagging peer
+
+Only the leader kept the entries that a follower lacked. The others kept one to two checkpoints, about 2 s of a closed-loop load at full scale, and a restart kept less than one.
+A change of leader then turned a short lag into a snapshot. Four tests reproduce this, with one snapshot each before the change.
+
+| Case | Change |
+|---|---|
+| A transfer or an election | Heartbeats carry the group's lowest match index, and every replica truncates by it |
+| A restart | The stored replay start covers those entries, for up to 8 checkpoints. A restart replays more only while a peer lags |
+| The preferred leader has just installed a snapshot, and would cause the next | It waits until the other followers have passed its first entry |
+| An overloaded follower | It counts as streaming for 5 s after an acknowledgement, not for 300 ms after a heartbeat |
+
+The first version still failed the last case: a new leader starts with match indexes of zero, took the follower for absent, and truncated before its first answer.
+It now keeps its predecessor's value for 5 s.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
@@ -21,12 +19,6 @@ const (
 	checkpointTicks   = int(30 * time.Second / tickInterval)
 	// A full disk needs the segments that a checkpoint releases.
 	checkpointTicksWhenFull = int(2 * time.Second / tickInterval)
-
-	// A leader keeps entries for an absent follower for this many checkpoints.
-	retainedCheckpoints = 8
-	// Limits on the applied entries that one replica indexes, at 56 bytes each.
-	maxRetainedEntries            = 32 << 10
-	maxRetainedEntriesForFollower = 512 << 10
 )
 
 // checkpointer is the Raft loop's checkpoint state. A checkpoint flushes the row
@@ -80,8 +72,13 @@ func (l *loop) startCheckpointIfDue() {
 	}
 	// The replay must find each group's state and every entry that its table may lack.
 	replayStart := l.records.log.GetActiveSegment()
+	// It also covers the entries that a peer lacks, within retainedCheckpoints, so that a restart causes no snapshot.
+	peerStart := replayStart
 	for _, replica := range l.replicas {
 		l.records.writeState(replica)
+		if needed := replica.log.getEntry(replica.heartbeat.progress.matchIndex + 1); needed != nil && needed.location.Segment >= l.checkpointer.replayStarts[0] {
+			peerStart = min(peerStart, needed.location.Segment)
+		}
 		if unapplied := replica.log.getEntry(replica.applied.entry.Index + 1); unapplied != nil {
 			replayStart = min(replayStart, unapplied.location.Segment)
 		}
@@ -93,12 +90,13 @@ func (l *loop) startCheckpointIfDue() {
 	}
 	l.records.writtenBytes, l.records.writtenEntries = 0, 0
 	l.checkpointer.isRunning, l.checkpointer.isRequested, l.checkpointer.lastTick = true, false, l.tick
+	savedStart := min(replayStart, peerStart)
 	l.host.workers.start(func() {
-		if err := saveReplayStart(l.host.options.Store, replayStart); err != nil {
+		if err := saveReplayStart(l.host.options.Store, savedStart); err != nil {
 			l.host.fail(fmt.Errorf("checkpoint at segment %d: %w", replayStart, err))
 			return
 		}
-		l.inbox.postTask(func() { l.finishCheckpoint(replayStart) })
+		l.inbox.postTask(func() { l.finishCheckpoint(replayStart, savedStart) })
 	})
 }
 
@@ -110,12 +108,12 @@ func saveReplayStart(store *rowstore.Store, segment uint32) error {
 }
 
 // finishCheckpoint truncates the replicas' logs and releases the segments that they no longer need.
-func (l *loop) finishCheckpoint(replayStart uint32) {
+func (l *loop) finishCheckpoint(replayStart, savedStart uint32) {
 	c := &l.checkpointer
 	c.isRunning = false
 	c.replayStarts = append(c.replayStarts, replayStart)
 	c.replayStarts = c.replayStarts[max(0, len(c.replayStarts)-retainedCheckpoints):]
-	retentionFloor := replayStart
+	retentionFloor := savedStart
 	for _, replica := range l.replicas {
 		replica.truncateLog(c.replayStarts)
 		if len(replica.log.entries) > 0 {
@@ -124,26 +122,4 @@ func (l *loop) finishCheckpoint(replayStart uint32) {
 	}
 	l.host.options.Store.SetRetentionFloor(retentionFloor)
 	l.host.counters.checkpoints.Add(1)
-}
-
-// truncateLog discards the applied entries that precede the previous checkpoint,
-// unless this replica leads a follower that needs them.
-func (r *replica) truncateLog(replayStarts []uint32) {
-	appliedIndex := r.applied.entry.Index
-	getIndexBefore := func(count uint64) uint64 { return appliedIndex - min(appliedIndex, count) }
-	index := max(r.log.findLastIndexBefore(replayStarts[len(replayStarts)-2]), getIndexBefore(maxRetainedEntries))
-	if r.isLeading() {
-		r.refreshProgress()
-		expiredIndex := r.log.findLastIndexBefore(replayStarts[0])
-		for _, node := range slices.Concat(r.applied.membership.voters, r.applied.membership.learners) {
-			progress := r.leader.getFollower(node).progress
-			if r.isActive(node) && progress.State == tracker.StateReplicate {
-				index = min(index, progress.Match)
-			} else {
-				index = min(index, max(progress.Match, expiredIndex))
-			}
-		}
-	}
-	index = min(index, r.group.host.exports.getOldestIndex(r.group.id))
-	r.log.discardThrough(min(appliedIndex, max(index, getIndexBefore(maxRetainedEntriesForFollower))))
 }

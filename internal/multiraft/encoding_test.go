@@ -45,7 +45,10 @@ var sampleItems = []frameItem{
 	}},
 	{
 		kind: itemHeartbeat, message: raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 9, Context: []byte("read"), Entries: []raftpb.Entry{{Term: 9, Index: 1}}},
-		heartbeat: heartbeatFields{sendTime: 1 << 40, appliedIndex: 298, shortage: segmentlog.ShortageNoEdits, requestsLeadership: true},
+		heartbeat: heartbeatFields{
+			sendTime: 1 << 40, appliedIndex: 298, shortage: segmentlog.ShortageNoEdits, requestsLeadership: true,
+			baseIndex: 100, exportIndex: 150, progress: groupProgress{matchIndex: 200, streamingIndex: 250, snapshotIndex: 260},
+		},
 	},
 	{group: ControlGroup, kind: itemProbe, probe: probe{nonce: 1 << 63, last: EntryID{2, 3}}},
 	{kind: itemProbeReply, reply: probeReply{

@@ -41,7 +41,8 @@ func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
 
 func (w *partWriter) writeHeartbeat(group GroupID, message *raftpb.Message, fields heartbeatFields) {
 	w.writeUvarints(uint64(group), uint64(itemHeartbeat), uint64(fields.sendTime), fields.appliedIndex,
-		uint64(fields.shortage), encodeBool(fields.requestsLeadership))
+		uint64(fields.shortage), encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
+		fields.progress.matchIndex, fields.progress.streamingIndex, fields.progress.snapshotIndex)
 	w.writeRaftFields(message)
 }
 
@@ -72,6 +73,8 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.heartbeat = heartbeatFields{
 			sendTime: time.Duration(d.readUvarint()), appliedIndex: d.readUvarint(),
 			shortage: segmentlog.Shortage(d.readUvarint()), requestsLeadership: d.readBool(),
+			baseIndex: d.readUvarint(), exportIndex: d.readUvarint(),
+			progress: groupProgress{matchIndex: d.readUvarint(), streamingIndex: d.readUvarint(), snapshotIndex: d.readUvarint()},
 		}
 		fallthrough
 	case itemMessage:

@@ -13,9 +13,12 @@ import (
 type heartbeatFields struct {
 	// sendTime is the leader's uptime at the heartbeat. A response repeats the latest one of its term, or zero.
 	sendTime time.Duration
+	progress groupProgress // Not set in responses.
 
 	// The other fields are set in responses only.
 	appliedIndex uint64
+	baseIndex    uint64 // The entry before the first that the follower retains.
+	exportIndex  uint64 // Of the oldest snapshot that it is still sending as a former leader.
 	shortage     segmentlog.Shortage
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
@@ -23,12 +26,12 @@ type heartbeatFields struct {
 }
 
 func (r *replica) sendHeartbeat(to topology.NodeID, message *raftpb.Message) {
-	r.loop.outbox.getFrame(r.group.id, to).writeHeartbeat(r.group.id, message, heartbeatFields{sendTime: r.group.host.getUptime()})
+	r.loop.outbox.getFrame(r.group.id, to).writeHeartbeat(r.group.id, message, heartbeatFields{sendTime: r.group.host.getUptime(), progress: r.heartbeat.progress})
 }
 
 func (r *replica) recordHeartbeat(term uint64, fields heartbeatFields) {
 	if term >= max(r.hardState.Term, r.heartbeat.term) {
-		r.heartbeat.term, r.heartbeat.sendTime = term, fields.sendTime
+		r.heartbeat.term, r.heartbeat.sendTime, r.heartbeat.progress = term, fields.sendTime, fields.progress
 		r.suspendVotes()
 	}
 }
@@ -36,6 +39,8 @@ func (r *replica) recordHeartbeat(term uint64, fields heartbeatFields) {
 func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Message) {
 	fields := heartbeatFields{
 		appliedIndex:       r.getAdvertisedIndex(),
+		baseIndex:          r.log.base.Index,
+		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
 		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),
 	}

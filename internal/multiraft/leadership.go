@@ -44,13 +44,15 @@ type leadership struct {
 
 // follower is what a leader knows of a peer.
 type follower struct {
-	heartbeatFields                  // Of its last response.
-	progress        tracker.Progress // Raft's, as of refreshProgress.
-	heartbeatTick   int              // When the last heartbeat response arrived.
-	leaseExpiry     time.Duration    // The read lease that its last response supports.
-	lastAppendTick  int
-	backfillCount   int    // Appends queued in the backfiller.
-	backfillIndex   uint64 // The last entry of those appends.
+	heartbeatFields                   // Of its last response.
+	progress         tracker.Progress // Raft's, as of refreshProgress.
+	heartbeatTick    int              // When the last heartbeat response arrived.
+	leaseExpiry      time.Duration    // The read lease that its last response supports.
+	lastAppendTick   int
+	lastMatch        uint64 // progress.Match as of updateGroupProgress.
+	streamingEndTick int
+	backfillCount    int    // Appends queued in the backfiller.
+	backfillIndex    uint64 // The last entry of those appends.
 }
 
 func (l *leadership) getFollower(node topology.NodeID) *follower {
@@ -126,6 +128,7 @@ func (r *replica) tickLeadership() {
 	}
 	leader := r.leader
 	r.refreshProgress()
+	r.updateGroupProgress()
 	age := r.loop.tick - leader.startTick
 	if age%catchUpTicks == 1 {
 		leader.commitSamples = [2]uint64{leader.commitSamples[1], r.hardState.Commit}
@@ -178,7 +181,11 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	requester := slices.IndexFunc(r.desiredVoters, func(node topology.NodeID) bool {
 		return r.isActive(node) && r.leader.getFollower(node).requestsLeadership
 	})
-	return r.desiredVoters[max(requester, 0):][:1]
+	preferred := r.desiredVoters[max(requester, 0):][:1]
+	if !r.canSupplyFollowers(preferred[0]) {
+		return nil
+	}
+	return preferred
 }
 
 // convergeLeadership transfers leadership to the first target that is caught up.

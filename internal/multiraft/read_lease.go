@@ -30,6 +30,7 @@ const campaignTransfer = "CampaignTransfer"
 type receivedHeartbeat struct {
 	term     uint64
 	sendTime time.Duration // On the leader's clock.
+	progress groupProgress // A leader keeps the value that it sends here.
 	// votesSuspendedUntil starts at voteSuspension after the open, because the
 	// replica may have received a heartbeat just before it stopped.
 	votesSuspendedUntil time.Duration

@@ -232,7 +232,9 @@ func (s *storedReplica) reconcileWithTable(applied EntryID) {
 	case log.base.Index == applied.Index && (log.base.Term == 0 || log.base == applied):
 		log.base = applied
 	case log.contains(applied):
-		log.discardThrough(log.base.Index + 1) // The first entry supplies the base's term.
+		if log.base.Term == 0 {
+			log.discardThrough(log.base.Index + 1) // The first entry supplies the base's term.
+		}
 	default: // A snapshot replaced the entries.
 		log.reset(applied)
 	}

@@ -47,7 +47,9 @@ func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id top
 	replica, isShipped := group.GetStateMachine().(*shard.Shard), false
 	err := n.maintenance.Load().CollectNow(ctx, id)
 	if err == nil {
-		isShipped = waitUntilShipped(ctx, replica)
+		isShipped, err = n.waitUntilShipped(ctx, replica)
+	}
+	if err == nil {
 		err = n.packing.CompactShard(ctx, id)
 	}
 	if errors.Is(err, multiraft.ErrNotLeader) || errors.Is(err, multiraft.ErrOutcomeUnknown) {
@@ -65,18 +67,26 @@ func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id top
 
 // waitUntilShipped waits until every present change of replica is offered to the other cluster and every present
 // tombstone is collected. It reports false after shippingTimeout in which no such tombstone was collected.
-func waitUntilShipped(ctx context.Context, replica *shard.Shard) bool {
+// The wait for a tombstone's date, of up to object.MaxDateLead, does not count.
+func (n *Node) waitUntilShipped(ctx context.Context, replica *shard.Shard) (bool, error) {
 	_, _, dirtyTail := replica.GetDirtyRange()
 	collectedBelow, tombstoneTail := replica.GetTombstoneRange()
 	for progressAt := time.Now(); ; {
 		if head, _ := replica.GetTombstoneRange(); collectedBelow < min(head, tombstoneTail) {
 			collectedBelow, progressAt = head, time.Now()
 		}
-		if head, _, _ := replica.GetDirtyRange(); head >= dirtyTail && collectedBelow >= tombstoneTail {
-			return true
+		if head, _, _ := replica.GetDirtyRange(); head >= dirtyTail {
+			if collectedBelow >= tombstoneTail {
+				return true, nil
+			}
+			if isAwaitingClock, err := replica.IsCollectionAwaitingClock(n.options.Now().UnixMilli()); err != nil {
+				return false, err
+			} else if isAwaitingClock {
+				progressAt = time.Now()
+			}
 		}
-		if time.Since(progressAt) > shippingTimeout || wait.Sleep(ctx, compactionPollInterval) != nil {
-			return false
+		if err := wait.Sleep(ctx, compactionPollInterval); err != nil || time.Since(progressAt) > shippingTimeout {
+			return false, err
 		}
 	}
 }

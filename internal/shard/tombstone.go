@@ -50,11 +50,13 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if err := row.loadStored(tx.batch, entry.Key); err != nil {
 			return nil, err
 		}
-		if c.mustWaitFor(&row.Record) {
+		if c.mustWaitFor(&entry, &row.Record) {
 			break
 		}
-		if err := tx.collectTombstone(row); err != nil {
-			return nil, err
+		if !c.isDateAhead(&row.Record) {
+			if err := tx.collectTombstone(row); err != nil {
+				return nil, err
+			}
 		}
 		head++
 	}
@@ -62,7 +64,12 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-func (c *CollectTombstones) mustWaitFor(record *object.Record) bool {
+// mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
+func (c *CollectTombstones) mustWaitFor(entry *tombstoneEntry, record *object.Record) bool {
+	return c.isDateAhead(record) && !record.GetLatestVersion().After(entry.Version)
+}
+
+func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
 	return record.Content.Deleted && c.Time != 0 && record.IsDateAhead(c.Time)
 }
 
@@ -98,18 +105,32 @@ func (s *Shard) GetTombstoneRange() (head, tail uint64) {
 
 // HasCollectableTombstones reports whether command would make progress.
 func (s *Shard) HasCollectableTombstones(command *CollectTombstones) (bool, error) {
+	entry, record, err := s.findStableTombstone(command.Stable)
+	return entry != nil && !command.mustWaitFor(entry, record), err
+}
+
+// IsCollectionAwaitingClock reports whether the next tombstone must stay because its date is ahead of now, in Unix milliseconds.
+func (s *Shard) IsCollectionAwaitingClock(now int64) (bool, error) {
+	entry, record, err := s.findStableTombstone(s.GetEpoch().GetEndVersion())
+	return entry != nil && (&CollectTombstones{Time: now}).mustWaitFor(entry, record), err
+}
+
+// findStableTombstone returns the next entry and its record, or nil if the entry is above both stable and the stored stable version.
+func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *object.Record, error) {
 	state := s.published.Load()
 	if state.Tombstones.isEmpty() {
-		return false, nil
+		return nil, nil, nil
 	}
 	entries, err := readQueue[tombstoneEntry](s.table.Load(), prefixTombstone, state.Tombstones.Head, state.Tombstones.Head+1)
 	if errors.Is(err, errQueueEntryMissing) { // A collection is committed and not yet published.
-		return false, nil
+		return nil, nil, nil
 	}
-	if err != nil || entries[0].Version.After(object.MaxVersion(command.Stable, state.Stable)) {
-		return false, err
+	if err != nil || entries[0].Version.After(object.MaxVersion(stable, state.Stable)) {
+		return nil, nil, err
 	}
 	var row recordRow
-	err = row.loadStored(s.table.Load(), entries[0].Key)
-	return err == nil && !command.mustWaitFor(&row.Record), err
+	if err := row.loadStored(s.table.Load(), entries[0].Key); err != nil {
+		return nil, nil, err
+	}
+	return &entries[0], &row.Record, nil
 }

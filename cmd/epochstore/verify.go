@@ -109,10 +109,19 @@ func writeBodyResult(text *strings.Builder, result *admin.BodyResult) {
 	if result.UncheckedReplicaCount > 0 {
 		fmt.Fprintf(text, "%d replicas on unreachable nodes were not read.\n", result.UncheckedReplicaCount)
 	}
-	for _, unreadable := range result.Unreadable {
-		fmt.Fprintf(text, "Unreadable in %s: %s\n", unreadable.Cluster, quoteIfNeeded(unreadable.Bucket+"/"+unreadable.Key))
+	writeUnreadableObjects(text, result.Unreadable, result.UnreadableCount)
+	writeUnreadableObjects(text, result.LostRetained, result.LostRetainedCount)
+}
+
+func writeUnreadableObjects(text *strings.Builder, listed []admin.UnreadableObject, totalCount int64) {
+	for _, unreadable := range listed {
+		subject := "Unreadable"
+		if unreadable.RetainedEpoch != 0 {
+			subject = fmt.Sprintf("Unreadable retained copy of epoch %d", unreadable.RetainedEpoch)
+		}
+		fmt.Fprintf(text, "%s in %s: %s\n", subject, unreadable.Cluster, quoteIfNeeded(unreadable.Bucket+"/"+unreadable.Key))
 	}
-	if unlisted := result.UnreadableCount - int64(len(result.Unreadable)); unlisted > 0 {
+	if unlisted := totalCount - int64(len(listed)); unlisted > 0 {
 		fmt.Fprintf(text, "and %s more\n", humanize.Comma(unlisted))
 	}
 }

@@ -29,6 +29,10 @@ type BodyResult struct {
 	// UnreadableCount counts an object once for each cluster that cannot read it.
 	UnreadableCount int64              `json:"unreadable_count"`
 	Unreadable      []UnreadableObject `json:"unreadable"` // At most MaxListedDifferences.
+	// LostRetainedCount counts the retained copies of superseded changes that are unreadable. No other
+	// cluster has them and S3 does not show them, so they do not make the clusters disagree.
+	LostRetainedCount int64              `json:"lost_retained_count"`
+	LostRetained      []UnreadableObject `json:"lost_retained,omitempty"` // At most MaxListedDifferences.
 	// UncheckedReplicaCount counts the replicas on unreachable nodes.
 	UncheckedReplicaCount int `json:"unchecked_replica_count"`
 }
@@ -38,6 +42,8 @@ type UnreadableObject struct {
 	Cluster topology.Site `json:"cluster"`
 	Bucket  string        `json:"bucket"`
 	Key     string        `json:"key"`
+	// RetainedEpoch is set for a retained copy, to the epoch of its superseded change.
+	RetainedEpoch object.Epoch `json:"retained_epoch,omitempty"`
 }
 
 // bodyCheckRequest holds the arguments of shard.Shard.CheckBodies.
@@ -58,7 +64,7 @@ func (s *Server) handleBodyChecks() {
 		followers := slices.DeleteFunc(slices.Clone(group.GetStatus().Voters), func(node topology.NodeID) bool { return node == self })
 		return append([]topology.NodeID{self}, followers...), nil
 	})
-	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []shard.BodyKey) ([]object.Key, error) {
+	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []shard.BodyKey) ([]shard.BodyOwner, error) {
 		return led.FindBodyOwners(ctx, bodies)
 	})
 	transport.HandleJSON(s.options.Transport, methodCheckBodies, transport.AccessOperator,
@@ -77,48 +83,59 @@ func (s *Server) handleBodyChecks() {
 }
 
 // checkBodies reads the bodies of one shard on each of its replicas. reports says which nodes are reachable.
-// After a failure it starts again if a replica has moved meanwhile.
+// It starts again if a replica has moved during a check that failed, because a removed replica has outdated rows.
 func (v *verification) checkBodies(ctx context.Context, address shardAddress, reports *snapshot) (failure error) {
-	for checked := []topology.NodeID(nil); ; {
+	var checked []topology.NodeID
+	var total shard.BodyCheck
+	var uncheckedCount int
+	for checked == nil || failure != nil || len(total.Unreadable) > 0 {
 		voters, err := callShard[[]topology.NodeID](ctx, v.client, address, methodListVoters, struct{}{})
-		if err != nil || failure != nil && slices.Equal(voters, checked) {
+		if err != nil {
 			return cmp.Or(failure, err)
 		}
-		if checked, failure = voters, v.checkVoters(ctx, address, voters, reports); failure == nil {
-			return nil
+		if slices.Equal(voters, checked) {
+			break
 		}
+		reachable := slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return reports.responses[node].report == nil })
+		checked, uncheckedCount = voters, len(voters)-len(reachable)
+		total, failure = v.checkReplicas(ctx, address, reachable)
 	}
+	if failure != nil {
+		return failure
+	}
+	owners, err := v.findBodyOwners(ctx, address, total.Unreadable)
+	if err == nil {
+		v.addBodyResult(address.cluster, total, owners, uncheckedCount)
+	}
+	return err
 }
 
-func (v *verification) checkVoters(ctx context.Context, address shardAddress, voters []topology.NodeID, reports *snapshot) error {
-	reachable := slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return reports.responses[node].report == nil })
-	if len(reachable) == 0 {
-		return fmt.Errorf("no replica of shard %d of cluster %s is reachable", address.id, address.cluster)
+func (v *verification) checkReplicas(ctx context.Context, address shardAddress, nodes []topology.NodeID) (total shard.BodyCheck, _ error) {
+	if len(nodes) == 0 {
+		return total, fmt.Errorf("no replica of shard %d of cluster %s is reachable", address.id, address.cluster)
 	}
-	var total shard.BodyCheck
-	for index, node := range reachable {
+	for index, node := range nodes {
 		if err := v.checkReplica(ctx, node, shardRequest[bodyCheckRequest]{address.id, bodyCheckRequest{IncludesPacked: index == 0}}, &total); err != nil {
-			return fmt.Errorf("read the bodies of shard %d on node %s: %w", address.id, node, err)
+			return total, fmt.Errorf("read the bodies of shard %d on node %s: %w", address.id, node, err)
 		}
 	}
-	if len(total.Unreadable) > 0 { // A replica that was removed meanwhile has outdated rows.
-		if current, err := callShard[[]topology.NodeID](ctx, v.client, address, methodListVoters, struct{}{}); err != nil || !slices.Equal(current, voters) {
-			return cmp.Or(err, fmt.Errorf("the voters of shard %d changed from %v to %v during the check", address.id, voters, current))
-		}
-	}
-	var owners []object.Key
-	for bodies := range slices.Chunk(total.Unreadable, maxRangeRecords/8) {
-		found, err := callShard[[]object.Key](ctx, v.client, address, methodFindBodyOwners, bodies)
+	return total, nil
+}
+
+// findBodyOwners returns each object once, and once more for each epoch of its retained copies.
+func (v *verification) findBodyOwners(ctx context.Context, address shardAddress, bodies []shard.BodyKey) (map[shard.BodyOwner]bool, error) {
+	owners := map[shard.BodyOwner]bool{}
+	for page := range slices.Chunk(bodies, maxRangeRecords/8) {
+		found, err := callShard[[]shard.BodyOwner](ctx, v.client, address, methodFindBodyOwners, page)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		for _, key := range found {
-			owners = append(owners, key.GetObjectKey())
+		for _, owner := range found {
+			owner.Key = owner.Key.GetObjectKey()
+			owners[owner] = true
 		}
 	}
-	slices.SortFunc(owners, object.Key.Compare)
-	v.addBodyResult(address.cluster, total, slices.Compact(owners), len(voters)-len(reachable))
-	return nil
+	return owners, nil
 }
 
 // checkReplica adds the bodies of one replica to total.
@@ -136,19 +153,24 @@ func (v *verification) checkReplica(ctx context.Context, node topology.NodeID, r
 	}
 }
 
-func (v *verification) addBodyResult(cluster topology.Site, check shard.BodyCheck, unreadable []object.Key, uncheckedReplicaCount int) {
+func (v *verification) addBodyResult(cluster topology.Site, check shard.BodyCheck, owners map[shard.BodyOwner]bool, uncheckedReplicaCount int) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	result := v.result.Bodies
 	result.CopyCount += check.BodyCount
 	result.ByteCount += check.ByteCount
 	result.RepairedCount += check.RepairedCount
-	result.UnreadableCount += int64(len(unreadable))
 	result.UncheckedReplicaCount += uncheckedReplicaCount
-	for _, key := range unreadable[:min(len(unreadable), MaxListedDifferences-len(result.Unreadable))] {
-		result.Unreadable = append(result.Unreadable, UnreadableObject{Cluster: cluster, Bucket: v.buckets.getName(key.Bucket), Key: key.Name})
+	for owner := range owners {
+		count, listed := &result.UnreadableCount, &result.Unreadable
+		if owner.RetainedEpoch != 0 {
+			count, listed = &result.LostRetainedCount, &result.LostRetained
+		}
+		if *count++; len(*listed) < MaxListedDifferences {
+			*listed = append(*listed, UnreadableObject{cluster, v.buckets.getName(owner.Key.Bucket), owner.Key.Name, owner.RetainedEpoch})
+			slices.SortFunc(*listed, func(x, y UnreadableObject) int {
+				return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key), cmp.Compare(x.Cluster, y.Cluster), cmp.Compare(x.RetainedEpoch, y.RetainedEpoch))
+			})
+		}
 	}
-	slices.SortFunc(result.Unreadable, func(x, y UnreadableObject) int {
-		return cmp.Or(cmp.Compare(x.Bucket, y.Bucket), cmp.Compare(x.Key, y.Key), cmp.Compare(x.Cluster, y.Cluster))
-	})
 }

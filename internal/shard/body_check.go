@@ -2,13 +2,14 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:ignore BodyCheck
+//msgp:ignore BodyCheck BodyOwner
 
 // These end one call of CheckBodies. An unreadable body can cost a timeout.
 const (
@@ -59,33 +60,58 @@ func (s *Shard) CheckBodies(ctx context.Context, from BodyKey, includesPacked bo
 	return check, ctx.Err()
 }
 
-// FindBodyOwners returns the keys of the visible records whose content includes one of bodies.
+// BodyOwner is a visible record, or a retained copy of one.
+type BodyOwner struct {
+	Key           object.Key
+	RetainedEpoch object.Epoch // Of a retained copy's superseded change; zero for a visible record.
+}
+
+// FindBodyOwners returns the owners of the contents that include one of bodies.
 // Only a record names its blobs, so a chunk among bodies makes it read every record.
-func (s *Shard) FindBodyOwners(ctx context.Context, bodies []BodyKey) (owners []object.Key, err error) {
+func (s *Shard) FindBodyOwners(ctx context.Context, bodies []BodyKey) (owners []BodyOwner, _ error) {
 	blobs := map[object.BlobID]bool{}
+	addRetainedCopies := func(rowKey []byte, content *retainedContent) {
+		for _, retained := range content.Copies {
+			owners = append(owners, BodyOwner{decodeRetainedKey(rowKey), retained.Epoch})
+		}
+	}
 	for _, rowKey := range bodies {
-		if blob, isChunk := rowKey.GetBlob(); isChunk {
+		switch blob, isChunk := rowKey.GetBlob(); {
+		case isChunk:
 			blobs[blob] = true
-		} else if rowKey[0] == prefixRecord {
+		case rowKey[0] == prefixRecord:
 			record, err := s.GetRecord(decodeRecordKey(rowKey))
 			if err != nil {
 				return nil, err
 			}
 			if record != nil && record.IsVisible() {
-				owners = append(owners, decodeRecordKey(rowKey))
+				owners = append(owners, BodyOwner{Key: decodeRecordKey(rowKey)})
 			}
+		case rowKey[0] == prefixRetained:
+			var content retainedContent
+			if _, err := getValue(s.table.Load(), rowKey, &content); err != nil {
+				return nil, err
+			}
+			addRetainedCopies(rowKey, &content)
 		}
 	}
-	if len(blobs) > 0 {
-		err = s.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
-			if record.IsVisible() && slices.ContainsFunc(record.Content.Parts, func(part object.Part) bool { return blobs[part.Blob] }) {
-				owners = append(owners, key)
-			}
-			return ctx.Err() == nil
-		})
+	if len(blobs) == 0 {
+		return owners, nil
 	}
-	if err == nil {
-		err = ctx.Err()
+	hasBlob := func(record *object.Record) bool {
+		return slices.ContainsFunc(record.Content.Parts, func(part object.Part) bool { return blobs[part.Blob] })
 	}
-	return owners, err
+	recordError := s.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
+		if record.IsVisible() && hasBlob(record) {
+			owners = append(owners, BodyOwner{Key: key})
+		}
+		return ctx.Err() == nil
+	})
+	retainedError := scanValues(s.table.Load(), []byte{prefixRetained}, []byte{prefixRetained + 1}, func(rowKey []byte, content *retainedContent) bool {
+		if hasBlob(&content.Copies[0].Record) {
+			addRetainedCopies(rowKey, content)
+		}
+		return ctx.Err() == nil
+	})
+	return owners, errors.Join(recordError, retainedError, ctx.Err())
 }

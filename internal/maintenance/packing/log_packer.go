@@ -17,6 +17,9 @@ const (
 	// Aged bodies wait until they fill 1/minPackDivisor of a pack, but for at most maxWaitFactor times the pack age.
 	minPackDivisor = 8
 	maxWaitFactor  = 20
+	// drainAgeFactor multiplies the pack age while the node sends or receives a drain, which needs the same
+	// network and disks. So a short drain has them to itself, and a long one cannot fill the log.
+	drainAgeFactor = 4
 )
 
 // logPacker moves bodies from the leader's log into packs.
@@ -26,27 +29,28 @@ type logPacker struct {
 	lock   *semaphore.Weighted // Held while bodies are being moved.
 
 	// Only the periodic task uses these.
-	samples      []logSample // Not yet aged or not yet shipped, oldest first.
-	agedPosition uint64      // Of the latest sample that was both.
+	samples      []logSample // Not yet aged, oldest first.
+	agedPosition uint64      // Of the latest sample that has aged.
+	backlogBytes int64       // Of the shard, at the last sample.
 	waitingSince time.Time   // Since when aged bodies have been too few for a pack; zero if there are none.
 }
 
 // logSample dates a position of the log by the leader's monotonic clock.
 type logSample struct {
-	takenAt   time.Time
-	position  uint64
-	dirtyTail uint64
+	takenAt  time.Time
+	position uint64
 }
 
-// advanceAgedPosition takes a sample, and consumes those before which every
-// change has reached the pack age and has been offered to the other cluster.
+// advanceAgedPosition takes a sample, and consumes those that have reached the pack age.
 func (p *logPacker) advanceAgedPosition() {
-	dirtyHead, _, dirtyTail := p.Shard.GetDirtyRange()
-	for len(p.samples) > 0 && time.Since(p.samples[0].takenAt) >= p.options.PackAge && p.samples[0].dirtyTail <= dirtyHead {
+	age, backlogBytes := p.options.PackAge, p.Shard.GetBacklogBytes()
+	if p.options.GetConfiguration().HasUndrainedEpoch() && (p.options.Scheduler.IsDraining() || backlogBytes < p.backlogBytes) {
+		age *= drainAgeFactor
+	}
+	for len(p.samples) > 0 && time.Since(p.samples[0].takenAt) >= age {
 		p.agedPosition, p.samples = p.samples[0].position, p.samples[1:]
 	}
-	p.samples = p.samples[:min(len(p.samples), 2*roundsPerPackAge)]
-	p.samples = append(p.samples, logSample{takenAt: time.Now(), position: p.options.Log.GetEndPosition(), dirtyTail: dirtyTail})
+	p.samples, p.backlogBytes = append(p.samples, logSample{takenAt: time.Now(), position: p.options.Log.GetEndPosition()}), backlogBytes
 }
 
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
@@ -57,8 +61,6 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	position, minCost := p.agedPosition, p.getPackSize()/minPackDivisor
 	if log := p.options.Log; log.GetSpace().GetFreeBytes() < log.GetStatistics().SizeBytes {
 		position = log.GetEndPosition() // The log is filling its disk.
-	} else if p.options.GetConfiguration().HasUndrainedEpoch() {
-		return nil // A drain needs the same network and disks, and reads its bodies fastest from the log.
 	}
 	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
 		minCost = 0

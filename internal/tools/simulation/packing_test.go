@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -9,8 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
@@ -61,11 +65,11 @@ func (f packingFixture) countSegments() int {
 	return len(names)
 }
 
-func TestBodiesArePackedOnceShippedAndReclaimedOnceDead(t *testing.T) {
+func TestBodiesArePackedBeforeShippingAndReclaimedOnceDead(t *testing.T) {
 	runPackingTest(t, func(f packingFixture) {
 		heal := f.cutRoutes(func(r route) bool { return r.isBetweenSites() && r.to.GetSite() == r.from.GetSite().GetPeer() })
 		f.writeKeys(history.Put, 0, 1)
-		f.requirePackedBodies(0, "before shipping")
+		f.requirePackedBodies(packedKeyCount, "before shipping")
 		heal()
 		f.requirePackedBodies(packedKeyCount, "after shipping")
 		f.writeKeys(history.Delete, 0, 2)
@@ -76,6 +80,59 @@ func TestBodiesArePackedOnceShippedAndReclaimedOnceDead(t *testing.T) {
 			if paths := m.listFragmentFiles(); len(paths) > 0 {
 				f.t.Errorf("node %s keeps the fragments %v", m.id, paths)
 			}
+		}
+	})
+}
+
+func TestPackingContinuesWhileTheOldPrimaryIsAway(t *testing.T) {
+	runPackingTest(t, func(f packingFixture) {
+		defer f.cutRoutes(isBetweenClusters)()
+		for _, primary := range []topology.Site{topology.ClusterB, topology.ClusterA} {
+			_, err := f.operator.Failover(f.t.Context(), primary)
+			require.NoError(f.t, err)
+		}
+		f.writeKeys(history.Put, 0, 1)
+		f.requirePackedBodies(packedKeyCount, "with an undrained epoch")
+	})
+}
+
+func TestCompactWaitsForATombstoneWhoseDateIsAhead(t *testing.T) {
+	runPackingTest(t, func(f packingFixture) {
+		for _, offset := range []time.Duration{30 * time.Second, 0} {
+			for _, m := range f.machines {
+				m.clockOffset.Store(int64(offset))
+			}
+			f.writeKeys(history.Put, 0, packedKeyCount)
+		}
+		f.writeKeys(history.Delete, 0, packedKeyCount)
+		_, err := f.operator.Compact(f.t.Context())
+		require.NoError(f.t, err)
+	})
+}
+
+func TestVerifyNamesALostRetainedCopy(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		ctx, heal := f.t.Context(), f.cutRoutes(isBetweenClusters)
+		f.putResource("photo", "", "superseded")
+		f.putResource("video", "", strings.Repeat("v", object.ChunkSize+1))
+		_, err := f.operator.Failover(ctx, topology.ClusterB)
+		require.NoError(f.t, err)
+		var expected []admin.UnreadableObject
+		for _, key := range []string{"photo", "video"} {
+			f.putResource(key, "", "")
+			expected = append(expected, admin.UnreadableObject{Cluster: topology.ClusterA, Bucket: "simulation", Key: key, RetainedEpoch: 1})
+		}
+		heal()
+		_, err = f.operator.Compact(ctx)
+		require.NoError(f.t, err)
+		for _, m := range f.listMachines(topology.ClusterA) {
+			for _, path := range m.listFragmentFiles() {
+				require.NoError(f.t, m.disk.Remove(path))
+			}
+		}
+		result, err := f.admin.Verify(ctx, admin.VerifyOptions{Bodies: true})
+		if require.NoError(f.t, err); !result.Agree || !slices.Equal(result.Bodies.LostRetained, expected) {
+			f.t.Errorf("Verify returned %+v with %+v, expected agreement and the lost copies %v", result, result.Bodies, expected)
 		}
 	})
 }

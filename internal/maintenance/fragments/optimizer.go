@@ -40,11 +40,12 @@ func (o *layoutOptimizer) improveLayouts(ctx context.Context) error {
 		} else {
 			o.nextNumber, o.nextCycleAt = 0, time.Now().Add(cyclePause)
 		}
-		group := rewriteGroup{worker: o.worker, memory: o.layoutMemory}
+		group := o.newRewriteGroup(o.layoutBudget)
 		for ; len(layouts) > 0 && err == nil; layouts = layouts[1:] {
 			err = group.startRewrite(ctx, layouts[0], o.planImprovement)
 		}
-		if err := errors.Join(err, group.waitForRewrites()); !o.hasChanged.Swap(false) || err != nil {
+		group.running.Wait()
+		if err := errors.Join(err, group.takeFailure()); !o.hasChanged.Swap(false) || err != nil {
 			return err
 		}
 	}

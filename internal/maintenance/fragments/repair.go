@@ -3,8 +3,6 @@ package fragments
 import (
 	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,20 +11,15 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const (
-	// A scan is repeated after scanPauseFactor times its own duration, so that a new loss soon goes first.
-	scanPauseFactor = 10
-	// repairRetryDelay keeps a pack that cannot be repaired from delaying the others.
-	repairRetryDelay = 5 * time.Second
-)
+// A scan is repeated after scanPauseFactor times its own duration, so that a new loss soon goes first.
+const scanPauseFactor = 10
 
 // repairer restores the redundancy of a shard's packs, and moves their fragments off evacuating
 // disks. Every node leads some shards and every pack has its own sources and targets, so all
 // nodes share the work.
 type repairer struct {
-	*worker
-	nextScanAt time.Time
-	retryAt    map[uint64]time.Time // By pack number.
+	*rewriteGroup // Its rewrites continue across scans.
+	nextScanAt    time.Time
 }
 
 type repairCandidate struct {
@@ -47,21 +40,15 @@ func (r *repairer) repairPacks(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.takeFailure()
 }
 
 func (r *repairer) repairUntilNextScan(ctx context.Context, candidates []repairCandidate) (err error) {
-	group := rewriteGroup{worker: r.worker, memory: r.repairMemory}
 	for ; len(candidates) > 0 && err == nil && time.Until(r.nextScanAt) > 0; candidates = candidates[1:] {
 		var layout *pack.Layout
 		if layout, err = r.Shard.GetPackLayout(candidates[0].number); layout != nil {
-			err = group.startRewrite(ctx, layout, r.planRepair)
+			err = r.startRewrite(ctx, layout, r.planRepair)
 		}
-	}
-	err = errors.Join(err, group.waitForRewrites())
-	maps.DeleteFunc(r.retryAt, func(_ uint64, retryAt time.Time) bool { return time.Until(retryAt) <= 0 })
-	for _, number := range group.failedNumbers {
-		r.retryAt[number] = time.Now().Add(repairRetryDelay)
 	}
 	return err
 }
@@ -86,7 +73,7 @@ func (r *repairer) scanPacks(ctx context.Context) (candidates []repairCandidate,
 			return visitLayouts(r.Shard, page, func(layout *pack.Layout) {
 				spareCount := view.CountSpareFragments(layout)
 				counts.addPack(layout, spareCount)
-				if _, found := view.PlanRepair(layout); found && time.Until(r.retryAt[layout.ID.Number]) <= 0 {
+				if _, found := view.PlanRepair(layout); found && r.canStart(layout.ID.Number) {
 					candidates = append(candidates, repairCandidate{layout.ID.Number, spareCount})
 				}
 			})

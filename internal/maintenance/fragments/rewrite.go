@@ -3,7 +3,9 @@ package fragments
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,55 +15,79 @@ import (
 )
 
 const (
-	// maxRewriteBytes is the capacity of each of a Service's semaphores.
-	maxRewriteBytes = 96 << 20
+	// maxRewriteBytes is the capacity of each of a Service's semaphores. It admits four whole packs, so
+	// that some are read while others are written, synced and committed.
+	maxRewriteBytes = 288 << 20
 	// minRewriteBytes is charged for a smaller pack, which bounds the number of concurrent rewrites.
-	minRewriteBytes = 4 << 20
+	minRewriteBytes = 12 << 20
+	// retryDelay keeps a pack that cannot be rewritten from delaying the others.
+	retryDelay = 5 * time.Second
 )
 
 // rewriteGroup changes the layouts of several packs concurrently.
 type rewriteGroup struct {
 	*worker
-	memory  *semaphore.Weighted
+	budget  *semaphore.Weighted
 	running sync.WaitGroup
 
-	mutex         sync.Mutex
-	failedNumbers []uint64
-	lastFailure   error
+	mutex       sync.Mutex
+	isRunning   map[uint64]bool      // By pack number.
+	retryAt     map[uint64]time.Time // By pack number.
+	lastFailure error
+}
+
+func (w *worker) newRewriteGroup(budget *semaphore.Weighted) *rewriteGroup {
+	return &rewriteGroup{worker: w, budget: budget, isRunning: map[uint64]bool{}, retryAt: map[uint64]time.Time{}}
+}
+
+// canStart reports false while a pack is being rewritten, and for retryDelay after a failure.
+func (g *rewriteGroup) canStart(number uint64) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return !g.isRunning[number] && time.Until(g.retryAt[number]) <= 0
 }
 
 // planFunc plans the change of one pack. onCommit runs once the change is committed.
 type planFunc func(*packstore.View, *pack.Layout) (plan packstore.Plan, onCommit func(), found bool)
 
-// startRewrite waits for memory, and then plans from the current view and starts the change.
+// startRewrite waits for the budget, and then plans from the current view and starts the change.
 func (g *rewriteGroup) startRewrite(ctx context.Context, layout *pack.Layout, makePlan planFunc) error {
-	size := min(max(layout.Size, minRewriteBytes), maxRewriteBytes)
-	if err := g.memory.Acquire(ctx, size); err != nil {
+	number, size := layout.ID.Number, min(max(layout.Size, minRewriteBytes), maxRewriteBytes)
+	if err := g.budget.Acquire(ctx, size); err != nil {
 		return err
 	}
 	plan, onCommit, found := makePlan(g.options.Packs.GetView(), layout)
 	if !found {
-		g.memory.Release(size)
+		g.budget.Release(size)
 		return nil
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isRunning[number] = true
 	g.running.Go(func() {
-		defer g.memory.Release(size)
+		defer g.budget.Release(size)
 		isCommitted, err := g.rewritePack(ctx, layout, plan)
 		if isCommitted {
 			onCommit()
-		} else if current, _ := g.Shard.GetPackLayout(layout.ID.Number); err != nil && current != nil { // A dropped pack is no failure.
-			g.mutex.Lock()
-			defer g.mutex.Unlock()
-			g.failedNumbers, g.lastFailure = append(g.failedNumbers, layout.ID.Number), err
+		} else if current, _ := g.Shard.GetPackLayout(number); current == nil {
+			err = nil // A dropped pack is no failure.
+		}
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		if delete(g.isRunning, number); err != nil {
+			g.retryAt[number], g.lastFailure = time.Now().Add(retryDelay), err
 		}
 	})
 	return nil
 }
 
-// waitForRewrites returns the last failure.
-func (g *rewriteGroup) waitForRewrites() error {
-	g.running.Wait()
-	return g.lastFailure
+// takeFailure returns the last failure since the previous call.
+func (g *rewriteGroup) takeFailure() (failure error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	maps.DeleteFunc(g.retryAt, func(_ uint64, retryAt time.Time) bool { return time.Until(retryAt) <= 0 })
+	failure, g.lastFailure = g.lastFailure, nil
+	return failure
 }
 
 // rewritePack writes new fragments under a reservation, commits their layout, and only then deletes the old ones.

@@ -48,8 +48,8 @@ type Service struct {
 	options Options
 	site    topology.Site
 	runner  *maintenance.Runner[*worker]
-	// repairMemory and layoutMemory bound the bytes of the packs that are being repaired and improved.
-	repairMemory, layoutMemory *semaphore.Weighted
+	// repairBudget and layoutBudget bound the bytes of the packs that are being repaired and improved.
+	repairBudget, layoutBudget *semaphore.Weighted
 
 	repairedPacks, repairedBytes, reencodedPacks, movedFragments, deletedOrphans atomic.Uint64
 
@@ -71,7 +71,7 @@ func Start(options Options) *Service {
 	ctx, stop := context.WithCancel(scheduler.WithClass(context.Background(), scheduler.ClassMaintenance))
 	s := &Service{
 		options: options, site: options.Transport.GetSelf().GetSite(), stop: stop,
-		repairMemory: semaphore.NewWeighted(maxRewriteBytes), layoutMemory: semaphore.NewWeighted(maxRewriteBytes),
+		repairBudget: semaphore.NewWeighted(maxRewriteBytes), layoutBudget: semaphore.NewWeighted(maxRewriteBytes),
 	}
 	s.registerHandlers()
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{Host: options.Host, Logger: options.Logger, NewWorker: s.newWorker})
@@ -120,6 +120,8 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 
 // Run runs each task on a goroutine of its own.
 func (w *worker) Run(ctx context.Context) {
+	repairs := w.newRewriteGroup(w.repairBudget)
+	defer repairs.running.Wait()
 	var tasks sync.WaitGroup
 	startTask := func(description string, class scheduler.Class, run func(context.Context) error) {
 		tasks.Go(func() {
@@ -132,7 +134,7 @@ func (w *worker) Run(ctx context.Context) {
 		})
 	}
 	startTask("delete dropped packs", scheduler.ClassIngest, w.deleteDroppedPacks)
-	startTask("repair packs", scheduler.ClassRepair, (&repairer{worker: w, retryAt: map[uint64]time.Time{}}).repairPacks)
+	startTask("repair packs", scheduler.ClassRepair, (&repairer{rewriteGroup: repairs}).repairPacks)
 	startTask("re-encode and rebalance packs", scheduler.ClassMaintenance, (&layoutOptimizer{worker: w}).improveLayouts)
 	if w.ID == 0 { // One node of the cluster suffices.
 		startTask("register disks", scheduler.ClassRepair, w.registerDisks)

@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
@@ -18,6 +19,8 @@ const (
 	// PieceSize is the unit in which fragments are written and transferred. It is a whole
 	// number of blocks, and leaves room for a header within 64 KiB.
 	PieceSize = 16 * blockDataSize
+	// DamageUnit is the aligned range of a fragment that one wrong byte makes unreadable.
+	DamageUnit = blockDataSize
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -33,8 +36,18 @@ func (s checksumSeed) computeChecksum(blockIndex int64, data []byte) uint32 {
 	return crc32.Update(uint32(s)+uint32(blockIndex), castagnoliTable, data)
 }
 
-func (s checksumSeed) appendBlock(buffer []byte, blockIndex int64, data []byte) []byte {
-	return binary.LittleEndian.AppendUint32(append(buffer, data...), s.computeChecksum(blockIndex, data))
+// blockEncoder encodes the blocks of one fragment.
+type blockEncoder struct {
+	seed           checksumSeed
+	damagedOffsets []int64 // Of the blocks that get a wrong checksum, ascending.
+}
+
+func (e blockEncoder) appendBlock(buffer []byte, blockIndex int64, data []byte) []byte {
+	checksum := e.seed.computeChecksum(blockIndex, data)
+	if _, isDamaged := slices.BinarySearch(e.damagedOffsets, blockIndex*blockDataSize); isDamaged {
+		checksum = ^checksum
+	}
+	return binary.LittleEndian.AppendUint32(append(buffer, data...), checksum)
 }
 
 func (s checksumSeed) decodeBlock(blockIndex int64, block []byte) (data []byte, isIntact bool) {

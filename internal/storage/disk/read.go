@@ -44,22 +44,17 @@ func (d *Disk) Read(ctx context.Context, id pack.FragmentID, offset int64, size 
 	if offset < 0 || size <= 0 || size > MaxReadSize {
 		return fmt.Errorf("read of %d bytes at offset %d: expected 1 to %d bytes at a non-negative offset", size, offset, MaxReadSize)
 	}
-	defer d.readerCount.Add(-1)
-	if d.readerCount.Add(1) > maxOperationCount {
-		return ErrOverloaded
-	}
-	file, err := d.fs.Open(d.getFragmentPath(id))
-	if err != nil {
-		return d.observeError(err)
-	}
-	defer file.Close()
-
 	start := int(offset % blockDataSize)
 	lastIndex, end := (start+size-1)/blockDataSize, (start+size-1)%blockDataSize+1
+	// A background read that waits for its credit holds nothing that a user's read needs.
+	credit, err := d.resource.Acquire(ctx, int64(size))
+	if err != nil {
+		return err
+	}
 	buffer := borrowBlockBuffer(lastIndex + 1)
 	defer returnBlockBuffer(buffer)
-	parts, err := d.readBlocks(ctx, id, file, offset/blockDataSize, (*buffer)[:(lastIndex+1)*blockSize])
-	if err != nil {
+	parts, err := d.readFragmentBlocks(id, offset/blockDataSize, (*buffer)[:(lastIndex+1)*blockSize])
+	if credit.Release(err); err != nil {
 		return err
 	}
 	if len(parts) <= lastIndex || len(parts[lastIndex]) < end {
@@ -69,6 +64,19 @@ func (d *Disk) Read(ctx context.Context, id pack.FragmentID, offset int64, size 
 	parts[0] = parts[0][start:]
 	use(parts...)
 	return nil
+}
+
+func (d *Disk) readFragmentBlocks(id pack.FragmentID, firstIndex int64, buffer []byte) ([][]byte, error) {
+	defer d.readerCount.Add(-1)
+	if d.readerCount.Add(1) > maxOperationCount {
+		return nil, ErrOverloaded
+	}
+	file, err := d.fs.Open(d.getFragmentPath(id))
+	if err != nil {
+		return nil, d.observeError(err)
+	}
+	defer file.Close()
+	return d.readBlocks(id, file, firstIndex, buffer)
 }
 
 // Verify reads a whole fragment from the medium, not from the page cache, and checks every block.
@@ -85,27 +93,25 @@ func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
 	buffer := borrowBlockBuffer(blockCount)
 	defer returnBlockBuffer(buffer)
 	for blockIndex := int64(0); ; blockIndex += blockCount {
-		parts, err := d.readBlocks(ctx, id, file, blockIndex, (*buffer)[:blockCount*blockSize])
-		if err != nil || len(parts[len(parts)-1]) < blockDataSize {
+		credit, err := d.resource.Acquire(ctx, PieceSize)
+		if err != nil {
+			return err
+		}
+		parts, err := d.readBlocks(id, file, blockIndex, (*buffer)[:blockCount*blockSize])
+		if credit.Release(err); err != nil || len(parts[len(parts)-1]) < blockDataSize {
 			return err
 		}
 	}
 }
 
 // readBlocks returns the data of the blocks from firstIndex on, until buffer is full or the fragment ends.
-func (d *Disk) readBlocks(ctx context.Context, id pack.FragmentID, file vfs.File, firstIndex int64, buffer []byte) ([][]byte, error) {
-	var size int
-	err := d.runOperation(ctx, len(buffer), func() (err error) {
-		if size, err = file.ReadAt(buffer, firstIndex*blockSize); err != nil && err != io.EOF {
-			return d.recordDamage(id, err)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+func (d *Disk) readBlocks(id pack.FragmentID, file vfs.File, firstIndex int64, buffer []byte) ([][]byte, error) {
+	size, err := file.ReadAt(buffer, firstIndex*blockSize)
+	if err != nil && err != io.EOF {
+		return nil, d.observeError(d.recordDamage(id, err))
 	}
 	d.readBytes.Add(uint64(size))
-	seed, parts := newChecksumSeed(id), make([][]byte, 0, len(buffer)/blockSize)
+	seed, parts := newChecksumSeed(id), make([][]byte, 0, len(buffer)/blockSize+1) // A reply appends a part.
 	for start := 0; start < len(buffer) && start <= size; start += blockSize {
 		blockIndex := firstIndex + int64(len(parts))
 		data, isIntact := seed.decodeBlock(blockIndex, buffer[start:min(start+blockSize, size)])

@@ -23,14 +23,14 @@ const writebackSize = 8 * PieceSize
 
 // Write stores a fragment of size bytes durably. receivePiece supplies its bytes in
 // order, in pieces of PieceSize but for the last. After an error the fragment is
-// absent or complete.
-func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receivePiece func() ([]byte, error)) error {
+// absent or complete. The DamageUnit at each of damagedOffsets, which ascend, stays unreadable.
+func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receivePiece func() ([]byte, error), damagedOffsets ...int64) error {
 	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(rand.Uint64(), 10))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return d.observeError(err)
 	}
-	if err = d.writePieces(ctx, file, newChecksumSeed(id), size, receivePiece); err == nil {
+	if err = d.writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
 		err = d.measureSync(func() error { return d.publishFile(file, path, id) })
 	}
 	if scheduler.GetClass(ctx) != scheduler.ClassUser {
@@ -43,7 +43,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 	return nil
 }
 
-func (d *Disk) writePieces(ctx context.Context, file vfs.File, seed checksumSeed, size int64, receivePiece func() ([]byte, error)) error {
+func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEncoder, size int64, receivePiece func() ([]byte, error)) error {
 	for offset := int64(0); offset < size; offset += PieceSize {
 		piece, err := receivePiece()
 		if err != nil {
@@ -53,7 +53,7 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, seed checksumSeed
 			return fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
 		}
 		isLast := offset+PieceSize >= size
-		err = d.runOperation(ctx, len(piece), func() error { return d.writeBlocks(file, seed, offset/blockDataSize, piece, isLast) })
+		err = d.runOperation(ctx, len(piece), func() error { return d.writeBlocks(file, encoder, offset/blockDataSize, piece, isLast) })
 		if end := offset + PieceSize; err == nil && !isLast && end%writebackSize == 0 {
 			_, err = file.SyncTo(end / blockDataSize * blockSize)
 			err = d.observeError(err)
@@ -65,16 +65,16 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, seed checksumSeed
 	return nil
 }
 
-func (d *Disk) writeBlocks(file vfs.File, seed checksumSeed, blockIndex int64, piece []byte, isLast bool) error {
+func (d *Disk) writeBlocks(file vfs.File, encoder blockEncoder, blockIndex int64, piece []byte, isLast bool) error {
 	buffer := borrowBlockBuffer(len(piece)/blockDataSize + 1)
 	defer returnBlockBuffer(buffer)
 	blocks := (*buffer)[:0]
 	for data := range slices.Chunk(piece, blockDataSize) {
-		blocks = seed.appendBlock(blocks, blockIndex, data)
+		blocks = encoder.appendBlock(blocks, blockIndex, data)
 		blockIndex++
 	}
 	if isLast && len(piece)%blockDataSize == 0 {
-		blocks = seed.appendBlock(blocks, blockIndex, nil)
+		blocks = encoder.appendBlock(blocks, blockIndex, nil)
 	}
 	size, err := file.Write(blocks)
 	d.writtenBytes.Add(uint64(size))

@@ -67,7 +67,7 @@ func (v *View) PlanMove(layout *pack.Layout) (Plan, bool) {
 		})
 		if targetIndex >= 0 {
 			placed.spares = []candidate{b.targets[targetIndex]}
-			best, bestExcess = Plan{[]int{index}, placed}, excess
+			best, bestExcess = Plan{indexes: []int{index}, placement: placed}, excess
 		}
 	}
 	return best, best.placement != nil

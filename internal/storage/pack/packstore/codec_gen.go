@@ -14,6 +14,94 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *candidate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.node))
+	o = msgp.AppendString(o, z.domain)
+	o = msgp.AppendUint64(o, uint64(z.disk))
+	o = msgp.AppendFloat64(o, z.sortKey)
+	o = msgp.AppendBool(o, z.mayUseReserve)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "node")
+				return
+			}
+			z.node = topology.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.domain, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "domain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "disk")
+				return
+			}
+			z.disk = topology.DiskID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.sortKey, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "sortKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.mayUseReserve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "mayUseReserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *candidate) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.domain) + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *deleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -375,10 +463,205 @@ func (z *readRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *repairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, uint8(z.Class))
+	o, err = z.Layout.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layout")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Reservation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
+	for za0001 := range z.Indexes {
+		o = msgp.AppendInt(o, z.Indexes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spares)))
+	for za0002 := range z.Spares {
+		o, err = z.Spares[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spares", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0003 := range z.Holders {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holders[za0003])))
+		for za0004 := range z.Holders[za0003] {
+			o, err = z.Holders[za0003][za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders", za0003, za0004)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *repairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Class")
+				return
+			}
+			z.Class = scheduler.Class(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Layout.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reservation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reservation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexes")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Indexes) >= int(zb0003) {
+			z.Indexes = (z.Indexes)[:zb0003]
+		} else {
+			z.Indexes = make([]int, zb0003)
+		}
+		for za0001 := range z.Indexes {
+			z.Indexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Indexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spares")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Spares) >= int(zb0004) {
+			z.Spares = (z.Spares)[:zb0004]
+		} else {
+			z.Spares = make([]candidate, zb0004)
+		}
+		for za0002 := range z.Spares {
+			bts, err = z.Spares[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spares", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Holders) >= int(zb0005) {
+			z.Holders = (z.Holders)[:zb0005]
+		} else {
+			z.Holders = make([][]candidate, zb0005)
+		}
+		for za0003 := range z.Holders {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders", za0003)
+				return
+			}
+			if zb0006 > zf88ce922limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Holders[za0003]) >= int(zb0006) {
+				z.Holders[za0003] = (z.Holders[za0003])[:zb0006]
+			} else {
+				z.Holders[za0003] = make([]candidate, zb0006)
+			}
+			for za0004 := range z.Holders[za0003] {
+				bts, err = z.Holders[za0003][za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holders", za0003, za0004)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *repairRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Layout.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Spares {
+		s += z.Spares[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Holders {
+		s += msgp.ArrayHeaderSize
+		for za0004 := range z.Holders[za0003] {
+			s += z.Holders[za0003][za0004].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Stream)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Fragment.MarshalMsg(o)
@@ -389,6 +672,10 @@ func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Size)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
 	o = msgp.AppendBool(o, z.MayUseReserve)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DamagedOffsets)))
+	for za0001 := range z.DamagedOffsets {
+		o = msgp.AppendInt64(o, z.DamagedOffsets[za0001])
+	}
 	return
 }
 
@@ -457,6 +744,31 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DamagedOffsets")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DamagedOffsets) >= int(zb0004) {
+			z.DamagedOffsets = (z.DamagedOffsets)[:zb0004]
+		} else {
+			z.DamagedOffsets = make([]int64, zb0004)
+		}
+		for za0001 := range z.DamagedOffsets {
+			z.DamagedOffsets[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DamagedOffsets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -471,6 +783,6 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.DamagedOffsets) * (msgp.Int64Size))
 	return
 }

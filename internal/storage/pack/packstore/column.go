@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,13 @@ type cellResult struct {
 }
 
 func (r *columnRead) fillTargets(ctx context.Context) error {
+	if scheduler.GetClass(ctx) == scheduler.ClassRepair {
+		size := int64(r.size) * int64(r.layout.DataCount)
+		if err := r.store.repairColumns.Acquire(ctx, size); err != nil {
+			return err
+		}
+		defer r.store.repairColumns.Release(size)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fragmentCount := len(r.layout.Fragments)
@@ -179,13 +187,16 @@ func (s *Store) fetchRange(ctx context.Context, request *readRequest) ([]byte, e
 		return nil, err
 	}
 	data, err := s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, codec.Encode(request))
-	credit.Release(err)
 	switch {
 	case err != nil && ctx.Err() == nil:
 		s.peers.observeFailure(node, err)
-	case err == nil && len(data) != request.Size:
-		err = fmt.Errorf("the reply has %d bytes, expected %d", len(data), request.Size)
+	case err == nil && len(data) != request.Size+serviceTimeSize:
+		err = fmt.Errorf("the reply has %d bytes, expected %d", len(data), request.Size+serviceTimeSize)
+	case err == nil:
+		credit.ExcludeServiceTime(time.Duration(binary.LittleEndian.Uint64(data[request.Size:])))
+		data = data[:request.Size]
 	}
+	credit.Release(err)
 	return data, err
 }
 

@@ -26,6 +26,8 @@ type distribution struct {
 	placement *placement
 	strength  pack.Strength
 	failures  map[topology.NodeID]error // Receives the nodes that failed.
+	// damagedOffsets lists, by index, the blocks that a cell lacks.
+	damagedOffsets map[int][]int64
 }
 
 type sendResult struct {
@@ -52,7 +54,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 			id.Reservation = d.layout.Revision
 			pendingCount++
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index])
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index])
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -107,7 +109,7 @@ func getSlack(ctx context.Context) time.Duration {
 }
 
 func (d *distribution) recordFragment(result sendResult) {
-	d.layout.Fragments[result.index] = pack.Fragment{Disk: result.disk, Reservation: d.layout.Revision}
+	d.layout.Fragments[result.index] = pack.Fragment{Disk: result.disk, Reservation: d.layout.Revision, IsDamaged: len(d.damagedOffsets[result.index]) > 0}
 	d.placement.holders[result.index] = []candidate{result.target}
 }
 

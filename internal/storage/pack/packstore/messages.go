@@ -11,8 +11,9 @@ import (
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace topology.DiskID with:uint64
+//msgp:replace topology.NodeID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest pieceHeader readRequest deleteRequest nodeReport diskReport
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader readRequest deleteRequest nodeReport diskReport
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -20,10 +21,14 @@ const (
 	// methodAppend carries a pieceHeader and a piece. It is answered on receipt.
 	methodAppend
 	methodAbort // Carries a pieceHeader.
-	methodRead
+	methodRead  // Its reply is the range, and then serviceTimeSize bytes.
 	methodDelete
 	methodReport // Its reply is a nodeReport.
+	methodRepair // Its reply is a pack.Layout.
 )
+
+// serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
+const serviceTimeSize = 8
 
 type writeRequest struct {
 	Stream   uint64 // Random.
@@ -32,7 +37,28 @@ type writeRequest struct {
 	Size     int64
 	Disk     topology.DiskID // Zero lets the node choose.
 
-	MayUseReserve bool
+	MayUseReserve  bool
+	DamagedOffsets []int64 // See disk.Disk.Write.
+}
+
+// repairRequest holds the arguments of Store.Repair.
+type repairRequest struct {
+	Class       scheduler.Class
+	Layout      pack.Layout
+	Reservation uint64
+	Indexes     []int // See Plan.
+	Spares      []candidate
+	Holders     [][]candidate // See placement.
+}
+
+// candidate is a node that may receive a fragment.
+type candidate struct {
+	node    topology.NodeID
+	domain  string
+	disk    topology.DiskID // Zero lets the node choose.
+	sortKey float64
+
+	mayUseReserve bool
 }
 
 type pieceHeader struct {

@@ -89,6 +89,7 @@ func (v *View) CountSpareFragments(layout *pack.Layout) int {
 type Plan struct {
 	indexes   []int // The fragments to replace. If there are none, the pack is encoded anew.
 	placement *placement
+	isSalvage bool // The pack is lost, so the fragments move with whatever damage they have.
 }
 
 // PlanRepair plans to replace the fragments that are lost or belong elsewhere. If the cluster has
@@ -105,7 +106,7 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 			indexes = append(indexes, index)
 		}
 	}
-	if plan, found := v.planCopies(layout, indexes); found {
+	if plan, found := v.planSalvage(layout, indexes); found {
 		return plan, true
 	}
 	if len(indexes) == 0 || reachableCount < int(layout.DataCount) {
@@ -125,19 +126,19 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	}
 	slowCandidates := v.listCandidates(func(n *nodeView) bool { return n.isWritable() && n.isSlow })
 	candidates := append(v.listCandidates((*nodeView).isPreferred), slowCandidates...)
-	return Plan{indexes, v.placeReplacements(layout, indexes, candidates)}, countPlaceable((*nodeView).isWritable) > 0
+	return Plan{indexes: indexes, placement: v.placeReplacements(layout, indexes, candidates)}, countPlaceable((*nodeView).isWritable) > 0
 }
 
-// planCopies plans to move the intact fragments of a lost pack off evacuating disks, which needs no
-// decoding. They are kept because the other disks may yet return. indexes lists all that need a replacement.
-func (v *View) planCopies(layout *pack.Layout, indexes []int) (Plan, bool) {
-	intact := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-		return v.getFragmentCondition(layout.Fragments[index]) != ConditionEvacuating
+// planSalvage plans to move the fragments of a lost pack off evacuating disks, which needs no decoding. They
+// are kept, even if damaged, because the other disks may yet return. indexes lists all that need a replacement.
+func (v *View) planSalvage(layout *pack.Layout, indexes []int) (Plan, bool) {
+	evacuating := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+		return v.GetCondition(layout.Fragments[index].Disk) != ConditionEvacuating
 	})
-	if len(intact) == 0 || !v.isPackLost(layout) {
+	if len(evacuating) == 0 || !v.isPackLost(layout) {
 		return Plan{}, false
 	}
-	return Plan{intact, v.placeReplacements(layout, indexes, v.listCandidates((*nodeView).isWritable))}, true
+	return Plan{indexes: evacuating, placement: v.placeReplacements(layout, indexes, v.listCandidates((*nodeView).isWritable)), isSalvage: true}, true
 }
 
 // PlanEncoding plans to encode the pack anew if the cluster now permits a cheaper code.

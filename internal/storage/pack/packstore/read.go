@@ -12,8 +12,15 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
-// maxColumnCount bounds the goroutines and decoding buffers of the read of one cell.
-const maxColumnCount = 16
+const (
+	// maxColumnCount bounds the goroutines and decoding buffers of the read of one cell.
+	maxColumnCount = 8
+	// backgroundColumnSize crosses a network of 2 Gbit/s within a scheduler slice.
+	backgroundColumnSize = 4 * disk.PieceSize
+	// maxRepairColumnBytes bounds the columns that a node's repairs read at once. More
+	// would wait for their credits until they counted as late, and be requested twice.
+	maxRepairColumnBytes = 24 << 20
+)
 
 // Read fills target with the bytes of a pack from offset on. It asks the disks that hold them,
 // and decodes them from the other fragments if one is missing, damaged, down or slow.
@@ -54,7 +61,7 @@ func (s *Store) readCells(ctx context.Context, layout *pack.Layout, offset int64
 	if scheduler.GetClass(ctx) == scheduler.ClassUser {
 		return s.readColumns(ctx, layout, offset, targets, disk.MaxReadSize)
 	}
-	return s.readColumns(ctx, layout, offset, targets, disk.PieceSize)
+	return s.readColumns(ctx, layout, offset, targets, backgroundColumnSize)
 }
 
 func (s *Store) readColumns(ctx context.Context, layout *pack.Layout, offset int64, targets []cellTarget, columnSize int) error {

@@ -1,11 +1,13 @@
 package packstore
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
@@ -75,6 +77,60 @@ func TestCodeNarrowsAfterTheRepairDelayAndWidensAgain(t *testing.T) {
 			t.Errorf("a node has %d files, expected 1", count)
 		}
 	})
+}
+
+func TestDamagedFragmentOfALostPackMovesWithItsIntactBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 5, 5), newData(1<<20)
+		layout := c.writePack(data, pack.FullStrength)
+		leaving := c.getHolder(layout, 0)
+		c.getFragmentFile(layout, 0)[disk.DamageUnit+100] ^= 1
+		clear(c.getFragmentFile(layout, 1))
+		clear(c.getFragmentFile(layout, 2))
+		for index := range 3 {
+			layout.Fragments[index].IsDamaged = true
+		}
+		c.members.Leaving = append(c.members.Leaving, leaving.id)
+		c.nodes[0].SetMembers(c.members)
+
+		layout = c.repairPack(layout, (*View).PlanRepair)
+		holder := c.getHolder(layout, 0)
+		if holder == leaving || !layout.Fragments[0].IsDamaged {
+			t.Fatalf("the fragment is %+v, expected it to be damaged and on another node than %s", layout.Fragments[0], leaving.id)
+		}
+		leaving.stop()
+		c.requireRange(holder, layout, 0, data[:disk.DamageUnit])
+		c.requireRange(holder, layout, 2*disk.DamageUnit, data[2*disk.DamageUnit:layout.CellSize])
+		if err := holder.Read(t.Context(), layout, disk.DamageUnit, make([]byte, 1)); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("the read of the lost block returned %v, expected ErrUnavailable", err)
+		}
+	})
+}
+
+func TestRepairReadsEachSourceOnce(t *testing.T) {
+	for _, nodeCount := range []int{10, 11} { // Without a spare node, the pack is encoded anew.
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, nodeCount, nodeCount)
+			layout := c.writePack(newData(1<<20), pack.FullStrength)
+			lost := c.getHolder(layout, 0)
+			if lost == c.nodes[0] {
+				lost = c.getHolder(layout, 1)
+			}
+			lost.stop()
+			time.Sleep(2 * testRepairDelay)
+			countReads := func() (count int64) {
+				for _, n := range c.nodes {
+					count += n.readCount.Swap(0)
+				}
+				return count
+			}
+			countReads()
+			c.repairPack(layout, (*View).PlanRepair)
+			if count := countReads(); count != int64(layout.DataCount) {
+				t.Errorf("the repair on %d nodes took %d reads, expected %d", nodeCount, count, layout.DataCount)
+			}
+		})
+	}
 }
 
 func TestBalancerMovesAFragmentToAnEmptyDisk(t *testing.T) {

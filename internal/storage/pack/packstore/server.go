@@ -2,8 +2,11 @@ package packstore
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -12,7 +15,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-var errClosed = errors.New("the pack store is closed")
+var (
+	errClosed = errors.New("the pack store is closed")
+	// errRangeLost reports a failure that a repetition of the read would have too.
+	errRangeLost = transport.NewError(601, "the range is lost")
+)
 
 // serveRequest runs serve on a goroutine, and answers request if serve fails.
 func (s *Store) serveRequest(request *transport.Request, serve func() error) {
@@ -48,7 +55,14 @@ func (s *Store) handleRead(request *transport.Request) {
 		if err != nil {
 			return err
 		}
-		return d.Read(s.newContext(read.Class), read.Fragment, read.Offset, read.Size, request.Reply)
+		start := time.Now()
+		err = d.Read(s.newContext(read.Class), read.Fragment, read.Offset, read.Size, func(parts ...[]byte) {
+			request.Reply(append(parts, binary.LittleEndian.AppendUint64(nil, uint64(time.Since(start))))...)
+		})
+		if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) && d.CheckAttached(read.Disk) == nil {
+			return fmt.Errorf("%w: %w", errRangeLost, err)
+		}
+		return err
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -51,6 +53,10 @@ type Store struct {
 	incoming             incomingTable
 	counters             counters
 
+	// repairMemory and layoutMemory bound the cells that the node rebuilds in scheduler.ClassRepair and in other classes.
+	repairMemory, layoutMemory *semaphore.Weighted
+	repairColumns              *semaphore.Weighted
+
 	context    context.Context // Canceled by Close.
 	cancel     context.CancelFunc
 	mutex      sync.Mutex // Orders startGoroutine and Close.
@@ -77,6 +83,8 @@ func New(options Options) *Store {
 	options.MinCellSize = cmp.Or(options.MinCellSize, defaultMinCellSize)
 	s := &Store{options: options}
 	s.context, s.cancel = context.WithCancel(context.Background())
+	s.repairMemory, s.layoutMemory = semaphore.NewWeighted(2*maxRepairCharge), semaphore.NewWeighted(maxRepairCharge)
+	s.repairColumns = semaphore.NewWeighted(maxRepairColumnBytes)
 	s.peers.peers = map[topology.NodeID]*peer{}
 	s.slowWriters.stragglers, s.slowReaders.stragglers = map[stragglerKey]straggler{}, map[stragglerKey]straggler{}
 	s.hedging.minDelay, s.bulkHedging.minDelay = minHedgeDelay, minBulkHedgeDelay
@@ -87,6 +95,7 @@ func New(options Options) *Store {
 	options.Transport.Handle(methodRead, s.handleRead)
 	options.Transport.Handle(methodDelete, s.handleDelete)
 	options.Transport.Handle(methodReport, s.handleReport)
+	options.Transport.Handle(methodRepair, s.handleRepair)
 	return s
 }
 

@@ -35,12 +35,12 @@ var (
 
 // sendFragment writes cell to target and returns the disk on which it is durable.
 // The pieces follow the request without waiting for an answer.
-func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte) (topology.DiskID, error) {
+func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64) (topology.DiskID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	write := writeRequest{
 		Stream: rand.Uint64(), Class: scheduler.GetClass(ctx), Fragment: id,
-		Size: int64(len(cell)), Disk: target.disk, MayUseReserve: target.mayUseReserve,
+		Size: int64(len(cell)), Disk: target.disk, MayUseReserve: target.mayUseReserve, DamagedOffsets: damagedOffsets,
 	}
 	lane, replies := selectLane(write.Class, len(cell)), make(chan []byte, 1)
 	s.options.Transport.CallAsync(target.node, lane, methodWrite, maxStreamDuration, func(reply []byte, err error) {
@@ -124,7 +124,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 			s.options.Scheduler.ObserveReceivedBytes(write.Class, len(piece))
 			return piece, err
 		}
-		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece); err != nil {
+		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece, write.DamagedOffsets...); err != nil {
 			return translateDiskError(err)
 		}
 		request.Reply(codec.Encode(&diskReport{ID: id}))

@@ -97,16 +97,6 @@ func (n *nodeView) isWritable() bool { return n.hasRoom() && !n.isDown }
 
 func (n *nodeView) isPreferred() bool { return n.isWritable() && !n.isSlow }
 
-// candidate is a node that may receive a fragment.
-type candidate struct {
-	node    topology.NodeID
-	domain  string
-	disk    topology.DiskID // Zero lets the node choose.
-	sortKey float64
-
-	mayUseReserve bool
-}
-
 // listCandidates returns the nodes that isSelected accepts, in a random order that is weighted by free space.
 func (v *View) listCandidates(isSelected func(*nodeView) bool) []candidate {
 	candidates := make([]candidate, 0, len(v.nodes))

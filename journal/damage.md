@@ -32,6 +32,9 @@ find. Copying the readable tables to a new database is slower and certain, so it
   repairs its log before it accepts a snapshot.
 - The same seed failed again, rarely. Both followers lacked an entry that the leader had checkpointed, so they did need a snapshot. Detached
   entries now also answer requests for bodies.
+- A replica sent entries with damaged bodies like any others. When all three had a gap before such an entry, the first to repair its log could
+  overwrite the two intact, detached copies, and the object was lost. One seed of the simulation did so in 2 of 234 runs. The receiver now repairs
+  the bodies. A replayed entry is always of an earlier term than its sender's, so ordinary appends need no check.
 - Damage to the last group commit was still taken for a torn write, and the first tests hid that by waiting for the log's confirmation record. A torn
   write leaves a short file or a sector of zeros, so anything else now counts as damage. A wrong guess in that direction costs only a wait for all peers.
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
@@ -41,7 +42,7 @@ func (m *listMachine) Apply(batch *rowstore.Batch, commands []Command) error {
 	}
 	for index := range commands {
 		command := &commands[index]
-		batch.Set(getItemKey(m.length), nil, rowstore.Body{Location: command.Location, CRC: object.ComputeCRC(command.Data)})
+		batch.Set(getItemKey(m.length), nil, rowstore.Body{Location: command.Location, CRC: computeItemCRC(command.Data)})
 		command.Result = m.length
 		m.length++
 	}
@@ -68,7 +69,18 @@ func (m *listMachine) readItems() ([]string, error) {
 	return items, nil
 }
 
-// listItemBodies describes a command as one body. An item carries no checksum, so any damage costs its record.
+// listItemBodies describes a command as one body.
 func listItemBodies(_ GroupID, command []byte) []CommandBody {
-	return []CommandBody{{Length: int64(len(command)), CRC: object.ComputeCRC(command)}}
+	return []CommandBody{{Length: int64(len(command)), CRC: computeItemCRC(command)}}
+}
+
+// itemNumberLength is the number of digits with which an item starts. The rest is padding.
+const itemNumberLength = 8
+
+// computeItemCRC returns the CRC that item has with intact padding. Damage to
+// the padding thus costs only the body, and damage to the number the whole record.
+func computeItemCRC(item []byte) uint32 {
+	intact := bytes.Repeat([]byte("x"), len(item))
+	copy(intact, item[:min(itemNumberLength, len(item))])
+	return object.ComputeCRC(intact)
 }

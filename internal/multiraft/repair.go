@@ -3,8 +3,6 @@ package multiraft
 import (
 	"context"
 	"slices"
-
-	"github.com/epochstore/epochstore/internal/object"
 )
 
 // fetchBody asks the other replicas of a group for a body that is damaged on
@@ -33,30 +31,41 @@ func (h *Host) serveBody(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return group.table.ServeBody(input.remaining, func(length, crc uint32) []byte {
-		return h.findDetachedBody(group.id, CommandBody{Length: int64(length), CRC: crc})
-	})
-}
-
-// findDetachedBody returns the bytes of body from the detached entries of group id, or nil.
-// They may be the last copy, if the replica that applied those entries has a corrupt one.
-func (h *Host) findDetachedBody(id GroupID, body CommandBody) []byte {
-	var entries detachedEntries // Never modified after the replay.
-	err := h.runOnLoop(func() {
-		if r := h.loop.replicasByID[id]; r != nil {
-			entries = r.salvage.entries
+	var entries []logEntry // Listed before the table is read, so an entry that is applied meanwhile is not missed.
+	err = h.runOnLoop(func() {
+		if r := h.loop.replicasByID[group.id]; r != nil {
+			entries = r.listUnappliedEntries()
 		}
 	})
 	if err != nil {
-		return nil
+		return nil, err
 	}
+	return group.table.ServeBody(input.remaining, func(length, crc uint32) []byte {
+		return h.findBody(group.id, entries, CommandBody{Length: int64(length), CRC: crc})
+	})
+}
+
+// findBody returns the bytes of body from entries of group id, or nil.
+func (h *Host) findBody(id GroupID, entries []logEntry, body CommandBody) []byte {
 	for _, entry := range entries {
 		data, _ := entry.loadData(h.options.Log) // The body has a checksum of its own.
 		for offset, candidate := range h.options.iterateBodies(id, data) {
-			if content := data[offset:][:candidate.Length]; candidate == body && object.ComputeCRC(content) == body.CRC {
-				return content
+			if candidate == body && body.isIntactAt(data, offset) {
+				return data[offset:][:body.Length]
 			}
 		}
 	}
 	return nil
+}
+
+// listUnappliedEntries includes the detached entries. They may hold the last
+// copy of a body, if the replica that has applied them has a corrupt one.
+func (r *replica) listUnappliedEntries() (entries []logEntry) {
+	for _, detached := range r.salvage.entries {
+		entries = append(entries, detached.logEntry)
+	}
+	for index := r.applied.entry.Index + 1; index <= r.log.getLastIndex(); index++ {
+		entries = append(entries, *r.log.getEntry(index))
+	}
+	return entries
 }

@@ -166,6 +166,9 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		r.recordHeartbeat(message.Term, heartbeat)
 	case message.Type == raftpb.MsgApp:
 		r.recordLeaderContact(message.Term)
+		if r.repairAppendIfNeeded(message) {
+			return
+		}
 	case message.Type == raftpb.MsgHeartbeatResp && r.leader != nil:
 		r.recordHeartbeatResponse(from, message.Term, heartbeat)
 	case message.Type == raftpb.MsgTimeoutNow:

@@ -63,6 +63,8 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
+	// isRepairingAppend means that a worker holds an append from the leader.
+	isRepairingAppend bool
 	// isSuperseded means that checkpoints no longer keep the entries, because a leader has every committed one.
 	isSuperseded bool
 }
@@ -120,6 +122,7 @@ func (r *replica) startSalvageFetch() {
 	r.salvage.isFetching = true
 	r.group.workers.start(func() {
 		entries := r.fetchSuccessors(sources, previous)
+		r.repairBodies(previous, entries)
 		r.loop.inbox.postTask(func() {
 			r.salvage.isFetching, r.salvage.isPending = false, r.salvage.isPending && len(entries) > 0
 			r.appendSalvaged(previous, entries)
@@ -140,10 +143,14 @@ func (r *replica) fetchSuccessors(sources []topology.NodeID, previous EntryID) [
 	return nil
 }
 
+func (r *replica) acceptsEntries() bool {
+	return r.ctx.Err() == nil && !r.state.isStale && !r.snapshot.isInstalling
+}
+
 // appendSalvaged extends the log, if it still ends at previous, by an append that names no leader.
 func (r *replica) appendSalvaged(previous EntryID, entries []raftpb.Entry) {
 	status := r.node.BasicStatus()
-	if len(entries) == 0 || r.ctx.Err() != nil || r.state.isStale || r.snapshot.isInstalling || status.Lead != raft.None || r.log.getLast() != previous {
+	if len(entries) == 0 || !r.acceptsEntries() || status.Lead != raft.None || r.log.getLast() != previous {
 		return
 	}
 	r.logger.Warn("extending the log with salvaged entries", "previous", previous, "count", len(entries))

@@ -13,8 +13,15 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// corruptItem inverts a byte of the item with the given number in the log of a stopped node.
-func (c *testCluster) corruptItem(id topology.NodeID, number int) {
+// corruptItem makes a stopped node lose the record of the item with the given number.
+func (c *testCluster) corruptItem(id topology.NodeID, number int) { c.invertItemByte(id, number, 0) }
+
+// corruptItemBody is corruptItem, but leaves the record intact outside its body.
+func (c *testCluster) corruptItemBody(id topology.NodeID, number int) {
+	c.invertItemByte(id, number, itemNumberLength)
+}
+
+func (c *testCluster) invertItemByte(id topology.NodeID, number, byteIndex int) {
 	disk, copyCount := c.nodes[id].disk, 0
 	names, err := disk.List("log")
 	c.check(err)
@@ -22,7 +29,7 @@ func (c *testCluster) corruptItem(id topology.NodeID, number int) {
 		data, err := disk.UnsafeGetFileDataBuffer("log/" + name)
 		c.check(err)
 		if offset := bytes.Index(data, fmt.Appendf(nil, "%08dx", number)); offset >= 0 {
-			data[offset] ^= 0xff
+			data[offset+byteIndex] ^= 0xff
 			copyCount++
 		}
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -85,6 +86,8 @@ type ClusterStatus struct {
 	// ShippedThroughEpoch is the highest epoch whose end every shard's shipped
 	// version has passed. The control group records a drain shortly afterwards.
 	ShippedThroughEpoch *object.Epoch `json:"shipped_through_epoch"`
+
+	backlogShards []topology.ShardID
 }
 
 // GetStatus asks every node and combines the answers. It fails only if no node answers.
@@ -103,13 +106,26 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 }
 
 // IsSettled reports whether every earlier epoch is drained and both backlogs are known to be empty.
-func (s *Status) IsSettled() bool {
-	for _, cluster := range s.Clusters {
-		if cluster.BacklogObjects == nil || *cluster.BacklogObjects > 0 || cluster.Rebuilding {
-			return false
+func (s *Status) IsSettled() bool { return len(s.ListUnsettled()) == 0 }
+
+// ListUnsettled returns a sentence for each condition of IsSettled that does not hold.
+func (s *Status) ListUnsettled() (sentences []string) {
+	if len(s.UndrainedEpochs) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Epochs %v are undrained.", s.UndrainedEpochs))
+	}
+	for _, site := range topology.Clusters {
+		cluster := s.Clusters[site]
+		if cluster.BacklogObjects == nil {
+			sentences = append(sentences, fmt.Sprintf("Shards %v of %s have no reachable leader.", cluster.UnknownShards, site))
+		} else if *cluster.BacklogObjects > 0 {
+			sentences = append(sentences, fmt.Sprintf("Shards %v of %s have a backlog of %d objects in state %q, of which %d wait for their content.",
+				cluster.backlogShards, site, *cluster.BacklogObjects, cluster.Shipping, *cluster.DeferredObjects))
+		}
+		if cluster.Rebuilding {
+			sentences = append(sentences, fmt.Sprintf("Cluster %s is rebuilding.", site))
 		}
 	}
-	return len(s.UndrainedEpochs) == 0
+	return sentences
 }
 
 // buildStatus describes the last of the recent snapshots.
@@ -183,6 +199,9 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	}
 	for id := range topology.ShardID(current.ShardCount) {
 		status.ShardsByCopyCount[taken.countCopies(cluster, id)]++
+		if taken.shards[cluster][id].Status.BacklogObjects > 0 {
+			status.backlogShards = append(status.backlogShards, id)
+		}
 	}
 	status.DegradedShards = current.ShardCount - status.ShardsByCopyCount[placement.ReplicaCount]
 	return status

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -165,13 +164,19 @@ func (d *deployment) waitUntilServing(ctx context.Context, clients *load) error 
 }
 
 func (d *deployment) waitUntilDrained(ctx context.Context) error {
-	return d.waitForStatus(ctx, func(status *admin.Status) error {
-		if status.IsSettled() {
-			return nil
-		}
-		output, _ := json.Marshal(status.Clusters)
-		return fmt.Errorf("the clusters have not drained: undrained epochs %v, %s", status.UndrainedEpochs, output)
-	})
+	return d.waitForStatus(ctx, CheckDrained)
+}
+
+// CheckDrained returns nil if status is settled. Its error names the unmet conditions and the diagnosed problems.
+func CheckDrained(status *admin.Status) error {
+	sentences := status.ListUnsettled()
+	if len(sentences) == 0 {
+		return nil
+	}
+	for _, problem := range status.Problems {
+		sentences = append(sentences, problem.Title+": "+problem.Detail)
+	}
+	return fmt.Errorf("the clusters have not drained in epoch %d:\n%s", status.Epoch, strings.Join(sentences, "\n"))
 }
 
 // retryUntilSuccess calls attempt for up to recoveryTimeout, and returns its last error.

@@ -140,13 +140,7 @@ func (d *deployment) readFinalState(driver *workload.Driver) error {
 	if err := d.waitUntilServing(driver); err != nil {
 		return err
 	}
-	err := d.waitForStatus(func(status *admin.Status) error {
-		if !status.IsSettled() {
-			return fmt.Errorf("the clusters have not drained; undrained epochs: %v", status.UndrainedEpochs)
-		}
-		return nil
-	})
-	if err != nil {
+	if err := d.waitForStatus(chaos.CheckDrained); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -149,6 +150,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		time.Sleep(time.Minute) // fasthttp's cleaner goroutine ends only after a sleep.
 		if t.Failed() {
 			d.saveArtifact("nodes.log", d.logOutput.Bytes())
+			t.Logf("the nodes' last errors:\n%s", d.formatLastErrors())
 		}
 	})
 	for _, m := range d.machines {
@@ -158,6 +160,13 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	_, err = d.operator.Submit(t.Context(), control.ChangeSettings{RepairDelay: &shape.repairDelay})
 	require.NoError(t, err)
 	return d
+}
+
+// formatLastErrors returns an excerpt of the log for a run that keeps no artifacts.
+func (d *deployment) formatLastErrors() string {
+	const maxLineCount = 10
+	lines := slices.DeleteFunc(strings.Split(d.logOutput.String(), "\n"), func(line string) bool { return !strings.Contains(line, "level=ERROR") })
+	return strings.Join(lines[max(0, len(lines)-maxLineCount):], "\n")
 }
 
 func (d *deployment) saveArtifact(name string, content []byte) {

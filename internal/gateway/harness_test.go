@@ -117,7 +117,7 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
 	}))
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New(), Now: time.Now})
 	h.startPackStore(endpoint, slowFiles)
 	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
 	var assignments []multiraft.Assignment

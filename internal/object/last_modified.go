@@ -1,79 +1,111 @@
 package object
 
-// Clients validate cached and partly downloaded bodies by Last-Modified, in whole
-// seconds. So each content of a key gets a later second than the one before,
-// whatever the writers' clocks say. Only overwrites within one second share a date.
+//msgp:vartuple Date
+//msgp:ignore ClockReading
+
+// Clients validate cached and partly downloaded bodies by Last-Modified, in whole seconds. Only the shard
+// that holds an epoch issues dates. Each is for one content, stays with it in every merge, and is in a later
+// second than the dates of all other contents that the shard has seen. Only overwrites within one second share a date.
 
 const (
 	millisecondsPerSecond = 1000
 	// MaxDateLead bounds, in milliseconds, how far Last-Modified is ahead of its
-	// writer's clock. It is the clock offset at which S3 refuses a signature. Without
+	// issuer's clock. It is the clock offset at which S3 refuses a signature. Without
 	// it, one write under a wrong clock would set the key's dates for good.
 	MaxDateLead = 15 * 60 * millisecondsPerSecond
 )
 
+// Date is the Last-Modified of a record. Its times are in Unix milliseconds.
+type Date struct {
+	Time  int64
+	Epoch Epoch // That issued Time.
+	// Conflict is the latest date of another content of the key, or zero if that is in an earlier second than Time.
+	Conflict int64
+}
+
+// ClockReading is a reading of a shard leader's wall clock.
+type ClockReading struct {
+	Time int64 // Unix milliseconds.
+	// ClockID, unless zero, is equal in two readings only if their difference is the elapsed time.
+	ClockID uint64
+}
+
+// GetDate returns the date of r.
+func (r *Record) GetDate() Date {
+	if r.ExplicitDate != nil {
+		return *r.ExplicitDate
+	}
+	return Date{Time: r.Headers.ModifiedAt, Epoch: r.Headers.Version.Epoch}
+}
+
 // GetLastModified returns Last-Modified in Unix milliseconds.
-func (r *Record) GetLastModified() int64 { return max(r.Headers.ModifiedAt, r.MinModifiedAt) }
+func (r *Record) GetLastModified() int64 { return r.GetDate().Time }
 
-// AdvanceLastModified sets the date of r, whose headers a write to previous has replaced.
-func (r *Record) AdvanceLastModified(previous *Record) {
-	now, before, date := r.Headers.ModifiedAt, previous.Headers.ModifiedAt, previous.GetLastModified()
-	switch {
-	case previous.Headers.Version.Epoch == r.Headers.Version.Epoch && before-millisecondsPerSecond < now && now < getNextSecond(before):
-		// A hot key's date advances no faster than the clock, even if its writes arrive out of order.
-		r.Headers.ModifiedAt = max(now, before)
-	case date != 0:
-		date = getNextSecond(date)
+// SetDate sets the date of r, whose headers must be final.
+func (r *Record) SetDate(date Date) {
+	if GetNextSecond(date.Conflict) <= date.Time {
+		date.Conflict = 0
 	}
-	r.setMinModifiedAt(min(date, now+MaxDateLead))
+	if r.ExplicitDate = nil; date != r.GetDate() && max(date.GetLatest(), r.Headers.ModifiedAt) != 0 {
+		r.ExplicitDate = new(date)
+	}
 }
 
-// MergeLastModified sets the date of r, which is Merge(local, remote). It is in a
-// later second than that of a replaced content, unless one epoch wrote both that
-// date and the content of r, in which case AdvanceLastModified has ordered them.
-//
-// During a drain, an earlier merge may have raised the date of the replaced content, without its writer's
-// knowledge. The other cluster cannot derive the result then, and mustShip is set. Overwrites of currentEpoch
-// within one second are exempt, or the clusters would raise the date of a hot key in turns.
-func (r *Record) MergeLastModified(local, remote *Record, currentEpoch Epoch) (mustShip bool) {
-	var latest int64
+// GetLatest returns the latest date of any content of the key.
+func (d Date) GetLatest() int64 { return max(d.Time, d.Conflict) }
+
+// IsAhead reports whether a write at now needs d to get a date in a later second.
+func (d Date) IsAhead(now int64) bool {
+	next := GetNextSecond(d.GetLatest())
+	return now < next && next <= now+MaxDateLead
+}
+
+// IssueDate gives r the date now, or the second after previous if that is later.
+// Beyond MaxDateLead, previous becomes a conflict instead.
+func (r *Record) IssueDate(epoch Epoch, now, previous int64) {
+	date := Date{Time: now, Epoch: epoch, Conflict: previous}
+	if next := GetNextSecond(previous); next <= now+MaxDateLead {
+		date.Time = max(now, next)
+	}
+	r.SetDate(date)
+}
+
+// ShareDate gives r, which a write at Headers.ModifiedAt made from previous, the second of previous if the two writes were
+// within one second. One clock must have timed both. A hot key's date thus advances no faster than that clock.
+func (r *Record) ShareDate(previous *Record) (isShared bool) {
+	now, before, date := r.Headers.ModifiedAt, previous.Headers.ModifiedAt, previous.GetDate()
+	if date.Conflict != 0 || date.Epoch != r.Headers.Version.Epoch || now <= before-millisecondsPerSecond || now >= GetNextSecond(before) {
+		return false
+	}
+	r.Headers.ModifiedAt = max(now, before) // Concurrent writes can enter the log out of order.
+	r.SetDate(Date{Time: max(now, date.Time), Epoch: date.Epoch})
+	return true
+}
+
+// MergeDates sets the date of r, which is Merge(local, remote), to the latest one that was issued for its content.
+// The date of a replaced content becomes a conflict, unless the shard that wrote the content of r had issued it.
+func (r *Record) MergeDates(local, remote *Record) {
+	var merged Date
 	for _, source := range [...]*Record{local, remote} {
-		date := source.GetLastModified()
-		if date != 0 && source.Content.Version != r.Content.Version {
-			wasRaised := source.MinModifiedAt != 0
-			isInOtherSecond := getNextSecond(source.Headers.ModifiedAt) != getNextSecond(r.Headers.ModifiedAt)
-			if source.Headers.Version.Epoch != r.Content.Version.Epoch || wasRaised && (r.Content.Version.Epoch < currentEpoch || isInOtherSecond) {
-				date, mustShip = getNextSecond(date), wasRaised
-			}
+		date := source.GetDate()
+		merged.Conflict = max(merged.Conflict, date.Conflict)
+		switch isReplaced := source.Content.Version != r.Content.Version; {
+		case isReplaced && date.Epoch != r.Content.Version.Epoch:
+			merged.Conflict = max(merged.Conflict, date.Time)
+		case !isReplaced && (date.Time > merged.Time || date.Time == merged.Time && date.Epoch > merged.Epoch):
+			merged.Time, merged.Epoch = date.Time, date.Epoch
 		}
-		latest = max(latest, date)
 	}
-	if clock := max(local.Headers.ModifiedAt, remote.Headers.ModifiedAt); clock != 0 {
-		latest = min(latest, clock+MaxDateLead)
+	if merged.Time == 0 { // A prefix tombstone has no date of its own.
+		merged.Conflict = max(local.GetDate().GetLatest(), remote.GetDate().GetLatest())
 	}
-	if r.Headers.Version == local.Headers.Version { // Only a new write can lower the date.
-		latest = max(latest, local.MinModifiedAt)
-	}
-	if r.Headers.Version == remote.Headers.Version {
-		latest = max(latest, remote.MinModifiedAt)
-	}
-	r.setMinModifiedAt(latest)
-	return mustShip && latest > max(local.GetLastModified(), remote.GetLastModified())
+	r.SetDate(merged)
 }
 
-func (r *Record) setMinModifiedAt(date int64) {
-	if r.MinModifiedAt = 0; date > r.Headers.ModifiedAt {
-		r.MinModifiedAt = date
+// GetNextSecond returns the start of the second after date, in Unix milliseconds, or zero if date is zero.
+func GetNextSecond(date int64) int64 {
+	if date == 0 {
+		return 0
 	}
-}
-
-// IsDateAhead reports whether a write at now, in Unix milliseconds, needs r to get a later date than r has.
-func (r *Record) IsDateAhead(now int64) bool {
-	date := r.GetLastModified()
-	return date != 0 && now < getNextSecond(date) && date <= now+MaxDateLead
-}
-
-// getNextSecond returns the start of the second after date.
-func getNextSecond(date int64) int64 {
 	return date - date%millisecondsPerSecond + millisecondsPerSecond
 }

@@ -9,7 +9,9 @@ import (
 func overwriteRecord(previous Record, epoch Epoch, now int64) Record {
 	record := Record{Headers: Headers{ModifiedAt: now}}
 	record.SetVersions(AllRegisters, Version{Epoch: epoch, Sequence: previous.Content.Version.Sequence + 1})
-	record.AdvanceLastModified(&previous)
+	if previous.Headers.Version.Epoch != epoch || !record.ShareDate(&previous) {
+		record.IssueDate(epoch, now, previous.GetDate().GetLatest())
+	}
 	return record
 }
 
@@ -40,27 +42,24 @@ func TestWrongClockDoesNotSetLaterDates(t *testing.T) {
 	wrong := overwriteRecord(Record{}, 1, now+year)
 	corrected := overwriteRecord(wrong, 1, now)
 	later := overwriteRecord(corrected, 1, now+2*MaxDateLead)
-	if corrected.GetLastModified() != now+MaxDateLead || later.GetLastModified() != now+2*MaxDateLead {
-		t.Errorf("dates are %d and %d, expected %d and %d", corrected.GetLastModified(), later.GetLastModified(), now+MaxDateLead, now+2*MaxDateLead)
+	if corrected.GetLastModified() != now || later.GetLastModified() != now+2*MaxDateLead {
+		t.Errorf("dates are %d and %d, expected %d and %d", corrected.GetLastModified(), later.GetLastModified(), now, now+2*MaxDateLead)
 	}
 }
 
-func mergeWithDate(local, remote Record) (merged Record, mustShip bool) {
-	merged = Merge(local, remote)
-	mustShip = merged.MergeLastModified(&local, &remote, 2)
-	return merged, mustShip
+func mergeWithDate(local, remote Record) Record {
+	merged := Merge(local, remote)
+	merged.MergeDates(&local, &remote)
+	return merged
 }
 
-func TestDateThatTheStandbyRaisedDoesNotRecur(t *testing.T) {
+func TestMergeKeepsTheDateOfTheContentAndRecordsTheConflict(t *testing.T) {
 	const now = 1_000_000
-	unshipped, first := overwriteRecord(Record{}, 1, now+30_000), overwriteRecord(Record{}, 2, now)
-	second := overwriteRecord(first, 2, now+2000)
-	shown, _ := mergeWithDate(unshipped, first)
-	primary, _ := mergeWithDate(second, unshipped)
-	standby, mustShip := mergeWithDate(shown, primary)
-	primary, _ = mergeWithDate(primary, standby)
-	if date := primary.GetLastModified(); !mustShip || date != standby.GetLastModified() || date < getNextSecond(shown.GetLastModified()) {
-		t.Errorf("the dates are %d and %d after %d, and mustShip is %t", date, standby.GetLastModified(), shown.GetLastModified(), mustShip)
+	unshipped, overwrite := overwriteRecord(Record{}, 1, now+30_000), overwriteRecord(Record{}, 2, now)
+	for _, merged := range []Record{mergeWithDate(unshipped, overwrite), mergeWithDate(overwrite, unshipped)} {
+		if expected := (Date{Time: now, Epoch: 2, Conflict: now + 30_000}); merged.GetDate() != expected {
+			t.Errorf("the date is %+v, expected %+v", merged.GetDate(), expected)
+		}
 	}
 }
 
@@ -70,13 +69,16 @@ func TestMergesDoNotIncreaseTheLeadOfAHotKey(t *testing.T) {
 		primary, standby := []Record{{}}, []Record{overwriteRecord(Record{}, 1, start+offset)} // Every state so far.
 		receiveOffer := func(states, peerStates []Record) []Record {
 			age := rapid.IntRange(0, len(peerStates)-1).Draw(t, "age of the offer")
-			merged, _ := mergeWithDate(states[len(states)-1], peerStates[len(peerStates)-1-age])
+			merged := mergeWithDate(states[len(states)-1], peerStates[len(peerStates)-1-age])
 			return append(states, merged)
 		}
 		for now := int64(start); now < start+10_000; now += rapid.Int64Range(50, 1500).Draw(t, "interval") {
 			primary = append(primary, overwriteRecord(primary[len(primary)-1], 2, now))
 			standby = receiveOffer(standby, primary)
 			primary = receiveOffer(primary, standby)
+			if merged := &primary[len(primary)-1]; merged.GetDate().Conflict != 0 {
+				merged.IssueDate(2, now, merged.GetDate().Conflict)
+			}
 			if date := primary[len(primary)-1].GetLastModified(); date > now+offset+2000 {
 				t.Fatalf("the date at %d is %d", now, date)
 			}

@@ -66,7 +66,7 @@ func (r *Record) FindDifferentRegisters(other *Record) Registers {
 // delete, because that metadata also governs any content between the two
 // versions that has yet to arrive.
 //
-// MinModifiedAt is not a register: the result has that of local. See MergeLastModified.
+// ExplicitDate is not a register: the result has that of local. See MergeDates.
 func Merge(local, remote Record) Record {
 	if local.Unbound != nil || remote.Unbound != nil {
 		return mergeBoundEdits(&local, &remote)

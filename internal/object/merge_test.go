@@ -135,13 +135,13 @@ func TestRecordDecodesIntoReusedMemory(t *testing.T) {
 		var decoded Record
 		for range 3 {
 			record := drawReplica(t, writes)
-			record.MinModifiedAt = rapid.Int64Range(0, 1).Draw(t, "date")
+			record.SetDate(Date{Time: rapid.Int64Range(0, 1).Draw(t, "date")})
 			encoded, _ := record.MarshalMsg(nil)
 			rest, err := decoded.UnmarshalMsg(encoded)
 			if again, _ := decoded.MarshalMsg(nil); err != nil || len(rest) > 0 || !slices.Equal(again, encoded) {
 				t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, record)
 			}
-			if decoded.GetBoundRegisters() != record.GetBoundRegisters() || decoded.MinModifiedAt != record.MinModifiedAt {
+			if decoded.GetBoundRegisters() != record.GetBoundRegisters() || decoded.GetDate() != record.GetDate() {
 				t.Fatalf("decoded %+v, expected %+v", decoded, record)
 			}
 		}

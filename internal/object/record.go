@@ -38,9 +38,9 @@ type Record struct {
 	// only to this Content. For each such register it has the highest unbound
 	// write, to which newer content reverts it. Its other registers are zero.
 	Unbound *Fields
-	// MinModifiedAt, in Unix milliseconds, raises Last-Modified above the dates of
-	// the key's earlier contents. It is zero unless it exceeds Headers.ModifiedAt.
-	MinModifiedAt int64
+	// ExplicitDate is nil if the date is Headers.ModifiedAt, issued with the headers. See GetDate.
+	// It is immutable once a Record points to it.
+	ExplicitDate *Date
 }
 
 // Fields holds the metadata registers. It is immutable once a Record points to it.
@@ -84,7 +84,7 @@ type Checksum struct {
 // Headers holds the stored HTTP headers, with lower-case names.
 type Headers struct {
 	Version Version
-	// ModifiedAt is the writer's wall clock in Unix milliseconds. It orders
+	// ModifiedAt is the shard leader's wall clock in Unix milliseconds. It orders
 	// nothing. Clients see Record.GetLastModified.
 	ModifiedAt int64
 	Values     []Pair

@@ -2,12 +2,12 @@ package object
 
 import "github.com/tinylib/msgp/msgp"
 
-// A Record is encoded as an array of its four registers. MinModifiedAt and
+// A Record is encoded as an array of its four registers. ExplicitDate and
 // Unbound follow only as far as they are set, so that a typical record pays
 // nothing for them. A generated codec would neither omit them nor reset them.
 const (
-	lengthWithMinModifiedAt = RegisterCount + 1
-	lengthWithUnbound       = RegisterCount + 2
+	lengthWithDate    = RegisterCount + 1
+	lengthWithUnbound = RegisterCount + 2
 )
 
 // MarshalMsg implements msgp.Marshaler.
@@ -15,8 +15,8 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(RegisterCount)
 	if r.Unbound != nil {
 		length = lengthWithUnbound
-	} else if r.MinModifiedAt != 0 {
-		length = lengthWithMinModifiedAt
+	} else if r.ExplicitDate != nil {
+		length = lengthWithDate
 	}
 	data, err = r.Content.MarshalMsg(msgp.AppendArrayHeader(data, length))
 	if err == nil {
@@ -28,8 +28,9 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	if err == nil {
 		data, err = r.ACL.MarshalMsg(data)
 	}
-	if length >= lengthWithMinModifiedAt {
-		data = msgp.AppendInt64(data, r.MinModifiedAt)
+	if err == nil && length >= lengthWithDate {
+		date := r.GetDate()
+		data, err = date.MarshalMsg(data)
 	}
 	if err == nil && r.Unbound != nil {
 		data, err = r.Unbound.MarshalMsg(data)
@@ -39,7 +40,7 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of the registers.
 func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.Unbound, r.MinModifiedAt, r.Content.Flags = nil, 0, 0
+	r.Unbound, r.ExplicitDate, r.Content.Flags = nil, nil, 0
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
 	if err == nil && (length < RegisterCount || length > lengthWithUnbound) {
 		err = msgp.ArrayError{Wanted: RegisterCount, Got: length}
@@ -56,8 +57,10 @@ func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err == nil {
 		data, err = r.ACL.UnmarshalMsg(data)
 	}
-	if err == nil && length >= lengthWithMinModifiedAt {
-		r.MinModifiedAt, data, err = msgp.ReadInt64Bytes(data)
+	if err == nil && length >= lengthWithDate {
+		var date Date
+		data, err = date.UnmarshalMsg(data)
+		r.SetDate(date)
 	}
 	if err == nil && length == lengthWithUnbound {
 		r.Unbound = new(Fields)
@@ -68,7 +71,7 @@ func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
 
 // Msgsize implements msgp.Sizer.
 func (r *Record) Msgsize() int {
-	size := 1 + r.Content.Msgsize() + r.Headers.Msgsize() + r.Tags.Msgsize() + r.ACL.Msgsize() + msgp.Int64Size
+	size := 1 + r.Content.Msgsize() + r.Headers.Msgsize() + r.Tags.Msgsize() + r.ACL.Msgsize() + new(Date).Msgsize()
 	if r.Unbound != nil {
 		size += r.Unbound.Msgsize()
 	}

@@ -121,7 +121,7 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 			return shard.New(id.GetSite()).WithPackReader(node.packs)
 		},
 	}))
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: nodeScheduler})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: nodeScheduler, Now: time.Now})
 	node.Service = Start(Options{
 		Transport: endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
 		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h}, GetConfiguration: h.configuration.Load, Logger: logger,

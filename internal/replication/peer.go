@@ -76,6 +76,7 @@ func (w *worker) logPeerEpoch(ctx context.Context, reply []byte) ([]byte, error)
 
 // encodeMerge completes merge, whose offers have been read, and returns its encoding followed by bodies.
 func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
+	merge.Time = w.options.Server.ReadClock().Time
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
 	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)

@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
@@ -78,6 +79,9 @@ func (r *request) selectContent(record *object.Record, configuration *control.Co
 	if r.Query.Has("partNumber") {
 		if rangeHeader != "" {
 			return selected, s3error.New(s3error.InvalidRequest, "A request cannot have both Range and partNumber.")
+		}
+		if !allowsRange && conditions.ifUnmodifiedSince != "" { // The whole body is no answer to partNumber.
+			return selected, gateway.ErrPreconditionFailed
 		}
 		return selected, r.selectPart(content, &selected)
 	}

@@ -3228,8 +3228,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -3243,6 +3243,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
+	o = msgp.AppendInt64(o, z.Time)
 	return
 }
 
@@ -3324,6 +3325,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3342,7 +3351,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -6464,6 +6473,81 @@ func (z *blobState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.ClockID)
+	o, err = z.ClockSince.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClockSince")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Collected)
+	o = msgp.AppendInt64(o, z.RemovedVersion)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *dateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ClockID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ClockSince.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Collected, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Collected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RemovedVersion, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovedVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *dateState) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.ClockSince.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *drainLogRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -7538,8 +7622,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -7605,6 +7689,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.FirstDeferred.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "FirstDeferred")
+		return
+	}
+	o, err = z.Dates.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dates")
 		return
 	}
 	return
@@ -7913,6 +8002,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Dates.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dates")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7935,7 +8032,7 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize()
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize()
 	return
 }
 

@@ -53,6 +53,7 @@ func resetRecord(record *object.Record) {
 }
 
 func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, err error) {
+	leaderClock, data := cutClockPrefix(data)
 	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
 		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
 	}
@@ -60,5 +61,6 @@ func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, er
 	if bodies, err = command.UnmarshalMsg(data[1:]); err != nil {
 		return nil, nil, fmt.Errorf("decode command of kind %d: %w", data[0], err)
 	}
+	d.write.leaderClock = leaderClock
 	return command, bodies, nil
 }

@@ -80,7 +80,7 @@ func (tx *transaction) storeEditedVersion(row *recordRow, edited object.Record) 
 	if edited.Unbound == nil && edited.GetVersions() == row.Record.GetVersions() {
 		return nil
 	}
-	edited.MergeLastModified(&row.Record, &row.Record, 0)
+	edited.SetDate(row.Record.GetDate())
 	if err := tx.retainOverwritten(row, &edited); err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ type Merge struct {
 	// at or below the stable version. Only an operator's repair sets it.
 	RestoreMissing bool
 	Offers         []Offer
-	IsLegacy       bool // See commandDecoder.getTarget.
+	IsLegacy       bool  // See commandDecoder.getTarget.
+	Time           int64 // The sender's wall clock in Unix milliseconds, read before Epoch.
 }
 
 // Offer is the whole record of one object.
@@ -55,7 +56,7 @@ type OfferEffect struct {
 }
 
 // evaluateOffer loads row, and decides the effect of offer. It also returns the merged record.
-func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect OfferEffect, merged object.Record, err error) {
+func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offer *Offer) (effect OfferEffect, merged object.Record, err error) {
 	if err := row.load(source, offer.Key); err != nil {
 		return effect, merged, err
 	}
@@ -72,9 +73,9 @@ func (m *Merge) evaluateOffer(source view, row *recordRow, offer *Offer) (effect
 		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
 	}
 	if !m.IsLegacy && offer.Key.IsObjectOrVersion() {
-		// Even superseded content can raise the date, but only if the clocks are further apart than the writes.
-		effect.mustShipDate = merged.MergeLastModified(local, &offer.Record, source.state.Version.Epoch)
-		if row.exists && merged.GetLastModified() > local.GetLastModified() {
+		// Even superseded content can change the date, but only if the clocks are further apart than the writes.
+		var isChanged bool
+		if isChanged, effect.mustShipDate = m.mergeDates(source.state, holdsEpoch, row, &offer.Record, &merged); isChanged {
 			effect.Changed |= object.HeadersRegister
 		}
 	}
@@ -107,7 +108,7 @@ func findSuperseded(offered, merged *object.Record) object.Registers {
 // applied state. A record only moves forward, so a register that it does not report as
 // changed is settled for good, even on a replica that lags.
 func (s *Shard) EvaluateOffer(merge *Merge, offer *Offer) (OfferEffect, error) {
-	effect, _, err := merge.evaluateOffer(s.getView(), new(recordRow), offer)
+	effect, _, err := merge.evaluateOffer(s.getView(), s.HoldsEpoch(), new(recordRow), offer)
 	return effect, err
 }
 
@@ -153,7 +154,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 		return 0, err
 	}
 	row := &tx.buffers.row
-	effect, merged, err := m.evaluateOffer(tx.getView(), row, offer)
+	effect, merged, err := m.evaluateOffer(tx.getView(), tx.holdsEpoch(), row, offer)
 	if err != nil || effect.Changed == 0 {
 		return effect.Outcome, err
 	}
@@ -178,7 +179,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 		}
 	}
 	if effect.mustShipDate { // Like an entry of MarkForCopy, this one stands for no version.
-		if err := tx.enqueueDirty(DirtyEntry{Key: offer.Key, OldestChange: ChangeStamp{Time: merged.GetLastModified()}}); err != nil {
+		if err := tx.enqueueDirty(DirtyEntry{Key: offer.Key, OldestChange: ChangeStamp{Time: m.Time}}); err != nil {
 			return 0, err
 		}
 	}

@@ -89,7 +89,7 @@ func (p *testPair) send(cluster topology.Site) {
 		side.run(&Acknowledge{From: head, To: head})
 		claimed = tail
 	}
-	message := &testMessage{sender: cluster, merge: Merge{Epoch: side.GetEpoch()}, shipped: side.getStatus().Shipped}
+	message := &testMessage{sender: cluster, merge: Merge{Epoch: side.GetEpoch(), Time: p.now + side.clockOffset}, shipped: side.getStatus().Shipped}
 	if head < claimed {
 		entries, err := side.ListDirty(head, claimed)
 		require.NoError(p.t, err)

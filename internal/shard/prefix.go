@@ -118,7 +118,7 @@ func applyCoveringVersion(record *object.Record, version object.Version) {
 	if version.After(record.Content.Version) {
 		covered, tombstone := *record, object.NewTombstone(version)
 		*record = object.Merge(covered, tombstone)
-		record.MergeLastModified(&covered, &tombstone, 0)
+		record.MergeDates(&covered, &tombstone)
 	}
 }
 

@@ -108,6 +108,9 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	case row.key.GetNamespace() == object.NamespacePrefixes:
 		return tx.restartSweep(row, record.Content.Version)
 	case record.Content.Deleted:
+		if row.key.IsVersion() {
+			tx.state.Dates.RemovedVersion = max(tx.state.Dates.RemovedVersion, record.GetDate().GetLatest())
+		}
 		return tx.scheduleCollection(row.key, record.GetLatestVersion())
 	}
 	return nil

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,6 +53,10 @@ func newTestReplica(t testingT, cluster topology.Site) *testReplica {
 func (r *testReplica) run(command Command, bodies ...[]byte) any {
 	r.t.Helper()
 	encoded := EncodeCommand(command, bodies...)
+	if write, isWrite := command.(*Write); isWrite && write.leaderClock.Time != 0 {
+		encoded = append(EncodeWrite(write), slices.Concat(bodies...)...)
+		SetLeaderClock(encoded, write.leaderClock)
+	}
 	if write, isWrite := command.(*Write); !isWrite || write.Operation != operationCreateLocalUpload { // That one is only replayed.
 		require.NoError(r.t, ValidateCommand(encoded, release.MaxClusterVersion))
 	}

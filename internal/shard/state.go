@@ -41,6 +41,8 @@ type state struct {
 
 	FirstDeferred object.Version // While there are deferred entries, every change below it is shipped.
 
+	Dates dateState
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -81,9 +81,10 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	switch {
 	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
 		return err
-	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.IsDateAhead(now):
+	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().IsAhead(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
+	tx.state.Dates.recordCollection(&row.Record, now)
 	return tx.removeRecord(row)
 }
 

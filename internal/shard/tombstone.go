@@ -28,7 +28,7 @@ func (tx *transaction) scheduleCollection(key object.Key, version object.Version
 type CollectTombstones struct {
 	Stable object.Version // At most the shipped version of either cluster.
 	// Time, unless zero, is the leader's wall clock in Unix milliseconds. A tombstone stays until that
-	// has passed its date, so that a new object of the key cannot get a date of the deleted one.
+	// has passed its date, because every later date of the shard must follow it.
 	Time  int64
 	Limit uint64 // The number of entries to examine; zero stands for MaxTombstonesPerCommand.
 }
@@ -54,7 +54,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 			break
 		}
 		if !c.isDateAhead(&row.Record) {
-			if err := tx.collectTombstone(row); err != nil {
+			if err := tx.collectTombstone(row, c.Time); err != nil {
 				return nil, err
 			}
 		}
@@ -70,11 +70,11 @@ func (c *CollectTombstones) mustWaitFor(entry *tombstoneEntry, record *object.Re
 }
 
 func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
-	return record.Content.Deleted && c.Time != 0 && record.IsDateAhead(c.Time)
+	return record.Content.Deleted && c.Time != 0 && record.GetDate().IsAhead(c.Time)
 }
 
 // collectTombstone removes row if it is a tombstone at or below the stable version.
-func (tx *transaction) collectTombstone(row *recordRow) error {
+func (tx *transaction) collectTombstone(row *recordRow, now int64) error {
 	key := row.key
 	if !row.Record.Content.Deleted || row.Record.GetLatestVersion().After(tx.state.Stable) {
 		return nil
@@ -88,6 +88,7 @@ func (tx *transaction) collectTombstone(row *recordRow) error {
 			return err
 		}
 	}
+	tx.state.Dates.recordCollection(&row.Record, now)
 	return tx.removeRecord(row)
 }
 

@@ -116,8 +116,9 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change
 		record = object.Merge(row.Record, *change)
 	}
 	if !w.IsLegacy && registers.Has(object.HeadersRegister) {
-		record.Headers.ModifiedAt = w.Time
-		record.AdvanceLastModified(previous)
+		if err := w.setDate(tx, &record, previous); err != nil {
+			return err
+		}
 		result.DateOffset = record.GetLastModified() - w.Time
 	}
 	if !w.IsLegacy && w.Operation == OperationEdit {

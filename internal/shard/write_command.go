@@ -51,6 +51,8 @@ type Write struct {
 	IsLegacy   bool        // See commandDecoder.getTarget.
 	Packed     *PackedBody // Replaces the inline body that would follow the command.
 	Versioning Versioning
+
+	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns

@@ -19,6 +19,7 @@ func TestChaosCatchesDefectsOfEdits(t *testing.T) {
 func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 	t.Parallel()
 	const histories, retention = "TestHistoriesThatNeedEachRule", "TestSupersededUploadIsRetainedWhicheverDirectionShipsFirst"
+	const dates = "TestDateOfOtherContentNeverValidates"
 	for name, test := range map[string]struct {
 		patch
 		testName, expectedOutput string
@@ -33,11 +34,20 @@ func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 			"internal/shard/retained.go", "entry.GetEpoch() == 0 ||", "true ||",
 		}, retention, `expected "unshipped"`},
 		"drained content keeps the date": {patch{
-			"internal/object/last_modified.go", "date, mustShip = getNextSecond(date), wasRaised", "mustShip = wasRaised",
+			"internal/object/last_modified.go", "case isReplaced &&", "case false &&",
 		}, histories, "has the date"},
-		"a raised date is not shipped": {patch{
-			"internal/object/last_modified.go", "return mustShip &&", "return false &&",
+		"a new date is not shipped": {patch{
+			"internal/shard/merge.go", "if effect.mustShipDate {", "if false {",
 		}, histories, "has the date"},
+		"two clocks share a date": {patch{
+			"internal/shard/date.go", "clock.ClockID != dates.ClockID ||", "",
+		}, dates, "validates content"},
+		"collection forgets a date": {patch{
+			"internal/shard/date.go", "latest < now {", "latest < 0 {",
+		}, dates, "validates content"},
+		"an undrained epoch's dates are ignored": {patch{
+			"internal/control/date_validation.go", "(isLost || isUnseen)", "(isLost && isUnseen)",
+		}, dates, "validates content"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, "./internal/shard", test.testName, test.expectedOutput) })
 	}

@@ -36,7 +36,7 @@ func (r *Router) Write(ctx context.Context, address Address, write *shard.Write,
 	if dependency := findDependency(write, method); dependency != nil {
 		method, prefix = methodProposeDependent, codec.Encode(dependency)
 	}
-	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, prefix, shard.EncodeCommand(write), body)
+	reply, err := r.callWithGracePeriod(ctx, address, lane, method, gracePeriod, prefix, shard.EncodeWrite(write), body)
 	if err != nil {
 		return result, err
 	}

@@ -14,7 +14,12 @@ import (
 var chunkBuffers freelist.List[[object.ChunkSize]byte]
 
 // handlePropose commits the encoded shard.Command in the payload.
-func handlePropose(request Request) { request.Group.Propose(request.Payload, request.replyToProposal) }
+func handlePropose(request Request) { request.proposePayload(request.replyToProposal) }
+
+func (r Request) proposePayload(done func(result any, err error)) {
+	shard.SetLeaderClock(r.Payload, r.clock.takeReading())
+	r.Group.Propose(r.Payload, done)
+}
 
 func (r Request) replyToProposal(result any, err error) {
 	if err != nil {

@@ -31,6 +31,7 @@ type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
 	Scheduler *scheduler.Scheduler
+	Now       func() time.Time // The wall clock, for Last-Modified.
 }
 
 // Server answers the requests that Routers send to this node's shards.
@@ -43,6 +44,7 @@ type Server struct {
 	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
 	scheduler     *scheduler.Scheduler
+	clock         *wallClock
 
 	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
 	isClosed       bool
@@ -54,6 +56,7 @@ func NewServer(options ServerOptions) *Server {
 		transport:   options.Transport,
 		host:        options.Host,
 		scheduler:   options.Scheduler,
+		clock:       newWallClock(options.Now),
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
 		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
@@ -98,6 +101,7 @@ type Request struct {
 	Payload []byte // Owned by the handler.
 
 	call        *transport.Request
+	clock       *wallClock
 	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
 	readTerm uint64
@@ -180,7 +184,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
+			call: call, clock: s.clock, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
 		})
 	})
 }

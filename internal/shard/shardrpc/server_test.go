@@ -34,7 +34,7 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 	require.NoError(t, err)
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.SkipWatermarks()
-	server := NewServer(ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New()})
+	server := NewServer(ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New(), Now: time.Now})
 	server.HandleRead(methodTest, handler)
 	t.Cleanup(func() {
 		server.Close()

@@ -51,7 +51,7 @@ func (s *Server) proposeLargeCommand(request Request) {
 		request.ReplyError(ErrOverloaded)
 		return
 	}
-	request.Group.Propose(request.Payload, func(result any, err error) {
+	request.proposePayload(func(result any, err error) {
 		release()
 		request.replyToProposal(result, err)
 	})

@@ -118,7 +118,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		err = checkConvergence(ctx, target, clients, &result.Report)
 	}
 	// A drain's list and its retained copies are lost with the shards that hold them.
-	if err == nil && !slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") }) {
+	losesShards := slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") })
+	if err == nil && !losesShards {
 		err = clients.checkRetention(ctx, target.admin, &result.Report)
 	}
 	if ctx.Err() != nil {
@@ -131,6 +132,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	result.Report.Add(history.Check(clients.driver.GetHistory(), history.Options{
 		SearchLinearizations: true,
 		CheckDates:           true,
+		LosesDeletedDates:    losesShards,
 		SkipFinalState:       err != nil,
 		MaxReplyDelay:        maxReplyDelay,
 		Pauses:               target.listPauses(),

@@ -19,8 +19,10 @@ type Options struct {
 	// operations that ignores their versions. It suits up to some thousands of
 	// operations per key.
 	SearchLinearizations bool
-	// CheckDates adds the rule for Last-Modified. It assumes that the nodes of a cluster share a clock.
+	// CheckDates adds the rule for Last-Modified.
 	CheckDates bool
+	// LosesDeletedDates exempts the dates from before a delete. A rebuilt shard lacks those whose tombstones were collected.
+	LosesDeletedDates bool
 	// SkipFinalState accepts keys that have no final read on both clusters.
 	SkipFinalState bool
 	// MaxReplyDelay, if positive, bounds the time from a server's last lease

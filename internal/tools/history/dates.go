@@ -2,41 +2,53 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+// maxDateSharingInterval is one second, plus a step of the wall clock that is too small to detect.
+const maxDateSharingInterval = 1200 * time.Millisecond
+
 // checkDates compares each Last-Modified with the one that its cluster gave before, and
-// the final one with every one that a primary gave.
+// the final one with every one that either cluster gave.
 func (c *keyChecker) checkDates() {
 	var previous [topology.ClusterB + 1]*Operation
 	for _, read := range c.answered {
 		if read.LastModified == 0 {
 			continue
 		}
-		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start {
+		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start && isDateKnownToWriter(earlier, read) {
 			c.checkDateOrder(earlier, read)
 		}
 		if previous[read.Cluster] = read; !read.IsFinal {
 			continue
 		}
 		for _, earlier := range c.answered {
-			if earlier.IsPrimary {
-				c.checkDateOrder(earlier, read)
-			}
+			c.checkDateOrder(earlier, read)
 		}
 	}
 }
 
-// checkDateOrder checks that newer content has a later date, or the same if one epoch wrote both. A delete between
-// the two exempts them: a tombstone's date is forgotten once the clock has passed it, and a clock may be set back.
+// isDateKnownToWriter reports whether the cluster that wrote the content of later has seen the date of
+// earlier. Otherwise later may have a date that never validates, until the primary replaces it.
+func isDateKnownToWriter(earlier, later *Operation) bool {
+	return later.Versions[ContentIndex].GetEpoch() == later.Epoch && (later.IsPrimary || earlier.Versions[ContentIndex].GetEpoch() == later.Epoch)
+}
+
+// checkDateOrder checks that newer content has a later date, or the same if one epoch gave both within a second.
 func (c *keyChecker) checkDateOrder(earlier, later *Operation) {
 	from, to := earlier.Versions[ContentIndex], later.Versions[ContentIndex]
-	isSameEpoch := earlier.Versions[HeadersIndex].GetEpoch() == to.GetEpoch()
-	if from >= to || earlier.LastModified < later.LastModified || earlier.LastModified == later.LastModified && isSameEpoch {
+	if from >= to || earlier.LastModified < later.LastModified || earlier.LastModified == later.LastModified && c.mayShareDate(earlier, to) {
 		return
 	}
-	if !c.hasUnknownDelete(later.End) && !slices.ContainsFunc(c.deletes, func(deletion *commit) bool { return from < deletion.version && deletion.version < to }) {
+	if !c.options.LosesDeletedDates || !c.hasUnknownDelete(later.End) && !slices.ContainsFunc(c.deletes, func(deletion *commit) bool { return from < deletion.version && deletion.version < to }) {
 		c.addViolation(RuleLastModified, "%v has the date %d, but %v had %d", later, later.LastModified, earlier, earlier.LastModified)
 	}
+}
+
+func (c *keyChecker) mayShareDate(read *Operation, overwrite Version) bool {
+	index, found := slices.BinarySearchFunc(c.commits, overwrite, compareCommitVersion)
+	isLate := found && !c.commits[index].isRevealed && c.commits[index].operation.Start-read.End > maxDateSharingInterval
+	return read.Versions[HeadersIndex].GetEpoch() == overwrite.GetEpoch() && !isLate
 }

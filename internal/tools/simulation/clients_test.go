@@ -162,7 +162,7 @@ func (d *deployment) checkHistory(driver *workload.Driver) history.Report {
 	if err != nil {
 		d.t.Error(err)
 	}
-	report := history.Check(driver.GetHistory(), history.Options{SearchLinearizations: true, SkipFinalState: err != nil, MaxReplyDelay: maxReplyDelay})
+	report := history.Check(driver.GetHistory(), history.Options{SearchLinearizations: true, CheckDates: true, SkipFinalState: err != nil, MaxReplyDelay: maxReplyDelay})
 	if err := report.GetError(); err != nil {
 		d.t.Error(err)
 	}

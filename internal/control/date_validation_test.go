@@ -1,0 +1,86 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const failoverAt = 10_000
+
+func newDateValidator(cluster topology.Site, firstEpoch EpochState) *DateValidator {
+	return &DateValidator{
+		Configuration: &Configuration{Epoch: 2, Epochs: []EpochRecord{
+			{Epoch: 1, State: firstEpoch}, {Epoch: 2, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
+		}},
+		Cluster: cluster, IsEpochActive: true, Now: time.Unix(failoverAt+2000, 0), ReadPrimary: func() *object.Record { return nil },
+	}
+}
+
+func newDatedRecord(epoch object.Epoch, seconds int64) *object.Record {
+	record := &object.Record{Headers: object.Headers{ModifiedAt: seconds * 1000}}
+	record.SetVersions(object.AllRegisters, object.Version{Epoch: epoch, Sequence: 1})
+	return record
+}
+
+func TestDateIdentifiesContentUnlessThePeerMayHaveGivenIt(t *testing.T) {
+	const primary, standby = topology.ClusterB, topology.ClusterA
+	for name, test := range map[string]struct {
+		cluster          topology.Site
+		firstEpoch       EpochState
+		epoch            object.Epoch
+		modifiedAt, date int64
+		expected         bool
+	}{
+		"drained primary, later date":          {primary, EpochDrained, 1, 5000, 6000, true},
+		"drained primary, date near failover":  {primary, EpochDrained, 2, failoverAt + 5, failoverAt + 5, true},
+		"undrained primary, later date":        {primary, EpochUndrained, 1, 5000, 6000, false},
+		"undrained primary, old primary's own": {primary, EpochUndrained, 1, failoverAt - 5, failoverAt - 5, true},
+		"undrained primary, near failover":     {primary, EpochUndrained, 2, failoverAt + 29, failoverAt + 29, false},
+		"undrained primary, long after":        {primary, EpochUndrained, 2, failoverAt + 121, failoverAt + 121, true},
+		"lost cluster, later date":             {primary, EpochAbandoned, 1, 5000, 6000, false},
+		"lost cluster, its own date":           {primary, EpochAbandoned, 1, 5000, 5000, true},
+		"lost cluster, near failover":          {standby, EpochAbandoned, 2, failoverAt + 5, failoverAt + 5, false},
+		"standby, later date":                  {standby, EpochDrained, 2, failoverAt + 100, failoverAt + 101, false},
+		"standby, primary's own":               {standby, EpochDrained, 2, failoverAt + 100, failoverAt + 100, true},
+		"standby, own date near failover":      {standby, EpochUndrained, 1, failoverAt + 20, failoverAt + 20, false},
+		"standby, own old date":                {standby, EpochUndrained, 1, 5000, 5000, true},
+	} {
+		if actual := newDateValidator(test.cluster, test.firstEpoch).IdentifiesContent(newDatedRecord(test.epoch, test.modifiedAt), test.date); actual != test.expected {
+			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestDateNearAForcedFailoverDoesNotValidate(t *testing.T) {
+	validator := newDateValidator(topology.ClusterB, EpochUndrained)
+	validator.Configuration = &Configuration{Epoch: 1002, Epochs: []EpochRecord{
+		{Epoch: 1, State: EpochUndrained}, {Epoch: 2, State: EpochUndrained, Reason: ReasonSkipped}, {Epoch: 1002, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
+	}}
+	for seconds, expected := range map[int64]bool{failoverAt + 5: false, failoverAt + 500: true} {
+		if actual := validator.IdentifiesContent(newDatedRecord(1002, seconds), seconds); actual != expected {
+			t.Errorf("IdentifiesContent(%d) = %t, expected %t", seconds, actual, expected)
+		}
+	}
+}
+
+func TestDateOfOtherVersionDoesNotValidateTheCurrentOne(t *testing.T) {
+	validator := newDateValidator(topology.ClusterB, EpochDrained)
+	validator.SelectsAmongVersions = true
+	for name, test := range map[string]struct {
+		modifiedAt, date int64
+		expected         bool
+	}{
+		"drained version with the same date": {failoverAt + 1, failoverAt + 1, false},
+		"drained version with a later date":  {failoverAt + 1, failoverAt + 25, false},
+		"deleted version":                    {failoverAt + 100, failoverAt + 1000, false},
+		"own date long after the failover":   {failoverAt + 100, failoverAt + 100, true},
+		"date in the future":                 {failoverAt + 1, failoverAt + 3600, true},
+	} {
+		if actual := validator.IdentifiesContent(newDatedRecord(2, test.modifiedAt), test.date); actual != test.expected {
+			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple dateState
+
+// dateState is what a shard needs, beyond a key's record, to issue a date that the key has not had. Its dates are in Unix milliseconds.
+type dateState struct {
+	ClockID    uint64         // Of the clock that timed every write from ClockSince on.
+	ClockSince object.Version // In the shard's epoch, if that has a write.
+	Collected  int64          // The latest date of a collected tombstone.
+	// RemovedVersion is the latest date of a deleted version.
+	RemovedVersion int64
+}
+
+// A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.
+const (
+	clockPrefixMarker = 0xff // No commandKind has this value.
+	clockPrefixSize   = 1 + 8 + 8
+)
+
+// EncodeWrite is EncodeCommand with a prefix for SetLeaderClock.
+func EncodeWrite(write *Write) []byte {
+	data := make([]byte, clockPrefixSize, clockPrefixSize+1+write.Msgsize())
+	data[0] = clockPrefixMarker
+	return codec.Append(append(data, byte(kindWrite)), write)
+}
+
+func hasClockPrefix(data []byte) bool {
+	return len(data) >= clockPrefixSize && data[0] == clockPrefixMarker
+}
+
+// SetLeaderClock stores reading in data, if that starts with the result of EncodeWrite.
+func SetLeaderClock(data []byte, reading object.ClockReading) {
+	if hasClockPrefix(data) {
+		binary.BigEndian.PutUint64(data[1:], uint64(reading.Time))
+		binary.BigEndian.PutUint64(data[9:], reading.ClockID)
+	}
+}
+
+func cutClockPrefix(data []byte) (reading object.ClockReading, command []byte) {
+	if !hasClockPrefix(data) {
+		return reading, data
+	}
+	return object.ClockReading{Time: int64(binary.BigEndian.Uint64(data[1:])), ClockID: binary.BigEndian.Uint64(data[9:])}, data[clockPrefixSize:]
+}
+
+// maxWriteDelay bounds, in milliseconds, how far a write's time is after the gateway's.
+// The gateway held a lease, whereas the shard may receive the write long after the epoch has ended.
+const maxWriteDelay = 60_000
+
+// setDate dates record, whose headers w has replaced. previous is the record that reads have returned so far.
+func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err error) {
+	clock, dates, version := w.leaderClock, &tx.state.Dates, tx.state.Version
+	if clock.Time == 0 || clock.Time > w.Time+maxWriteDelay {
+		clock = object.ClockReading{Time: w.Time}
+	}
+	if clock.ClockID == 0 || clock.ClockID != dates.ClockID || dates.ClockSince.Epoch != version.Epoch {
+		dates.ClockID, dates.ClockSince = clock.ClockID, version
+	}
+	if w.Versioning == VersioningEnabled || w.Versioning == VersioningSuspended {
+		if previous, err = tx.findLastDatedVersion(w.Key, previous, clock.Time); err != nil {
+			return err
+		}
+	}
+	record.Headers.ModifiedAt = clock.Time
+	if dates.ClockSince.After(previous.Headers.Version) || !record.ShareDate(previous) {
+		record.IssueDate(version.Epoch, clock.Time, max(previous.GetDate().GetLatest(), dates.getCollected(clock.Time)))
+	}
+	return nil
+}
+
+// getCollected returns Collected, or zero if a clock that was far ahead of now has set it.
+func (d *dateState) getCollected(now int64) int64 {
+	if object.GetNextSecond(d.Collected) > now+object.MaxDateLead {
+		return 0
+	}
+	return d.Collected
+}
+
+// recordCollection keeps the date of a tombstone that is removed at now, for a later leader whose clock is behind.
+func (d *dateState) recordCollection(tombstone *object.Record, now int64) {
+	if latest := tombstone.GetDate().GetLatest(); latest < now {
+		d.Collected = max(d.getCollected(now), latest)
+	}
+}
+
+// findLastDatedVersion returns the first record to get the latest second, among current and the deleted versions of key above it.
+func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Record, now int64) (*object.Record, error) {
+	last := current
+	selectIfLater := func(_ []byte, stored *storedRecord) (isDeleted bool) {
+		isDeleted = stored.Record.Content.Deleted || !current.IsVisible() // A prefix tombstone may await its sweep.
+		order := cmp.Compare(object.GetNextSecond(stored.Record.GetDate().GetLatest()), object.GetNextSecond(last.GetDate().GetLatest()))
+		if isDeleted && cmp.Or(order, last.Headers.Version.Compare(stored.Record.Headers.Version)) > 0 {
+			last = &stored.Record
+		}
+		return isDeleted
+	}
+	var null recordRow
+	if err := null.load(tx.getView(), key); err != nil {
+		return nil, err
+	}
+	selectIfLater(nil, &null.storedRecord)
+	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted {
+		return last, nil
+	}
+	first, end := key.MakeVersionKey(object.VersionID(object.HighestVersion)), key.MakeVersionKey(object.CurrentVersionID)
+	err := scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
+	return last, err
+}
+
+// mergeDates dates merged, the result of offer in row. It reports whether the date needs a log write, and whether the peer needs the result.
+//
+// A conflict leaves the object without a date that validates. The shard that holds the epoch issues a new one.
+// The other returns a conflict to its sender, which may have gained the epoch since its own merge.
+func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offered, merged *object.Record) (isChanged, mustShip bool) {
+	local := &row.Record
+	merged.MergeDates(local, offered)
+	date := merged.GetDate()
+	switch {
+	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.
+		return date.GetLatest() != 0 && date != local.GetDate() && (row.exists || local.Content.Version.After(source.Stable)), false
+	case date.Conflict == 0:
+	case holdsEpoch && object.GetNextSecond(date.Conflict) <= m.Time+object.MaxDateLead:
+		merged.IssueDate(source.Version.Epoch, m.Time, date.Conflict)
+		return true, true
+	case !holdsEpoch && offered.GetDate().Conflict != 0:
+		return true, true
+	}
+	return date != local.GetDate(), false
+}

@@ -1,0 +1,236 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// testDatedKey is one key in both clusters, whose nodes each have their own wall clock.
+type testDatedKey struct {
+	*testLink
+	random     *rand.Rand
+	versioning Versioning
+	now        int64   // True time in Unix milliseconds.
+	offsets    []int64 // Of each node's clock.
+	current    *control.Configuration
+	clusters   []*testDatedCluster
+	offers     []*testOffer
+	delayed    []func() // Writes that a gateway has sent.
+	versions   []object.Key
+	given      map[testDate][]int64 // The true times at which each date was issued. A self-copy can issue it again.
+}
+
+type testDatedCluster struct {
+	*testEndpoint
+	leader        int // An index in offsets.
+	configuration *control.Configuration
+	confirmedAt   int64
+}
+
+func newTestDatedKey(t testingT, seed uint64, versioning Versioning) *testDatedKey {
+	k := &testDatedKey{
+		testLink: newTestLink(t), random: rand.New(rand.NewPCG(seed, 0)), versioning: versioning, now: 1e9,
+		current: &control.Configuration{Epoch: 1, Epochs: []control.EpochRecord{{Epoch: 1, State: control.EpochActive}}},
+		given:   map[testDate][]int64{},
+	}
+	maxOffset := selectRandom(k.random, []int64{3000, 30_000})
+	k.offsets = []int64{0, maxOffset, k.random.Int64N(maxOffset), k.random.Int64N(maxOffset)}
+	for _, endpoint := range k.listEndpoints() {
+		k.clusters = append(k.clusters, &testDatedCluster{testEndpoint: endpoint, leader: k.random.IntN(len(k.offsets)), configuration: k.current, confirmedAt: k.now})
+	}
+	return k
+}
+
+func selectRandom[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
+
+func (k *testDatedKey) readAnyClock() int64 { return k.now + selectRandom(k.random, k.offsets) }
+
+func (k *testDatedKey) getPrimary() *testDatedCluster { return k.clusters[1-k.current.Epoch%2] }
+
+// sendWrite returns the function that delivers write to the primary's shard.
+func (k *testDatedKey) sendWrite(write Write) (deliver func()) {
+	primary := k.getPrimary()
+	primary.configuration, primary.confirmedAt = k.current, k.now
+	write.Epoch, write.Time, write.Record = k.current.Epoch, k.readAnyClock(), new(object.Record)
+	if write.Versioning == VersioningOff && k.versioning != VersioningOff && write.Operation != OperationDeletePrefix {
+		write.Versioning = selectRandom(k.random, []Versioning{VersioningEnabled, k.versioning})
+	}
+	return func() {
+		write.leaderClock = object.ClockReading{Time: k.now + k.offsets[primary.leader], ClockID: uint64(1 + primary.leader)}
+		result := primary.write(&write)
+		if record := k.readRecord(primary); record != nil && record.Headers.Version == result.Version {
+			k.given[makeTestDate(record)] = append(k.given[makeTestDate(record)], k.now)
+		}
+		if result.Target != nil && write.Versioning != VersioningExact {
+			k.versions = append(k.versions, testKey.MakeVersionKey(result.Target.GetID()))
+		}
+	}
+}
+
+func (k *testDatedKey) sendOffer(c *testDatedCluster) *testOffer {
+	var key object.Key
+	c.run(&AdvanceEpoch{Epoch: k.current.Epoch}) // Two connected clusters have a quorum of the control group.
+	if backlog := c.listBacklog(); len(backlog) > 0 {
+		key = selectRandom(k.random, backlog).Key
+	}
+	offer := c.readOffer(key)
+	offer.merge.Time = k.now + k.offsets[c.leader]
+	k.offers = append(k.offers, offer)
+	return offer
+}
+
+func (k *testDatedKey) shipRecord(c *testDatedCluster) {
+	offer := k.sendOffer(c)
+	offer.deliver()
+	offer.acknowledge()
+}
+
+// refreshConfiguration records the epochs that have drained, and gives c the result.
+func (k *testDatedKey) refreshConfiguration(c *testDatedCluster) {
+	k.current = &control.Configuration{Epoch: k.current.Epoch, Epochs: slices.Clone(k.current.Epochs)}
+	for index, epoch := range k.current.Epochs {
+		if epoch.State == control.EpochUndrained && !epoch.Epoch.GetEndVersion().After(k.clusters[1-epoch.Epoch%2].getStatus().Shipped) {
+			k.current.Epochs[index].State = control.EpochDrained
+		}
+	}
+	c.configuration, c.confirmedAt = k.current, k.now
+}
+
+func (k *testDatedKey) failOver() {
+	epoch, epochs := k.current.Epoch+1, slices.Clone(k.current.Epochs)
+	epochs[len(epochs)-1].State = control.EpochUndrained
+	k.now += 2500 // The lease expires.
+	k.current = &control.Configuration{Epoch: epoch, Epochs: append(epochs, control.EpochRecord{Epoch: epoch, State: control.EpochActive, ActivatedAt: time.UnixMilli(k.readAnyClock())})}
+}
+
+func (k *testDatedKey) runRandomStep() {
+	c := selectRandom(k.random, k.clusters)
+	switch draw := k.random.IntN(100); {
+	case draw < 16:
+		k.sendWrite(Write{Operation: OperationPut})()
+	case draw < 22:
+		k.sendWrite(Write{Operation: selectRandom(k.random, []Operation{OperationDelete, OperationDeletePrefix})})()
+	case draw < 28:
+		k.sendWrite(Write{Operation: OperationEdit, Registers: object.HeadersRegister, EditFlags: selectRandom(k.random, []EditFlags{0, EditBound})})()
+	case draw < 30:
+		k.delayed = append(k.delayed, k.sendWrite(Write{Operation: OperationPut}))
+	case draw < 32 && len(k.delayed) > 0:
+		k.delayed[0]()
+		k.delayed = k.delayed[1:]
+	case draw < 38 && len(k.versions) > 0:
+		last := len(k.versions) - 1
+		k.sendWrite(Write{Operation: OperationDelete, Versioning: VersioningExact, Key: k.versions[last]})()
+		k.versions = k.versions[:last]
+	case draw < 40:
+		k.failOver()
+	case draw < 48:
+		c.leader = k.random.IntN(len(k.offsets))
+	case draw < 56:
+		k.refreshConfiguration(c)
+	case draw < 59:
+		k.sendOffer(c)
+	case draw < 63 && len(k.offers) > 0:
+		selectRandom(k.random, k.offers[max(0, len(k.offers)-5):]).deliver()
+	case draw < 75:
+		k.shipRecord(c)
+	case draw < 82:
+		if draw < 78 {
+			k.drainAll()
+		}
+		sweep := c.planSweep()
+		sweep.Time = k.now + k.offsets[c.leader]
+		c.run(sweep)
+		c.run(&CollectTombstones{Stable: c.getStable(), Time: sweep.Time})
+	default: // After offsets[1], the slowest clock repeats the fastest one.
+		k.now += selectRandom(k.random, []int64{300, 1000, 1000, 1100, 2000, k.offsets[1], k.offsets[1], 130_000})
+	}
+}
+
+func (k *testDatedKey) drainAll() {
+	for round := 0; round < 2 || len(k.a.listBacklog())+len(k.b.listBacklog()) > 0; round++ {
+		k.shipRecord(k.clusters[0])
+		k.shipRecord(k.clusters[1])
+	}
+}
+
+func (k *testDatedKey) readRecord(c *testDatedCluster) *object.Record {
+	key := testKey
+	if k.versioning != VersioningOff {
+		key = key.MakeVersionKey(object.CurrentVersionID)
+	}
+	if record, _ := c.read(key); record != nil && record.HasContent() {
+		return record
+	}
+	return nil
+}
+
+func (k *testDatedKey) newValidator(c *testDatedCluster) *control.DateValidator {
+	now := k.readAnyClock()
+	return &control.DateValidator{
+		Configuration: c.configuration, Cluster: c.cluster, Now: time.UnixMilli(now), ConfirmedAt: time.UnixMilli(now - k.now + c.confirmedAt),
+		IsEpochActive: c.configuration.Epoch == k.current.Epoch, SelectsAmongVersions: k.versioning != VersioningOff,
+		ReadPrimary: func() *object.Record { return k.readRecord(k.clusters[1-c.configuration.Epoch%2]) },
+	}
+}
+
+// checkDates reads the key on both clusters, and revalidates it on both with every date that either has ever given.
+func (k *testDatedKey) checkDates() {
+	records := []*object.Record{k.readRecord(k.clusters[0]), k.readRecord(k.clusters[1])}
+	for _, record := range records {
+		if record != nil && k.given[makeTestDate(record)] == nil {
+			k.given[makeTestDate(record)] = []int64{k.now}
+		}
+	}
+	for index, record := range records {
+		validator := k.newValidator(k.clusters[index])
+		for date := range k.given {
+			if record != nil && date.content != record.Content.Version && validator.IdentifiesContent(record, date.seconds) && !k.isWithinOneSecond(date, makeTestDate(record)) {
+				k.t.Fatalf("cluster %s validates content %v, dated %+v, by the date %d of content %v", validator.Cluster, record.Content.Version, record.GetDate(), date.seconds, date.content)
+			}
+		}
+	}
+}
+
+func makeTestDate(record *object.Record) testDate {
+	return testDate{record.GetLastModified() / 1000, record.Content.Version}
+}
+
+func (k *testDatedKey) isWithinOneSecond(x, y testDate) bool {
+	return x.seconds == y.seconds && slices.ContainsFunc(k.given[x], func(first int64) bool {
+		return slices.ContainsFunc(k.given[y], func(second int64) bool { return max(first-second, second-first) < 1000 })
+	})
+}
+
+// checkRevalidation drains everything, after which the key must have one date, which validates on both clusters.
+func (k *testDatedKey) checkRevalidation() {
+	k.drainAll()
+	for _, c := range k.clusters {
+		k.refreshConfiguration(c)
+		k.checkDates()
+		if record := k.readRecord(c); record != nil && !k.newValidator(c).IdentifiesContent(record, k.readRecord(k.getPrimary()).GetLastModified()/1000) {
+			k.t.Fatalf("after the drain, cluster %s does not validate the primary's date; its own is %+v", c.cluster, record.GetDate())
+		}
+	}
+}
+
+func TestDateOfOtherContentNeverValidates(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		versioning := rapid.SampledFrom([]Versioning{VersioningOff, VersioningOff, VersioningEnabled, VersioningSuspended}).Draw(t, "versioning")
+		key := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), versioning)
+		for range 500 {
+			key.runRandomStep()
+			key.checkDates()
+		}
+		if versioning == VersioningOff {
+			key.checkRevalidation()
+		}
+	})
+}

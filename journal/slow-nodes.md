@@ -62,6 +62,7 @@ The model had treated a node at three times the median as one to find, and had n
 | The excess must be four times the median, bounded to 5-20 ms, and at least 1.5 times the median | Stolen time triples a round trip. A ratio of 5 alone would miss 30 ms of delay at the 8 ms median of peak load |
 | A node with 1.2 times the median traffic is busy, unless it has served that much at a normal latency | Followers keep a hot shard's bytes, and its reads move to the next leader. Without the exception, a real fault on a hot node would be ignored |
 | A round trip starts when its tick was due | A starved leader sends heartbeats only while it runs, so its own samples looked normal, and the lower median chose them |
+| The lateness of ticks is a signal of its own | A process that is stopped for two thirds of the time had round trips of 12 ms against a median of 2 to 3. That is too close to a host with stolen time, and it was marked about 3 s later than the other faults |
 | Leaderships move along a shortest path to a node that leads two fewer | Two slow neighbors in the ring left two nodes with four shards each |
 
 Dividing a node's latency by its share of the traffic was rejected without being built: queueing is not linear, so a saturated node would still be marked.

@@ -19,6 +19,8 @@ type Latencies struct {
 	RoundTrips map[topology.NodeID]time.Duration `json:"round_trips,omitempty"`
 	// Sync is the wait for the log's disk. It is zero if the node wrote nothing.
 	Sync time.Duration `json:"sync,omitempty"`
+	// ProcessorWait is how late the ticks of the Raft loop began.
+	ProcessorWait time.Duration `json:"processor_wait,omitempty"`
 	// TrafficBytes is the load under which they were measured: the bytes that the node sent to and received from other nodes.
 	TrafficBytes uint64 `json:"traffic_bytes,omitempty"`
 }
@@ -59,6 +61,7 @@ type latencyMeter struct {
 	syncStarts []time.Duration // Of the syncs in progress, oldest first.
 	// tickDelay is how late the current tick began. Its heartbeats leave that much later, as a request would.
 	tickDelay     time.Duration
+	tickDelays    latencyWindow
 	trafficTotals [latencyWindowTicks + 1]uint64 // At the end of the last ticks, the latest first.
 	published     atomic.Pointer[Latencies]
 }
@@ -95,6 +98,8 @@ func (m *latencyMeter) endTick(now time.Duration, traffic transport.Statistics) 
 	copy(m.trafficTotals[1:], m.trafficTotals[:])
 	m.trafficTotals[0] = traffic.BytesSent + traffic.BytesReceived
 	latencies.TrafficBytes = m.trafficTotals[0] - m.trafficTotals[latencyWindowTicks]
+	m.tickDelays.addSample(m.tickDelay)
+	latencies.ProcessorWait, _ = m.tickDelays.endTick()
 	latencies.Sync, _ = m.syncs.endTick()
 	for peer, window := range m.roundTrips {
 		if mean, hasSamples := window.endTick(); hasSamples {

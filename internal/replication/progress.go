@@ -86,12 +86,6 @@ func (m *progressMeter) recordPeerReply(roundTrip time.Duration) {
 	m.peerReplyAt, m.roundTrip = now, min(cmp.Or(m.roundTrip, roundTrip), roundTrip)
 }
 
-func (m *progressMeter) getPeerContact() (repliedAt time.Time, roundTrip time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.peerReplyAt, m.roundTrip
-}
-
 // beginTransfer records that the peer holds all of size bytes except the missing chunks.
 // deferred is nil for a repair, which is not part of the backlog.
 func (m *progressMeter) beginTransfer(deferred *shard.DeferredEntry, size int64, missing []missingChunk) {

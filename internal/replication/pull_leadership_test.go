@@ -82,8 +82,8 @@ func TestPullsTakeOneRoundTripAndQueueBeyondTheirLimit(t *testing.T) {
 		var names []string
 		h.startSlowDrain(func() { names = h.uploadObjects("photo", 3*maxPullsInFlight, deferredBodySize) })
 		// The first batch fits the limit and the window of one connection.
-		for roundTripCount, batch := range map[time.Duration][]string{1: names[:100], 3: names[100:]} {
-			if longest := h.startReads(batch, 0)(); longest > roundTripCount*linkRoundTrip {
+		for roundTripCount, batch := range map[int][]string{1: names[:100], 3: names[100:]} {
+			if longest := h.startReads(batch, 0)(); longest > time.Duration(roundTripCount)*linkRoundTrip {
 				h.t.Errorf("the longest of %d concurrent reads took %v, expected at most %d round trips", len(batch), longest, roundTripCount)
 			}
 		}

@@ -77,6 +77,7 @@ func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(nod
 // ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
 func (v *view) measureSignals(site topology.Site) []signal {
 	syncs, roundTrips := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
+	processorWaits := map[topology.NodeID]time.Duration{}
 	byPeer := map[topology.NodeID]map[topology.NodeID]time.Duration{}
 	for _, node := range v.configuration.ListNodeIDs(site) {
 		byPeer[node] = map[topology.NodeID]time.Duration{}
@@ -86,6 +87,7 @@ func (v *view) measureSignals(site topology.Site) []signal {
 			continue
 		}
 		reported := v.reports[node].Latencies
+		processorWaits[node] = reported.ProcessorWait
 		if reported.Sync > 0 {
 			syncs[node] = reported.Sync
 		}
@@ -103,7 +105,8 @@ func (v *view) measureSignals(site topology.Site) []signal {
 	}
 	return []signal{
 		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 20*time.Millisecond, roundTrips),
-		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs), // A quorum commits without the slowest disk.
+		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, processorWaits), // A slow network hides it in the round trips.
+		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs),            // A quorum commits without the slowest disk.
 	}
 }
 

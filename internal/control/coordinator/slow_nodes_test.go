@@ -20,9 +20,10 @@ type latencyRing struct {
 	detector slowNodeDetector
 	random   *rand.Rand
 	// factors scales the round trips of each node. Otherwise their median is 3 ms, and their p99 is 14 ms.
-	factors []float64
-	delays  []time.Duration // Added to the round trips of each node.
-	loads   []float64       // Scales the traffic of each node, which is otherwise 40 MB a second.
+	factors        []float64
+	delays         []time.Duration // Added to the round trips of each node.
+	processorWaits map[int]time.Duration
+	loads          []float64 // Scales the traffic of each node, which is otherwise 40 MB a second.
 }
 
 func getRingNode(index int) topology.NodeID { return topology.NewNodeID(topology.ClusterA, index) }
@@ -49,7 +50,7 @@ func (r *latencyRing) drawReports() {
 				roundTrips[getRingNode(follower)] += (time.Duration(milliseconds*float64(time.Millisecond)) + r.delays[leader] + r.delays[follower]) / 10
 			}
 		}
-		latencies := multiraft.Latencies{RoundTrips: roundTrips, TrafficBytes: uint64(40e6 * r.loads[leader])}
+		latencies := multiraft.Latencies{RoundTrips: roundTrips, ProcessorWait: r.processorWaits[leader], TrafficBytes: uint64(40e6 * r.loads[leader])}
 		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: latencies}}
 	}
 }
@@ -97,6 +98,16 @@ func TestOnlyTheImpairedNodeIsSlow(t *testing.T) {
 			ring.requireDetection(t, name)
 		}
 	}
+}
+
+func TestStarvedNodeIsSlowAlthoughItsRoundTripsAreNoOutlier(t *testing.T) {
+	ring := newLatencyRing(10)
+	ring.factors[1], ring.processorWaits = 3, map[int]time.Duration{1: 4 * time.Millisecond}
+	if ring.runUntilChange(time.Minute); len(ring.health.SlowNodes) > 0 {
+		t.Fatalf("%v are slow at a processor wait of %v", ring.health.SlowNodes, ring.processorWaits[1])
+	}
+	ring.processorWaits[1] = 8 * time.Millisecond
+	ring.requireDetection(t, "a starved node")
 }
 
 func TestReplicasOfHotShardAreSlowOnlyAtLoadThatTheyHaveServed(t *testing.T) {

@@ -114,7 +114,7 @@ func (c *connection) Write(data []byte) (int, error) {
 		case len(data) == 0:
 			return 0, nil
 		case s.unreadSize < windowSize:
-			s.segments = append(s.segments, segment{data: bytes.Clone(data), arrivesAt: time.Now().Add(s.network.delays[s.route])})
+			s.segments = append(s.segments, segment{data: bytes.Clone(data), arrivesAt: s.network.queueBytesLocked(s.route, len(data)).Add(s.network.delays[s.route])})
 			s.unreadSize += len(data)
 			s.changed.Broadcast()
 			return len(data), nil

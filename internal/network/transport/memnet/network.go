@@ -24,6 +24,9 @@ type Network struct {
 	streams      map[*stream]struct{}
 	cuts         map[route]bool
 	delays       map[route]time.Duration
+
+	bytesPerSecond float64 // Of each queue; zero is unlimited.
+	busyUntil      map[hostQueue]time.Time
 }
 
 // route is one direction between two hosts.

@@ -180,13 +180,14 @@ func (r *columnRead) requestCell(ctx context.Context, index int) {
 	}()
 }
 
-func (s *Store) fetchRange(ctx context.Context, request *readRequest) ([]byte, error) {
-	node := request.Disk.GetNode()
-	credit, err := s.options.Scheduler.GetPeer(node).Acquire(ctx, int64(request.Size))
-	if err != nil {
-		return nil, err
+func (s *Store) fetchRange(ctx context.Context, request *readRequest) (data []byte, err error) {
+	node, credit := request.Disk.GetNode(), scheduler.Credit{}
+	if node != s.options.Transport.GetSelf() {
+		if credit, err = s.options.Scheduler.GetPeer(node).Acquire(ctx, int64(request.Size)); err != nil {
+			return nil, err
+		}
 	}
-	data, err := s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, codec.Encode(request))
+	data, err = s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, codec.Encode(request))
 	switch {
 	case err != nil && ctx.Err() == nil:
 		s.peers.observeFailure(node, err)

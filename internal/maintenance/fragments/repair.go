@@ -11,14 +11,16 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// A scan is repeated after scanPauseFactor times its own duration, so that a new loss soon goes first.
+// A scan is repeated after scanPauseFactor times its cost, so that a new loss soon goes first. While it has
+// candidates left, it is repeated after as many times its duration, during which no repair starts.
 const scanPauseFactor = 10
 
 // repairer restores the redundancy of a shard's packs, and moves their fragments off evacuating
 // disks. Every node leads some shards and every pack has its own sources and targets, so all
 // nodes share the work.
 type repairer struct {
-	*rewriteGroup // Its rewrites continue across scans.
+	*rewriteGroup               // Its rewrites continue across scans.
+	scanCost      time.Duration // Of the last scan, without its waits for the scheduler.
 	nextScanAt    time.Time
 }
 
@@ -30,21 +32,31 @@ type repairCandidate struct {
 func (r *repairer) repairPacks(ctx context.Context) error {
 	for time.Until(r.nextScanAt) <= 0 {
 		start := time.Now()
+		r.scanCost = 0
 		candidates, err := r.scanPacks(ctx)
-		r.nextScanAt = time.Now().Add(scanPauseFactor*time.Since(start) + taskInterval)
+		r.nextScanAt = time.Now().Add(scanPauseFactor*r.scanCost + taskInterval)
 		if err != nil {
 			return err
 		}
 		slices.SortStableFunc(candidates, func(x, y repairCandidate) int { return cmp.Compare(x.spareCount, y.spareCount) })
-		if err := r.repairUntilNextScan(ctx, candidates); err != nil {
+		if err := r.startRepairs(ctx, candidates, time.Now().Add(scanPauseFactor*time.Since(start)+taskInterval)); err != nil {
 			return err
 		}
 	}
 	return r.takeFailure()
 }
 
-func (r *repairer) repairUntilNextScan(ctx context.Context, candidates []repairCandidate) (err error) {
-	for ; len(candidates) > 0 && err == nil && time.Until(r.nextScanAt) > 0; candidates = candidates[1:] {
+// runScanSlice adds the time that work takes to scanCost.
+func (r *repairer) runScanSlice(ctx context.Context, work func() error) error {
+	return r.options.Scheduler.RunSlice(ctx, func() error {
+		defer func(start time.Time) { r.scanCost += time.Since(start) }(time.Now())
+		return work()
+	})
+}
+
+// startRepairs starts candidates in order, until deadline.
+func (r *repairer) startRepairs(ctx context.Context, candidates []repairCandidate, deadline time.Time) (err error) {
+	for ; len(candidates) > 0 && err == nil && time.Until(deadline) > 0; candidates = candidates[1:] {
 		var layout *pack.Layout
 		if layout, err = r.Shard.GetPackLayout(candidates[0].number); layout != nil {
 			err = r.startRewrite(ctx, layout, r.planRepair)
@@ -69,7 +81,7 @@ func (r *repairer) scanPacks(ctx context.Context) (candidates []repairCandidate,
 		return nil, err
 	}
 	for page := range slices.Chunk(numbers, pageSize) {
-		err := r.options.Scheduler.RunSlice(ctx, func() error {
+		err := r.runScanSlice(ctx, func() error {
 			return visitLayouts(r.Shard, page, func(layout *pack.Layout) {
 				spareCount := view.CountSpareFragments(layout)
 				counts.addPack(layout, spareCount)
@@ -91,7 +103,7 @@ func (r *repairer) listAffectedPacks(ctx context.Context, view *packstore.View) 
 	disks, err := r.Shard.ListPackDisks()
 	disks = slices.DeleteFunc(disks, func(id topology.DiskID) bool { return view.GetCondition(id) == packstore.ConditionSound })
 	for from := uint64(0); len(disks) > 0 && err == nil; {
-		err = r.options.Scheduler.RunSlice(ctx, func() error {
+		err = r.runScanSlice(ctx, func() error {
 			page, err := r.Shard.ListPacksOnDisk(disks[0], from, pageSize)
 			if numbers = append(numbers, page...); len(page) == pageSize {
 				from = page[pageSize-1] + 1

@@ -47,17 +47,24 @@ func (s reserveStore) Write(ctx context.Context, id pack.ID, data []byte, _ pack
 func (r *reclaimer) isFull() bool { return r.options.Log.IsFull() || r.options.Packs.IsFull() }
 
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
-	policy, class := steadyPolicy, scheduler.ClassMaintenance
+	policy, interval := steadyPolicy, r.options.PackAge/reclaimRoundsPerPackAge
+	if r.options.Scheduler.IsDraining() {
+		interval = drainAgeFactor * r.options.PackAge
+	}
 	if r.isFull() {
-		policy, class = aggressivePolicy, scheduler.ClassIngest
-	} else if time.Since(r.lastRoundAt) < r.options.PackAge/reclaimRoundsPerPackAge || !r.options.Packs.CanWriteFullStrength() || r.options.Scheduler.IsDraining() {
+		policy = aggressivePolicy
+	} else if time.Since(r.lastRoundAt) < interval || !r.options.Packs.CanWriteFullStrength() {
 		return nil
 	}
+	r.lastRoundAt = time.Now()
 	totals, err := r.Shard.GetPackTotals()
 	if err != nil || totals == r.settledTotals && policy == r.settledPolicy {
 		return err
 	}
-	r.lastRoundAt = time.Now()
+	class := scheduler.ClassMaintenance
+	if policy == aggressivePolicy || exceedsDeadShare(totals, urgentDeadShare) {
+		class = scheduler.ClassIngest
+	}
 	isSettled, err := r.runRound(scheduler.WithClass(ctx, class), policy)
 	if isSettled {
 		r.settledTotals, r.settledPolicy = totals, policy

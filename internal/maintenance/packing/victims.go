@@ -12,6 +12,9 @@ const (
 	smallPackDivisor = 16
 	// maxVictimCount bounds the work of one round, after which the counters are read again.
 	maxVictimCount = 4096
+	// urgentDeadShare is the dead share of a shard above which rewrites must keep up with users' writes.
+	// With the code 7 + 3, its packs then take 1.8 bytes per live byte.
+	urgentDeadShare = 0.2
 )
 
 // reclaimPolicy says which packs are worth rewriting. Freeing a byte of a pack
@@ -26,7 +29,7 @@ type reclaimPolicy struct {
 }
 
 var (
-	steadyPolicy = reclaimPolicy{maxPackDeadShare: 0.5, maxShardDeadShare: 0.2, minMergeCount: smallPackDivisor}
+	steadyPolicy = reclaimPolicy{maxPackDeadShare: 0.5, maxShardDeadShare: 0.15, minMergeCount: smallPackDivisor}
 	// aggressivePolicy applies to a full cluster and to an operator's request.
 	aggressivePolicy = reclaimPolicy{maxPackDeadShare: 0.05, maxShardDeadShare: 0.05, minMergeCount: 2}
 )
@@ -35,6 +38,10 @@ func getDeadBytes(usage *shard.PackUsage) int64 { return usage.GetBodyBytes() - 
 
 func getDeadShare(usage *shard.PackUsage) float64 {
 	return float64(getDeadBytes(usage)) / float64(usage.GetBodyBytes())
+}
+
+func exceedsDeadShare(totals shard.PackTotals, share float64) bool {
+	return float64(totals.BodyBytes-totals.LiveBytes) > share*float64(totals.BodyBytes)
 }
 
 // victimSelector chooses the packs of one round from their counters.
@@ -66,8 +73,7 @@ func (s *victimSelector) keepEmptiest() {
 func (s *victimSelector) listVictims(totals shard.PackTotals) (victims []*shard.PackUsage) {
 	s.keepEmptiest()
 	for _, usage := range s.sparse {
-		isShardSparse := float64(totals.BodyBytes-totals.LiveBytes) > s.policy.maxShardDeadShare*float64(totals.BodyBytes)
-		if !isShardSparse && getDeadShare(usage) <= s.policy.maxPackDeadShare {
+		if !exceedsDeadShare(totals, s.policy.maxShardDeadShare) && getDeadShare(usage) <= s.policy.maxPackDeadShare {
 			break
 		}
 		victims = append(victims, usage)

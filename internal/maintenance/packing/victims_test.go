@@ -16,9 +16,9 @@ func TestVictimsFollowCounters(t *testing.T) {
 		packs    []sizes
 		expected []uint64
 	}{
-		"few dead bytes":                    {steadyPolicy, []sizes{{64, 64}, {64, 40}}, nil},
+		"few dead bytes":                    {steadyPolicy, []sizes{{64, 64}, {64, 46}}, nil},
 		"a mostly dead pack":                {steadyPolicy, []sizes{{64, 64}, {64, 64}, {64, 64}, {64, 30}}, []uint64{3}},
-		"the emptiest until the shard fits": {steadyPolicy, []sizes{{64, 48}, {64, 40}, {64, 36}}, []uint64{2, 1}},
+		"the emptiest until the shard fits": {steadyPolicy, []sizes{{64, 52}, {64, 40}, {64, 36}}, []uint64{2, 1}},
 		"too few small packs":               {steadyPolicy, []sizes{small, small}, nil},
 		"small packs join a rewrite":        {steadyPolicy, []sizes{small, {64, 1}}, []uint64{1, 0}},
 		"an aggressive round":               {aggressivePolicy, []sizes{{64, 63}, {64, 58}, small}, []uint64{1, 2}},

@@ -168,7 +168,10 @@ func (c *Coordinator) getLeaderView() *view {
 	if status.Term != c.leaderTerm {
 		c.leaderTerm, c.leaderSince = status.Term, now
 	}
-	v := &view{observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, reports: c.server.GetReports(), backlogs: control.GetBacklogs(group)}
+	v := &view{
+		observation: c.observed, now: now, leaderSince: c.leaderSince, controlVoters: status.Voters, controlTargetVoters: status.TargetVoters,
+		reports: c.server.GetReports(), backlogs: control.GetBacklogs(group),
+	}
 	for _, cluster := range topology.Clusters {
 		if !slices.ContainsFunc(v.configuration.ListNodeIDs(cluster), v.isAlive) {
 			c.outageAt[cluster] = now

@@ -45,7 +45,7 @@ func planVoters(v *view) control.Command {
 	switch {
 	case len(voters) >= placement.MinVoterCount && !haveSameNodes(voters, c.Voters):
 		return control.SetVoters{Revision: c.Revision, Voters: voters}
-	case len(c.DepartingVoters) > 0 && haveSameNodes(v.controlVoters, c.Voters):
+	case len(c.DepartingVoters) > 0 && haveSameNodes(v.controlVoters, c.Voters) && haveSameNodes(v.controlTargetVoters, c.Voters):
 		return control.FinishVoterChange{Revision: c.Revision}
 	}
 	return nil

@@ -35,3 +35,18 @@ func TestMoveEndsOnlyOnTheReportOfALeaderThatKnowsThePlacement(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterChangeEndsOnlyWhenTheLeaderConvergesToTheVoters(t *testing.T) {
+	var ids []topology.NodeID
+	for index := range 4 {
+		ids = append(ids, topology.NewNodeID(topology.ClusterA, index))
+	}
+	restored, canceled := ids[:3], ids[1:]
+	configuration := &control.Configuration{Epoch: 1, Voters: restored, DepartingVoters: ids[3:]}
+	for _, target := range [][]topology.NodeID{nil, canceled, restored} {
+		command := planVoters(&view{observation: observation{configuration: configuration}, controlVoters: restored, controlTargetVoters: target})
+		if _, isFinished := command.(control.FinishVoterChange); isFinished != slices.Equal(target, restored) {
+			t.Errorf("with target voters %v the command is %#v, expected FinishVoterChange only for %v", target, command, restored)
+		}
+	}
+}

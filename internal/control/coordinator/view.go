@@ -64,10 +64,11 @@ type view struct {
 	now         time.Time
 	leaderSince time.Time
 	// outageAt is when each cluster last had no live node.
-	outageAt      map[topology.Site]time.Time
-	controlVoters []topology.NodeID
-	reports       map[topology.NodeID]controlrpc.ReceivedReport
-	backlogs      control.Backlogs
+	outageAt            map[topology.Site]time.Time
+	controlVoters       []topology.NodeID
+	controlTargetVoters []topology.NodeID // See multiraft.Status.
+	reports             map[topology.NodeID]controlrpc.ReceivedReport
+	backlogs            control.Backlogs
 }
 
 // isAlive reports whether node has renewed recently.

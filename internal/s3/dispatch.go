@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -93,12 +92,7 @@ func (r *request) serveRequest() (err error) {
 	if err := r.server.gateway.AdmitRequest(); err != nil {
 		return err
 	}
-	// A restarted node holds a read until it has a current catalog. Authenticating first would use the stored one.
-	var catalogError error
-	if isRead := r.Method == http.MethodGet || r.Method == http.MethodHead; isRead && r.server.control.IsRefusingReads() {
-		_, catalogError = r.server.control.BeginRead(r.server.ctx)
-	}
-	if err := cmp.Or(r.identifyRequest(), catalogError); err != nil {
+	if err := r.identifyRequest(); err != nil {
 		return err
 	}
 	for attempt := 1; ; attempt++ {
@@ -112,6 +106,9 @@ func (r *request) serveRequest() (err error) {
 
 // identifyRequest determines the user and the operation.
 func (r *request) identifyRequest() (err error) {
+	if err := r.server.control.WaitForCatalog(r.server.ctx); err != nil {
+		return err
+	}
 	if r.Method == preflightOperation.method && r.bucketName != "" {
 		r.operation = &preflightOperation
 		return nil

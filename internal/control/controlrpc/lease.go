@@ -218,9 +218,8 @@ func (c *Client) BeginRead(ctx context.Context) (RoleStatus, error) {
 			return state.getRole(now), fmt.Errorf("%w, and has no complete copy of the data", control.ErrNotPrimary)
 		}
 		if !state.hasUsableCatalog(now) {
-			// After a start, the first renewal may have to wait for an election.
-			if deadline := state.startedAt.Add(electionLapseTimeout); !now.Before(deadline) || waitForChangeUntil(ctx, state, deadline) != nil {
-				return state.getRole(now), errStaleCatalog
+			if err := c.WaitForCatalog(ctx); err != nil {
+				return state.getRole(now), err
 			}
 			continue
 		}

@@ -26,6 +26,20 @@ func (s *leaseState) hasUsableCatalog(now time.Time) bool {
 	return s.allowsStaleReads || now.Before(s.catalogExpiresAt)
 }
 
+// WaitForCatalog returns ErrUnavailable unless the node's catalog is recent enough to authenticate
+// a request. After a start it waits for the first renewal, which may need an election.
+func (c *Client) WaitForCatalog(ctx context.Context) error {
+	for {
+		state, now := c.lease.Load(), time.Now()
+		if state.hasUsableCatalog(now) {
+			return nil
+		}
+		if deadline := state.startedAt.Add(electionLapseTimeout); !now.Before(deadline) || waitForChangeUntil(ctx, state, deadline) != nil {
+			return errStaleCatalog
+		}
+	}
+}
+
 // IsRefusingReads reports whether the node's catalog is older than MaxCatalogAge, with no operator's exemption.
 func (c *Client) IsRefusingReads() bool { return !c.lease.Load().hasUsableCatalog(time.Now()) }
 

@@ -16,6 +16,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore BUCKET KEY --epoch N --to NEW_KEY",
 		Short: "Write a superseded version of an object back as a new object",
 		Long: "Write the retained copy of an object whose change lost to a later write, as a new, private object.\n" +
+			"In a versioned bucket, it writes the key's last version of that epoch, also if that is merely noncurrent.\n" +
 			"\"drain-report N --list\" shows the retained keys. Both clusters must be reachable.",
 		Example: "  epochstore restore photos alice/beach.jpg --epoch 1 --to alice/recovered/beach.jpg",
 		Args:    cobra.ExactArgs(2),
@@ -23,6 +24,7 @@ func newRestoreCommand() *cobra.Command {
 	var request gateway.Restoration
 	command.Flags().Uint32Var((*uint32)(&request.Epoch), "epoch", 0, "the epoch of the superseded change (required)")
 	command.Flags().StringVar(&request.NewKey, "to", "", "the key to write, in the same bucket (required)")
+	command.Flags().StringVar(&request.VersionID, "version-id", "", "the version to restore, if the key has several from --epoch")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace the object at --to if there is one")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		if request.Epoch == 0 || request.NewKey == "" {

@@ -13,27 +13,27 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+const versionPageLength = 100
+
 var errNotRetained = errors.New("retains no copy")
 
-// Restoration names a retained copy and the object that it becomes.
+// Restoration names a retained copy or a version, and the object that it becomes.
 type Restoration struct {
 	Bucket, Key string
 	Epoch       object.Epoch // Of the superseded change.
+	VersionID   string       // If empty, the key's last version of Epoch.
 	NewKey      string
 	Overwrite   bool // NewKey may exist.
 }
 
-// RestoreObject writes a retained copy as a new object with the same body, owner, headers and
+// RestoreObject writes a retained copy or a version as a new object with the same body, owner, headers and
 // tags. The object is private, because its grants may have been revoked since.
 func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (WriteResult, error) {
 	bucket, err := g.ResolveBucket(ctx, request.Bucket)
 	if err != nil {
 		return WriteResult{}, fmt.Errorf("bucket %q: %w", request.Bucket, err)
 	}
-	retained, err := g.readRetained(ctx, bucket.makeKey(request.Key), request.Epoch)
-	if errors.Is(err, errNotRetained) && bucket.IsVersioned() {
-		err = fmt.Errorf("%w. In a versioned bucket, an overwritten upload drains in as a noncurrent version", err)
-	}
+	retained, err := g.readRestorationSource(ctx, bucket, request)
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -54,8 +54,57 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 	return result, err
 }
 
+// readRestorationSource returns the retained copy, or a version that the bucket still has if that is newer.
+// In a versioned bucket an overwritten upload is not retained, because it drains in as a noncurrent version.
+func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, request Restoration) (_ *Object, err error) {
+	id := object.CurrentVersionID
+	if request.VersionID != "" {
+		if id, err = bucket.ParseVersionID(request.Key, request.VersionID); err != nil {
+			return nil, err
+		}
+	}
+	retained, retainedError := g.readRetained(ctx, bucket.makeVersionKey(request.Key, id), request.Epoch)
+	if !bucket.IsVersioned() || retainedError != nil && !errors.Is(retainedError, errNotRetained) {
+		return retained, retainedError
+	}
+	version, err := g.findVersionOfEpoch(ctx, bucket, request.Key, request.Epoch, id)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("list the versions of key %q: %w", request.Key, err)
+	case version != nil && (retained == nil || version.Version.After(retained.Record.Content.Version)):
+		return g.GetVersion(ctx, bucket, request.Key, version.GetID())
+	case retained == nil:
+		return nil, fmt.Errorf("the primary has no such version, and %w", retainedError)
+	}
+	return retained, nil
+}
+
+// findVersionOfEpoch returns the newest version with content that epoch wrote, or nil. Unless id is object.CurrentVersionID, it must match.
+func (g *Gateway) findVersionOfEpoch(ctx context.Context, bucket Bucket, name string, epoch object.Epoch, id object.VersionID) (*object.VersionInfo, error) {
+	query := ListQuery{Prefix: name, StartAfter: name, StartAfterVersion: &object.VersionInfo{Version: epoch.GetEndVersion()}, Limit: versionPageLength}
+	for {
+		page, err := g.ListVersions(ctx, bucket, query)
+		if err != nil {
+			return nil, err
+		}
+		for _, listed := range page.Objects {
+			if listed.Name != name || listed.Version.Version.Epoch != epoch {
+				return nil, nil
+			}
+			if !listed.Version.Flags.IsDeleteMarker() && (id == object.CurrentVersionID || id == listed.Version.GetID()) {
+				return listed.Version, nil
+			}
+		}
+		if !page.IsTruncated {
+			return nil, nil
+		}
+		query.StartAfter, query.StartAfterVersion = page.LastName, page.LastVersion
+	}
+}
+
 // readRetained reads a retained copy from the cluster that owns epoch.
-func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object.Epoch) (*Object, error) {
+func (g *Gateway) readRetained(ctx context.Context, versionKey object.Key, epoch object.Epoch) (*Object, error) {
+	key := versionKey.GetObjectKey()
 	// A purge that has returned may not have reached that cluster yet.
 	purge, err := g.router.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
 	if err != nil {
@@ -64,7 +113,7 @@ func (g *Gateway) readRetained(ctx context.Context, key object.Key, epoch object
 	address := g.findAddress(topology.GetOwner(epoch), key)
 	var record *object.Record
 	body, err := pack.FetchBody(ctx, g.packs, nil, func() ([]byte, *pack.Address, error) {
-		reply, err := g.router.ReadRetained(ctx, address, key, epoch)
+		reply, err := g.router.ReadRetained(ctx, address, versionKey, epoch)
 		record = reply.Record
 		return reply.Body, reply.Packed, err
 	})

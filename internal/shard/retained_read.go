@@ -74,10 +74,11 @@ func (s *Shard) ListRetained(epoch object.Epoch, filter KeyFilter, from []byte) 
 
 // findRetainedKey returns the key of the row with the newest copy of key from epoch, or nil, and the key of its version.
 func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []byte, versionKey object.Key, err error) {
+	objectKey := key.GetObjectKey()
 	for page := (RetainedPage{}); ; {
-		page, err = s.ListRetained(epoch, KeyFilter{Bucket: key.Bucket, Prefix: key.Name + "\x00"}, page.Next)
+		page, err = s.ListRetained(epoch, KeyFilter{Bucket: objectKey.Bucket, Prefix: objectKey.Name + "\x00"}, page.Next)
 		for _, retained := range page.Keys {
-			if retained.Key.GetObjectKey() == key {
+			if retained.Key == key || key.IsCurrentVersion() && retained.Key.GetObjectKey() == objectKey {
 				rowKey, versionKey = makeRetainedKey(key, retained.Versions[0]), retained.Key
 			}
 		}
@@ -88,6 +89,7 @@ func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []by
 }
 
 // LocateRetained is LocateObject for the newest retained copy of key with a superseded change of epoch.
+// The key of object.CurrentVersionID selects among all versions.
 func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte) (*object.Record, []byte, *pack.Address, error) {
 	rowKey, versionKey, err := s.findRetainedKey(key, epoch)
 	if err != nil || rowKey == nil {

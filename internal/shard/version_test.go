@@ -247,7 +247,7 @@ func TestVersionThatIsRemovedBeforeItDrainsIsRetained(t *testing.T) {
 	link.b.removeVersion(key, nil)
 	for _, endpoint := range link.listEndpoints() {
 		endpoint.shipKey(key)
-		if _, body, _, err := link.a.LocateRetained(testKey, 1, nil); string(body) != "unshipped" {
+		if _, body, _, err := link.a.LocateRetained(testKey.MakeVersionKey(object.CurrentVersionID), 1, nil); string(body) != "unshipped" {
 			t.Errorf("after the offer of %s, the retained body is %q with error %v", endpoint.cluster, body, err)
 		}
 	}

@@ -14,6 +14,7 @@ import urllib3
 from botocore.exceptions import ClientError
 
 binary, bucket, phase = sys.argv[1:]
+versioned_bucket = bucket + "-versioned"
 client = boto3.client("s3")
 cluster_urls = [os.environ[f"EPOCHSTORE_ENDPOINTS_{name}"].split(",")[0] for name in "AB"]
 PART_SIZE = 5 << 20
@@ -205,7 +206,7 @@ class RevalidateAfterHeaderEdit(Case):
 
     def check_result(self):
         self.expect_validation(self.get_date_path().read_text(), False)
-        self.expect_validation(self.get_date(), True, urls=[client.meta.endpoint_url])
+        self.expect_validation(self.get_date(), True)
 
 
 class RevalidateAfterOverwrite(RevalidateAfterHeaderEdit):
@@ -219,9 +220,45 @@ class RevalidateAfterOverwrite(RevalidateAfterHeaderEdit):
         self.expect_validation(self.get_date_path().read_text(), False, urls=cluster_urls[1:])
 
 
+class RevalidateUnchangedObject(RevalidateAfterHeaderEdit):
+    def change_old_primary(self):
+        self.get_date_path().write_text(self.get_date())
+
+    def change_new_primary(self):
+        self.expect_validation(self.get_date_path().read_text(), True, urls=cluster_urls[1:])
+
+    def check_result(self):
+        self.expect_validation(self.get_date_path().read_text(), True)
+
+
+class RestoreNoncurrentVersion(Case):
+    def call(self, operation, **arguments):
+        return super().call(operation, Bucket=versioned_bucket, **arguments)
+
+    def change_old_primary(self):
+        super().change_old_primary()
+        self.call("delete_object")
+
+    def change_new_primary(self):
+        self.upload(b"third content")
+
+    def check_result(self):
+        command = ("restore", versioned_bucket, self.key, "--to", self.key, "--epoch")
+        oldest = client.list_object_versions(Bucket=versioned_bucket, Prefix=self.key)["Versions"][-1]["VersionId"]
+        run_command(*command, "1", expected_error="exists")
+        run_command(*command, "2", "--version-id", oldest, expected_error="no such version")
+        run_command(*command, "1", "--overwrite")
+        self.expect_object(self.new, {"envelope": "new"})
+        expect_equal(len(self.call("get_object_acl")["Grants"]), 1)
+        run_command(*command, "1", "--overwrite", "--version-id", oldest)
+        self.expect_object(self.old, {"envelope": "old"})
+
+
 if phase == "replicate":
     client.create_bucket(Bucket=bucket)
-for case in (*Case.__subclasses__(), RevalidateAfterOverwrite):
+    client.create_bucket(Bucket=versioned_bucket)
+    client.put_bucket_versioning(Bucket=versioned_bucket, VersioningConfiguration={"Status": "Enabled"})
+for case in (*Case.__subclasses__(), RevalidateAfterOverwrite, RevalidateUnchangedObject):
     for size in (1000, 300_000, 2 << 20, PART_SIZE + 1000):
         print(case.__name__, size, flush=True)
         getattr(case(size), phase)()

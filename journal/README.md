@@ -15,7 +15,8 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [shard-restore](shard-restore.md) | Restoring a shard that has lost its quorum |
 | [dirty-list](dirty-list.md) | Clearing unshipped changes by cursor |
 | [pull-on-demand](pull-on-demand.md) | Fetching an object ahead of the drain |
-| [edits-during-an-outage](edits-during-an-outage.md) | Edits and dates that rest on stale reads |
+| [edits-during-an-outage](edits-during-an-outage.md) | Edits that rest on stale reads |
+| [dates](dates.md) | Why a date of other bytes never gives 304 or 206 |
 | [retention](retention.md) | Keeping superseded changes, and listing a drain |
 | [prefix-deletes](prefix-deletes.md) | Deleting keys that have not drained |
 | [replicated-uploads](replicated-uploads.md) | Multipart uploads that survive a failover |

@@ -1,0 +1,53 @@
+# Dates as validators
+
+A date that the store gave for other bytes of a key must never yield 304 or 206. `Last-Modified` has whole seconds, two clusters
+issue it without seeing each other, and clocks can be 30 s apart.
+
+## The first design
+
+Each record had a lower bound on its date. A write moved it past the previous date, and a merge on either cluster moved it past
+the date of the content that lost. Three cases gave a wrong 304:
+
+| Case | Cause |
+|---|---|
+| A date read from the standby during a drain | The standby raised dates too, so the primary could issue the same second |
+| A new object after a tombstone's collection | The date was forgotten, and the next clock was behind |
+| Clock offsets within a cluster | "Within one second" compared two gateways' clocks, and a hot key ran into the cap on its lead |
+
+## The design now
+
+- **One issuer.** Only the shard that holds the epoch issues dates. A merge keeps a date with its content, and records a later date of
+  other content as a conflict. A date with a conflict never validates. The primary replaces it and ships the record.
+- **One clock.** The shard's leader writes its time and a clock ID into a 17-byte prefix of the command, which it need not decode. Two
+  writes share a second only under one ID. A step of the wall clock changes the ID.
+- **Collection keeps the date.** The shard stores the latest date that it has collected. It waits until its clock has passed that date,
+  so with correct clocks the bound moves no other key's date.
+- **A date that an undrained epoch may have issued does not validate.** Only this rule depends on the bound of 30 s. The standby
+  cannot tell when it has all the dates that the primary replaced, so it asks the primary about the few that it issued near the failover.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Even seconds for `a`, odd for `b` | It needs no bound on clocks. But a key written every second runs ahead twice as fast as the clock, and `aws s3 sync` skips a changed file that is older than the object |
+| Start each epoch's dates 30 s ahead | The same for every object written after a failover, even with correct clocks |
+| One second more on every overwrite | A key written 100 times a second runs 100 s ahead each second |
+| The content's date, ignoring header edits | A self-copy must advance the date |
+| Validate only an exact date | S3 clients expect 304 for any later date, and two clocks can give the same second |
+| Keep tombstones a minute longer | It delays `compact`, and a clock that is set back further still repeats a date |
+
+## What the property test found
+
+It runs 500 random steps on two real shards, and after each one tries every date ever given on both. It found these in the new
+design, which then passed 15,000 histories:
+
+- A write shared the second of a date that had been merged from the other cluster.
+- A tombstone ignored a conflict that was a few milliseconds before its own date.
+- A new version shared the second of a deleted version's tombstone, although a purged version had it from another clock.
+- A node that had not learned of a failover validated versions from it.
+
+## Limits
+
+Versions are separate records, and no merge compares their dates. So a read of the current version is never validated by a date near an
+unplanned failover. A rebuilt cluster lacks the collected dates, which matters only if it is promoted within 30 s of a collection. A key
+that is overwritten in every second gains up to a second per change of leader, and 30 of those within one backlog would exceed the margin.

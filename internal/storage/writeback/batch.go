@@ -1,10 +1,6 @@
 package writeback
 
-import (
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "fmt"
 
 // Batch is an atomic set of writes to one tree. It writes to the memtable at
 // once, above the position that readers see. It must not be used after Commit or Abort.
@@ -14,10 +10,6 @@ type Batch struct {
 	last       position // Of the latest write, committed or not.
 	startBytes int64
 	err        error
-
-	// rows serves the reads of Pebble after the first. Unlike Pebble's Get, it keeps the sstables of level 0 open.
-	rows          *pebble.Iterator
-	hasReadPebble bool
 }
 
 // NewBatch waits until the tree has no open batch and returns a new one.
@@ -37,23 +29,7 @@ func (b *Batch) Get(key []byte, buffer *[]byte) (value []byte, found bool, err e
 	if b.err != nil {
 		return nil, false, b.err
 	}
-	t := b.tree
-	if found, isKnown := t.getFromMemory(b.view, b.last, key, buffer); isKnown {
-		return *buffer, found, nil
-	}
-	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
-	if !b.hasReadPebble {
-		b.hasReadPebble = true
-		return getValue(t.store.database, *buffer, buffer)
-	}
-	if b.rows == nil { // b.view holds whatever a later flush adds to Pebble.
-		if b.rows, err = t.generation.newRowIterator(t.store.database, nil, nil); err != nil {
-			return nil, false, err
-		}
-	}
-	value, found, err = seekValue(b.rows, *buffer)
-	*buffer = append((*buffer)[:0], value...)
-	return *buffer, found, err
+	return b.tree.getInView(b.view, b.last, key, buffer)
 }
 
 // NewIterator is like Tree.NewIterator, but also sees the batch's writes so far.
@@ -100,9 +76,6 @@ func (b *Batch) Commit() error {
 
 // Abort ends the batch and discards its writes.
 func (b *Batch) Abort() {
-	if b.rows != nil {
-		_ = b.rows.Close() // Get has returned its error.
-	}
 	if b.view != nil {
 		if b.last != b.view.memtables[0].getCommitted() {
 			b.tree.rotateMemtableLocked() // The next commit to this memtable would expose the writes.

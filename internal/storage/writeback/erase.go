@@ -128,6 +128,9 @@ func (s *Store) removeObsoleteFiles(ctx context.Context) error {
 			obsolete, err = s.selectObsoleteFiles(obsolete)
 		}
 	}
+	if err == nil {
+		err = s.reloadSSTables() // Closes the deleted files.
+	}
 	if err != nil {
 		return err
 	}
@@ -146,7 +149,7 @@ func (s *Store) selectObsoleteFiles(names []string) ([]string, error) {
 	}
 	tables, err := s.listSSTables()
 	for _, table := range tables {
-		delete(isObsolete, table.BackingSSTNum.String()+".sst")
+		delete(isObsolete, getSSTableName(&table))
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !isObsolete[name] }), err
 }

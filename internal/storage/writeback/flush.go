@@ -50,13 +50,8 @@ func (s *Store) addUnflushedBytes(size int64) error {
 }
 
 func (s *Store) runFlusher() {
-	for {
-		select {
-		case <-s.wakeFlusher:
-			_ = s.flushAbove(s.flushBytes) // An error is fatal, or the caller's own from BeforeFlush.
-		case <-s.lifetime.Done():
-			return
-		}
+	for s.waitForSignal(s.wakeFlusher) {
+		_ = s.flushAbove(s.flushBytes) // An error is fatal, or the caller's own from BeforeFlush.
 	}
 }
 
@@ -133,7 +128,10 @@ func (s *Store) ingestSSTable(write func(*sstable.Writer) error) error {
 	if err := errors.Join(write(writer), writer.Close()); err != nil {
 		return err
 	}
-	return s.database.Ingest(context.Background(), []string{path})
+	if err := s.database.Ingest(context.Background(), []string{path}); err != nil {
+		return err
+	}
+	return s.reloadSSTables()
 }
 
 func (f *flush) writeSSTable(writer *sstable.Writer) error {

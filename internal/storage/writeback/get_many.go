@@ -2,8 +2,6 @@ package writeback
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"runtime"
 )
 
@@ -11,7 +9,7 @@ import (
 const seekStepLength = 64
 
 // GetMany is Get for many keys. It calls visit for those that exist, in any order, with
-// a value that is valid during the call. It reads Pebble in key order, so the cost per key
+// a value that is valid during the call. It reads the disk in key order, so the cost per key
 // falls as the keys become dense enough to share blocks.
 func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error {
 	v := t.acquireView()
@@ -37,24 +35,15 @@ func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error
 	var sorted sortedLists[int]
 	compareKeys := func(a, b int) int { return bytes.Compare(keys[a], keys[b]) }
 	sorted.addList(uncached, compareKeys)
-
-	rows, err := t.generation.newRowIterator(t.store.database, nil, nil)
-	if err != nil {
-		return err
-	}
-	if t.view.Load() == nil { // A flush may have deleted the rows of a dropped tree.
-		return errors.Join(ErrClosed, rows.Close())
-	}
 	for count, index := range sorted.mergeAll(compareKeys) {
-		buffer = t.generation.appendKey(buffer[:0], kindRow, keys[index])
-		if value, found, err := seekValue(rows, buffer); err != nil {
-			return cmp.Or(rows.Close(), err)
+		if found, err := t.getFromDisk(keys[index], true, &buffer); err != nil {
+			return err
 		} else if found {
-			visit(index, value)
+			visit(index, buffer)
 		}
 		if (count+1)%seekStepLength == 0 {
 			runtime.Gosched()
 		}
 	}
-	return rows.Close()
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 )
 
@@ -21,7 +22,8 @@ const (
 	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
 	maxSublevelCount = 200
 	// sstableSize is the same on every level, which keeps each compaction and each Bloom filter small.
-	sstableSize = 32 << 20
+	sstableSize  = 32 << 20
+	filterPolicy = bloom.FilterPolicy(10)
 
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
@@ -45,13 +47,14 @@ func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: onError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { onError(info.Details) },
+			TableDeleted:    func(pebble.TableDeleteInfo) { wait.Notify(s.wakeSSTableCloser) },
 		},
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = sstableSize
 	}
 	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newPrefixCollector}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy = filterPolicy
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // Pebble would not read it.
 	options.Levels[0].BlockSize = 16 << 10                                     // Pebble's writer hands every block to another goroutine.
 	options.Levels[0].IndexBlockSize = 64 << 10
@@ -147,15 +150,6 @@ func getValue(reader pebble.Reader, key []byte, buffer *[]byte) (value []byte, f
 	}
 	*buffer = append((*buffer)[:0], value...)
 	return *buffer, true, closer.Close()
-}
-
-// seekValue returns the value at key, which is valid until rows moves.
-func seekValue(rows *pebble.Iterator, key []byte) (value []byte, found bool, err error) {
-	if !rows.SeekPrefixGE(key) {
-		return nil, false, rows.Error()
-	}
-	value, err = rows.ValueAndErr()
-	return value, err == nil, err
 }
 
 // scanRange calls visit for each key in [lower, upper) until it returns false.

@@ -20,9 +20,9 @@ const (
 // cacheBucket is one cache line of slots. No two of them have the same hash bits.
 type cacheBucket [8]uint64
 
-// rowCache holds the most recently flushed rows of all trees, by Pebble key, in a ring
-// buffer without pointers. Only flushes fill it, and they replace or remove every key
-// that they write, so it never holds an older version than Pebble.
+// rowCache holds the rows of all trees that were most recently flushed or read from the disk, by Pebble
+// key, in a ring buffer without pointers. A flush replaces or removes every key that it
+// writes, so the cache never holds an older version than Pebble.
 type rowCache struct {
 	mutex   sync.Mutex
 	buckets []cacheBucket
@@ -92,6 +92,10 @@ func (c *rowCache) get(key []byte, hash uint64, buffer *[]byte) (found bool) {
 func (c *rowCache) update(key []byte, hash uint64, latest *entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateLocked(key, hash, latest)
+}
+
+func (c *rowCache) updateLocked(key []byte, hash uint64, latest *entry) {
 	slot, found := c.findSlot(hash)
 	size := uint64(cacheHeaderSize + len(key) + len(latest.value))
 	if latest.isDeletion || size > maxCachedEntrySize {

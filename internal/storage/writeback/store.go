@@ -61,7 +61,10 @@ type TreeID uint64
 type Store struct {
 	options       Options
 	database      *pebble.DB
+	pebbleOptions *pebble.Options
 	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+	sstables      sstableSets
 	hashSeed      uint64
 	chunkPool     chunkPool
 	rowCache      *rowCache
@@ -77,7 +80,7 @@ type Store struct {
 	failOnce sync.Once
 	workers  sync.WaitGroup
 
-	wakeFlusher, wakeFilterBuilder chan struct{}
+	wakeFlusher, wakeFilterBuilder, wakeSSTableCloser chan struct{}
 	// flushLock is a semaphore that a flush holds.
 	flushLock chan struct{}
 
@@ -101,27 +104,47 @@ func Open(options Options) (*Store, error) {
 		rowCache:          newRowCache(options.MemoryBytes / rowCacheDivisor),
 		wakeFlusher:       make(chan struct{}, 1),
 		wakeFilterBuilder: make(chan struct{}, 1),
+		wakeSSTableCloser: make(chan struct{}, 1),
+		sstables:          sstableSets{reloadLock: make(chan struct{}, 1), readers: map[pebble.TableNum]sstableReader{}},
 		flushLock:         make(chan struct{}, 1),
 		trees:             map[TreeID]*Tree{},
 		metadata:          map[string][]byte{},
 	}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
-	pebbleOptions := s.makePebbleOptions(s.handleBackgroundError)
+	s.pebbleOptions = s.makePebbleOptions(s.handleBackgroundError)
+	s.pebbleOptions.Cache = pebble.NewCache(s.pebbleOptions.CacheSize)
+	defer s.pebbleOptions.Cache.Unref() // Each handle holds a reference.
 	var err error
-	if s.database, err = pebble.Open(options.Directory, pebbleOptions); err != nil {
+	if s.database, err = pebble.Open(options.Directory, s.pebbleOptions); err != nil {
 		s.cancel(err)
 		return nil, markDamage(err)
 	}
-	s.writerOptions = pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())
-	if err := s.loadCatalog(); err != nil {
+	s.writerOptions = s.pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())
+	s.readerOptions = s.pebbleOptions.MakeReaderOptions()
+	s.readerOptions.CacheOpts.CacheHandle = s.pebbleOptions.Cache.NewHandle()
+	if err = s.loadCatalog(); err == nil {
+		err = s.reloadSSTables()
+	}
+	if err != nil {
 		return nil, errors.Join(markDamage(err), s.Close())
 	}
+	s.workers.Go(s.runSSTableCloser)
 	s.workers.Go(s.runFlusher)
 	s.workers.Go(s.runFilterBuilder)
 	return s, nil
 }
 
 func (s *Store) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, s.hashSeed) }
+
+// waitForSignal returns false once the store stops.
+func (s *Store) waitForSignal(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-s.lifetime.Done():
+		return false
+	}
+}
 
 // fail stops the background work and reports err, unless the store is stopping.
 func (s *Store) fail(err error) {
@@ -206,5 +229,7 @@ func (s *Store) Close() error {
 	for _, tree := range s.getTrees() {
 		tree.close()
 	}
+	s.sstables.close()
+	s.readerOptions.CacheOpts.CacheHandle.Close()
 	return s.database.Close()
 }

@@ -1,10 +1,15 @@
 package writeback
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 )
+
+// One in lookupsPerAdmission single lookups adds its blocks to the block cache. That soon admits the
+// index blocks, while a data block is rarely read twice and costs more to admit than to read.
+const lookupsPerAdmission = 16
 
 // Tree is an ordered map from keys to values. Reads may run concurrently with
 // each other and with the tree's one open batch.
@@ -63,11 +68,7 @@ func (t *Tree) Get(key []byte, buffer *[]byte) (value []byte, found bool, err er
 		return nil, false, ErrClosed
 	}
 	defer v.release()
-	value, found, err = t.getInView(v, v.memtables[0].getCommitted(), key, buffer)
-	if !found && t.view.Load() == nil { // A flush may have deleted the rows of a dropped tree.
-		return nil, false, ErrClosed
-	}
-	return value, found, err
+	return t.getInView(v, v.memtables[0].getCommitted(), key, buffer)
 }
 
 // getInView returns the value of key as of v and limit, or a later one that has been flushed.
@@ -75,8 +76,35 @@ func (t *Tree) getInView(v *view, limit position, key []byte, buffer *[]byte) (v
 	if found, isKnown := t.getFromMemory(v, limit, key, buffer); isKnown {
 		return *buffer, found, nil
 	}
+	if found, err = t.getFromDisk(key, rand.N(lookupsPerAdmission) == 0, buffer); found {
+		t.cacheRow(v, key, *buffer)
+	}
+	return *buffer, found, err
+}
+
+// cacheRow adds the flushed value of a key that v does not show to the row cache. While v is current, any
+// later version is in the first memtable, so the flush of that version will replace the value.
+func (t *Tree) cacheRow(v *view, key, value []byte) {
+	cache, hash := t.store.rowCache, t.generation.mixHash(t.store.hashKey(key))
+	pebbleKey := t.generation.appendKey(make([]byte, 0, 128), kindRow, key)
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if t.view.Load() == v {
+		cache.updateLocked(pebbleKey, hash, &entry{value: value})
+	}
+}
+
+// getFromDisk sets *buffer to the flushed value of key.
+func (t *Tree) getFromDisk(key []byte, cachesBlocks bool, buffer *[]byte) (found bool, err error) {
 	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
-	return getValue(t.store.database, *buffer, buffer)
+	found, err = t.store.getFlushedValue(*buffer, cachesBlocks, buffer)
+	if t.view.Load() == nil { // The tree may have been dropped.
+		found, err = false, ErrClosed
+	}
+	if !found {
+		*buffer = (*buffer)[:0]
+	}
+	return found, err
 }
 
 // getFromMemory sets *buffer to the value of key, unless only Pebble knows it.

@@ -40,8 +40,10 @@ func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error 
 	return w.filter.save(writer, tree.generation, w.filterDelta)
 }
 
-// prefetchEntries loads what writeEntry will change. Only a flush changes it, so no lock is needed.
+// prefetchEntries loads what writeEntry will change.
 func (w *treeWriter) prefetchEntries(hashes []uint64) {
+	w.store.rowCache.mutex.Lock()
+	defer w.store.rowCache.mutex.Unlock()
 	var sum uint64
 	for _, hash := range hashes {
 		word, _ := w.filter.locateBits(hash)

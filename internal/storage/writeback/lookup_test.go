@@ -1,0 +1,138 @@
+package writeback
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
+)
+
+// observedFS tracks the sstables that are open for reading.
+type observedFS struct {
+	vfs.FS
+	openNames sync.Map // By *observedFile.
+	afterRead atomic.Pointer[func(data []byte)]
+}
+
+type observedFile struct {
+	vfs.File
+	fs *observedFS
+}
+
+func (f *observedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		file = &observedFile{File: file, fs: f}
+		f.openNames.Store(file, name)
+	}
+	return file, err
+}
+
+func (f *observedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if afterRead := f.fs.afterRead.Load(); afterRead != nil {
+		defer (*afterRead)(data)
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+func (f *observedFile) Close() error {
+	f.fs.openNames.Delete(f)
+	return f.File.Close()
+}
+
+const testSSTableCount, testKeysPerSSTable = 12, 100
+
+// openUncachedStore returns a store with an empty row cache, whose tree 1 has rows in testSSTableCount sstables.
+func openUncachedStore(t *testing.T) (*Store, *observedFS) {
+	disk := &observedFS{FS: vfs.NewMem()}
+	store := openStore(t, disk)
+	for index := range testSSTableCount {
+		setNumbers(t, store.OpenTree(1), index*testKeysPerSSTable, (index+1)*testKeysPerSSTable)
+		require.NoError(t, store.Flush())
+	}
+	require.NoError(t, store.Close())
+	options := makeOptions(t, disk)
+	options.MemoryBytes = 16 << 20
+	store = require.Value(Open(options))
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	synctest.Wait()
+	return store, disk
+}
+
+func TestFirstLookupReadsOneBlockAndSecondReadsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keyCount = testSSTableCount * testKeysPerSSTable
+		store, disk := openUncachedStore(t)
+		readCount := 0
+		disk.afterRead.Store(new(func([]byte) { readCount++ }))
+		for _, maxReadCount := range []int{testSSTableCount + 3, 0} { // A Bloom filter passes 1% of absent keys.
+			readCount = 0
+			for number := 0; number < keyCount; number += testKeysPerSSTable {
+				key := fmt.Sprint(number)
+				requireRow(t, store.OpenTree(1).Get, key, map[string]string{key: "value"})
+			}
+			if readCount > maxReadCount {
+				t.Errorf("%d lookups read %d blocks, expected at most %d", testSSTableCount, readCount, maxReadCount)
+			}
+		}
+	})
+}
+
+func TestLookupThatOverlapsFlushCachesNoStaleRow(t *testing.T) {
+	for _, expected := range []map[string]string{{"0": "new value"}, {}} {
+		synctest.Test(t, func(t *testing.T) {
+			store, disk := openUncachedStore(t)
+			tree := store.OpenTree(1)
+			disk.afterRead.Store(new(func([]byte) { time.Sleep(time.Minute) }))
+			go func() { _, _, _ = tree.Get([]byte("0"), new([]byte)) }()
+			synctest.Wait()
+			disk.afterRead.Store(nil)
+
+			batch := tree.NewBatch()
+			batch.Delete([]byte("0"))
+			for key, value := range expected {
+				batch.Set([]byte(key), []byte(value))
+			}
+			require.NoError(t, errors.Join(batch.Commit(), store.Flush()))
+			time.Sleep(time.Hour)
+			requireRow(t, tree.Get, "0", expected)
+		})
+	}
+}
+
+func TestNoDeletedSSTableStaysOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, disk := openUncachedStore(t)
+		require.NoError(t, store.Compact(t.Context()))
+		time.Sleep(time.Second)
+		for _, name := range disk.openNames.Range {
+			if _, err := disk.Stat(name.(string)); err != nil {
+				t.Errorf("%s is still open: %v", name, err)
+			}
+		}
+		requireRow(t, store.OpenTree(1).Get, "0", map[string]string{"0": "value"})
+	})
+}
+
+func TestLookupReportsCorruptBlockAsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, disk := openUncachedStore(t)
+		fatalErrors := make(chan error, 1)
+		store.options.OnFatal = func(err error) { fatalErrors <- err }
+		disk.afterRead.Store(new(func(data []byte) { data[len(data)/2]++ }))
+		if _, found, err := store.OpenTree(1).Get([]byte("0"), new([]byte)); found || err == nil {
+			t.Errorf("Get: found = %t, error = %v; expected an error", found, err)
+		}
+		if err := <-fatalErrors; !errors.Is(err, ErrDamaged) {
+			t.Errorf("OnFatal(%v), expected ErrDamaged", err)
+		}
+	})
+}

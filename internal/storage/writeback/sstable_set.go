@@ -1,0 +1,149 @@
+package writeback
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+)
+
+// sstableSet is Pebble's sstables as of one moment. Compactions change no row, so the set stays current until the
+// next flush. It serves lookups, for which Pebble would open an iterator on every sstable of level 0.
+type sstableSet struct {
+	// runs is in order from the newest rows to the oldest. The sstables of a run are disjoint and in key order.
+	runs    [][]sstableReader
+	lookups sync.WaitGroup
+}
+
+// sstableSets holds a store's current sstableSet.
+type sstableSets struct {
+	// reloadLock is a semaphore that is held to replace current. It guards readers.
+	reloadLock chan struct{}
+	readers    map[pebble.TableNum]sstableReader
+
+	mutex   sync.Mutex
+	current *sstableSet // Nil unless the store is open.
+}
+
+// getFlushedValue copies the value of a Pebble key to *buffer, of which key may be a part.
+// The result is undefined for a key of a dropped tree.
+func (s *Store) getFlushedValue(key []byte, cachesBlocks bool, buffer *[]byte) (found bool, err error) {
+	set := s.sstables.startLookup()
+	if set == nil {
+		return false, ErrClosed
+	}
+	defer set.lookups.Done()
+	var blocks *block.BufferPool
+	if !cachesBlocks {
+		buffers := blockBufferPool.Get().(*blockBuffers)
+		defer blockBufferPool.Put(buffers)
+		blocks = buffers.pool
+	}
+	for _, run := range set.runs {
+		// An upper bound can be exclusive, and then equals the next sstable's lower bound.
+		table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, key) > 0 })]
+		if !table.mayContain(key) {
+			continue
+		}
+		latest, found, err := table.findEntry(key, blocks, buffer)
+		if pebble.IsCorruptionError(err) {
+			s.fail(err)
+		}
+		if found || err != nil {
+			return err == nil && !latest.isDeletion, err
+		}
+	}
+	return false, nil
+}
+
+// startLookup returns the current set, if any. The caller must call its lookups.Done.
+func (s *sstableSets) startLookup() *sstableSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current != nil {
+		s.current.lookups.Add(1)
+	}
+	return s.current
+}
+
+// replaceLocked installs next, waits for earlier lookups, and closes the readers that are not live. The caller holds reloadLock.
+func (s *sstableSets) replaceLocked(next *sstableSet, isLive map[pebble.TableNum]bool) {
+	s.mutex.Lock()
+	previous := s.current
+	s.current = next
+	s.mutex.Unlock()
+	if previous != nil {
+		previous.lookups.Wait()
+	}
+	for number, table := range s.readers {
+		if !isLive[number] {
+			_ = table.reader.Close() // The file was only read.
+			delete(s.readers, number)
+		}
+	}
+}
+
+func (s *sstableSets) close() {
+	s.reloadLock <- struct{}{}
+	defer func() { <-s.reloadLock }()
+	s.replaceLocked(nil, nil)
+}
+
+// reloadSSTables makes lookups use Pebble's present sstables, and closes the others.
+func (s *Store) reloadSSTables() error {
+	s.sstables.reloadLock <- struct{}{}
+	defer func() { <-s.sstables.reloadLock }()
+	var previousFailure pebble.TableNum
+	for {
+		failure, err := s.reloadSSTablesLocked()
+		// A compaction can delete an sstable before it is opened. The next attempt then does not list it.
+		if !errors.Is(err, fs.ErrNotExist) || failure == previousFailure {
+			return err
+		}
+		previousFailure = failure
+	}
+}
+
+// reloadSSTablesLocked also returns the sstable that it could not open, if any.
+func (s *Store) reloadSSTablesLocked() (failure pebble.TableNum, err error) {
+	levels, err := s.database.SSTables()
+	if err != nil {
+		return 0, err
+	}
+	slices.Reverse(levels[0]) // Pebble lists it from the oldest sstable to the newest.
+	next, isLive := new(sstableSet), map[pebble.TableNum]bool{}
+	for level, infos := range levels {
+		tables := make([]sstableReader, len(infos))
+		for index := range infos {
+			number := infos[index].FileNum
+			table, isOpen := s.sstables.readers[number]
+			if !isOpen { // The key filters stand in for the last level's.
+				if table, err = s.openSSTable(&infos[index], level < len(levels)-1); err != nil {
+					return number, err
+				}
+			}
+			tables[index], s.sstables.readers[number], isLive[number] = table, table, true
+		}
+		if level == 0 {
+			next.runs = slices.Collect(slices.Chunk(tables, 1))
+		} else if len(tables) > 0 {
+			next.runs = append(next.runs, tables)
+		}
+	}
+	s.sstables.replaceLocked(next, isLive)
+	return 0, nil
+}
+
+// runSSTableCloser frees the disk space of the sstables that Pebble deletes.
+func (s *Store) runSSTableCloser() {
+	for s.waitForSignal(s.wakeSSTableCloser) {
+		if err := s.reloadSSTables(); err != nil {
+			s.fail(err)
+		}
+	}
+}

@@ -18,7 +18,10 @@ const (
 	filterKeysPerWord = 8
 	// A filter is built with room for filterGrowthFactor times its keys.
 	filterGrowthFactor = 3
-	minFilterWordCount = 512
+	// Up to smallFilterWordCount, which is 1 MiB, it grows faster, because each build scans the tree.
+	smallFilterGrowthFactor = 16
+	smallFilterWordCount    = 128 << 10
+	minFilterWordCount      = 512
 	// maxFilterWordCount is 32 MiB, for 33 million keys in one tree. More keys only raise the share that passes.
 	maxFilterWordCount  = 4 << 20
 	filterPageWordCount = 4096
@@ -43,7 +46,9 @@ type keyFilter struct {
 }
 
 func newKeyFilter(keyCount int64) *keyFilter {
-	return &keyFilter{words: make([]atomic.Uint64, min(max(keyCount*filterGrowthFactor/filterKeysPerWord, minFilterWordCount), maxFilterWordCount))}
+	smallWordCount := min(keyCount*smallFilterGrowthFactor/filterKeysPerWord, smallFilterWordCount)
+	wordCount := min(keyCount*filterGrowthFactor/filterKeysPerWord, maxFilterWordCount)
+	return &keyFilter{words: make([]atomic.Uint64, max(wordCount, smallWordCount, minFilterWordCount))}
 }
 
 // locateFilterBits returns the bits of hash in a Bloom filter of wordCount words.

@@ -52,6 +52,7 @@ of the machine, which gave 70 stale reads and a window of 4.3 s. The other cause
 | A new leader had no filter, and then pulled nothing | Without a filter every key matches |
 | A new leader served reads before its worker had started | The first request starts the worker |
 | A new leader on either side needed a connection, which takes three round trips | The probes keep the connections to all replicas open |
+| A paused leader resumed with its pull timed out, and answered | It confirms its leadership again first |
 | Pull number 129 of a shard was skipped | It queues |
 
 Copying the filter to followers was rejected without being built. It triples the memory, the settled keys would have to follow, and a restarted

@@ -76,6 +76,30 @@ func TestNoReadIsStaleDuringLeaderChange(t *testing.T) {
 	}
 }
 
+// stubPuller makes every request wait for its function.
+type stubPuller func() shardrpc.PullResult
+
+func (stubPuller) ShouldPull(object.Key) bool { return true }
+
+func (p stubPuller) StartPull(object.Key, *object.Record) func() shardrpc.PullResult { return p }
+
+// A paused leader resumes with its pull timed out and its read lease expired, and does not know that it is being replaced.
+func TestNextLeaderRepeatsPullOfPausedLeader(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var photo object.Version
+		h.startSlowDrain(func() { photo = h.uploadObject("photo", photoSize) })
+		leader, _ := h.findLeader(clusterB)
+		leader.options.Server.SetPullerLookup(func(topology.ShardID) shardrpc.Puller {
+			return stubPuller(func() shardrpc.PullResult {
+				h.network.Partition([]topology.NodeID{leader.id}, listReplicas(clusterB))
+				time.Sleep(500 * time.Millisecond)
+				return shardrpc.PullIncomplete
+			})
+		})
+		h.requireRead("photo", photo, shardrpc.PullMerged, maxPullWait)
+	})
+}
+
 // A commit takes no virtual time, so the link's round trip is the lower bound of a pull.
 func TestPullsTakeOneRoundTripAndQueueBeyondTheirLimit(t *testing.T) {
 	runHarness(t, func(h *harness) {

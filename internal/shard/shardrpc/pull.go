@@ -3,7 +3,6 @@ package shardrpc
 import (
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -62,11 +61,8 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 	}
 	go func(request Request) {
 		request.pull = wait()
-		if !request.Group.GetStatus().IsLeader { // The merge may have failed for that reason, so the next leader repeats it.
-			request.ReplyError(multiraft.ErrNotLeader)
-		} else if !s.readWorkers.submitTask(readTask{request: request, handler: s.handleReadObject}) {
-			request.ReplyError(ErrOverloaded)
-		}
+		// A leader that was deposed meanwhile must leave the pull to its successor.
+		submitRead(request, s.readWorkers, s.handleReadObject)
 	}(request)
 	return true, nil
 }

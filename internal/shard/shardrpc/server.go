@@ -225,15 +225,20 @@ func (s *Server) HandleRead(method transport.Method, handler func(Request) error
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
 	s.handleIfServing(method, func(request Request) {
 		request.readTerm = request.Group.GetStatus().Term
-		request.Group.ReadIndex(func(err error) {
-			if err != nil {
-				request.ReplyError(convertReadIndexError(err))
-				return
-			}
-			if !workers.submitTask(readTask{request: request, handler: handler}) {
-				request.ReplyError(ErrOverloaded)
-			}
-		})
+		submitRead(request, workers, handler)
+	})
+}
+
+// submitRead passes request to workers once this replica is confirmed as the leader.
+func submitRead(request Request, workers *workerPool, handler func(Request) error) {
+	request.Group.ReadIndex(func(err error) {
+		if err != nil {
+			request.ReplyError(convertReadIndexError(err))
+			return
+		}
+		if !workers.submitTask(readTask{request: request, handler: handler}) {
+			request.ReplyError(ErrOverloaded)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -9,8 +10,8 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// deferralCacheSize is the number of recently deferred keys that a shard recognizes.
-const deferralCacheSize = 8 << 10
+// deferralCacheSize is the number of recently deferred keys that a shard is certain to recognize.
+const deferralCacheSize = 4 << 10
 
 // shipmentTable knows which deferred entries the content pipeline has started to ship. A key has one
 // shipment at a time, and its further changes coalesce into one entry that waits for the next.
@@ -22,8 +23,7 @@ type shipmentTable struct {
 	// nextPositions holds, per priority, the position from which no entry has been admitted.
 	nextPositions [shard.PriorityCount]uint64
 	active        map[object.Key]activeShipment
-	// deferrals is a direct-mapped cache of the latest deferral of each key and priority.
-	deferrals [deferralCacheSize]deferral
+	deferrals     deferralCache
 }
 
 // activeShipment is the state of a key that is being shipped.
@@ -33,7 +33,21 @@ type activeShipment struct {
 	successors []shard.DeferredEntry // The entries that wait for the shipment to end.
 }
 
-type deferral struct{ hash, position uint64 }
+// deferralCache maps the hash of a key, epoch and priority to the position of its latest deferral.
+// It evicts by generation, so two hot keys never evict each other.
+type deferralCache struct{ current, previous map[uint64]uint64 }
+
+// getPosition returns zero if hash is not cached.
+func (c *deferralCache) getPosition(hash uint64) uint64 {
+	return cmp.Or(c.current[hash], c.previous[hash])
+}
+
+func (c *deferralCache) setPosition(hash, position uint64) {
+	if c.current == nil || len(c.current) == deferralCacheSize {
+		c.current, c.previous = map[uint64]uint64{}, c.current
+	}
+	c.current[hash] = position
+}
 
 func newShipmentTable() *shipmentTable {
 	return &shipmentTable{seed: maphash.MakeSeed(), active: map[object.Key]activeShipment{}}
@@ -46,12 +60,12 @@ func (t *shipmentTable) coalesceEntry(isDeferred func(shard.Priority, uint64, ob
 	hash := maphash.Comparable(t.seed, key) + uint64(deferred.Entry.GetEpoch())*shard.PriorityCount + uint64(priority)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	latest := &t.deferrals[hash%deferralCacheSize]
-	if latest.hash == hash && latest.position < deferred.Entry.Position && t.isWaitingLocked(key, priority, latest.position) &&
-		isDeferred(priority, latest.position, key) {
-		return latest.position
+	latest := t.deferrals.getPosition(hash)
+	if latest != 0 && latest < deferred.Entry.Position && t.isWaitingLocked(key, priority, latest) && isDeferred(priority, latest, key) {
+		t.deferrals.setPosition(hash, latest)
+		return latest
 	}
-	*latest = deferral{hash: hash, position: deferred.Entry.Position}
+	t.deferrals.setPosition(hash, deferred.Entry.Position)
 	return 0
 }
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -136,4 +137,17 @@ func TestShipmentTableClearsNoChangeUnshipped(t *testing.T) {
 			t.Fatalf("idle pipelines leave the entries %v and the shipments %v", m.deferred, m.table.active)
 		}
 	})
+}
+
+func TestHotKeysCoalesceAmongColdOnes(t *testing.T) {
+	const hotKeyCount, roundCount = deferralCacheSize / 2, 10
+	m := &pipelineModel{deferred: map[uint64]shard.DeferredEntry{}, latestChanges: map[object.Key]uint64{}}
+	m.changeLeader()
+	for index := range hotKeyCount * roundCount {
+		m.deferChange(makeKey("hot"+strconv.Itoa(index%hotKeyCount)), shard.PriorityNormal, 1)
+		m.deferChange(makeKey("cold"+strconv.Itoa(index)), shard.PriorityNormal, 1)
+	}
+	if count := len(m.deferred) - hotKeyCount*roundCount; count != hotKeyCount {
+		t.Errorf("%d hot keys have %d entries, expected one each", hotKeyCount, count)
+	}
 }

@@ -19,8 +19,8 @@ type Iterator struct {
 // NewIterator returns an iterator over a point-in-time view of the keys in
 // [lower, upper), which it copies. A nil bound is unbounded.
 func (t *Tree) NewIterator(lower, upper []byte) (*Iterator, error) {
-	point, base, err := openReadPoint(t, func() (*pebble.Iterator, error) {
-		return t.generation.newRowIterator(t.store.database, lower, upper)
+	point, base, err := openReadPoint(t, func(point readPoint) (*pebble.Iterator, error) {
+		return point.openRows(t.store.database, lower, upper)
 	})
 	if err != nil {
 		return nil, err
@@ -28,12 +28,24 @@ func (t *Tree) NewIterator(lower, upper []byte) (*Iterator, error) {
 	return newIterator(point, base, lower, upper), nil
 }
 
-// newIterator takes ownership of base and of the reference to point.view.
+// newIterator takes ownership of base, which is nil if Pebble has no key in the range, and of the reference to point.view.
 func newIterator(point readPoint, base *pebble.Iterator, lower, upper []byte) *Iterator {
 	v := point.view
 	i := &Iterator{view: v, base: baseCursor{rows: base, generation: point.tree.generation}, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	cursors := v.memtables[0].appendCursors(nil, point.limit)
-	i.merger.cursors = append(appendCommittedCursors(cursors, v.memtables[1:]), &i.base)
+	store, directory := point.tree.store, findRangeDirectory(lower, upper)
+	for index, m := range v.memtables {
+		if len(directory) > 0 && !m.mayContainDirectory(store, store.hashKey(directory)) {
+			continue
+		}
+		limit := point.limit
+		if index > 0 {
+			limit = m.getCommitted()
+		}
+		i.merger.cursors = m.appendCursors(i.merger.cursors, limit)
+	}
+	if base != nil {
+		i.merger.cursors = append(i.merger.cursors, &i.base)
+	}
 	return i
 }
 
@@ -70,7 +82,9 @@ func (i *Iterator) Value() []byte { return i.merger.getCurrent().value }
 // Further calls return the same result.
 func (i *Iterator) Close() error {
 	if i.view != nil {
-		i.base.err = cmp.Or(i.base.err, i.base.rows.Close())
+		if i.base.rows != nil {
+			i.base.err = cmp.Or(i.base.err, i.base.rows.Close())
+		}
 		i.view.release()
 		i.view = nil
 	}
@@ -83,6 +97,14 @@ type baseCursor struct {
 	generation generation
 	keyBuffer  []byte
 	err        error // The first error. Pebble clears it at the next seek.
+}
+
+// openRows returns nil if the tree's directory filter shows that Pebble has no key in [lower, upper).
+func (p readPoint) openRows(reader pebble.Reader, lower, upper []byte) (rows *pebble.Iterator, err error) {
+	if directory := findRangeDirectory(lower, upper); len(directory) == 0 || p.mayHaveFlushedDirectory(directory) {
+		rows, err = p.tree.generation.newRowIterator(reader, lower, upper)
+	}
+	return rows, err
 }
 
 func (g generation) newRowIterator(reader pebble.Reader, lower, upper []byte) (*pebble.Iterator, error) {

@@ -25,12 +25,21 @@ const (
 
 // prefixCollector builds the filter of one sstable. It implements pebble.BlockPropertyCollector.
 type prefixCollector struct {
-	directory []byte // Of the previous key.
-	hashes    []uint64
-	keyCount  int
+	tracker           directoryTracker
+	hashes            []uint64
+	keyCount          int
+	bytesPerDirectory int
 }
 
-func newPrefixCollector() pebble.BlockPropertyCollector { return new(prefixCollector) }
+func newPrefixCollector() pebble.BlockPropertyCollector {
+	return &prefixCollector{bytesPerDirectory: 1}
+}
+
+// newFlushPrefixCollector lowers the false positives from 3% to 0.1%. An iterator consults
+// every sublevel of level 0, and reads a block for each false positive.
+func newFlushPrefixCollector() pebble.BlockPropertyCollector {
+	return &prefixCollector{bytesPerDirectory: 4}
+}
 
 // findDirectory returns the longest directory of key within maxDirectoryDepth. It is empty if key has none.
 func findDirectory(key []byte) []byte {
@@ -45,22 +54,41 @@ func findDirectory(key []byte) []byte {
 	return key[:length]
 }
 
-func (*prefixCollector) Name() string { return prefixFilterName }
+// directoryTracker finds the directories of a sequence of keys, each only once if the keys are sorted.
+type directoryTracker struct {
+	previous []byte // The directory of the previous key.
+}
 
-// AddPointKey adds the directories of key that the previous key does not have.
-func (c *prefixCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
-	directory := findDirectory(key.UserKey)
-	for added := directory; !bytes.HasPrefix(c.directory, added); {
-		c.hashes = append(c.hashes, xxh3.Hash(added))
+// visitNewDirectories visits the directories of key that the previous key does not have.
+func (t *directoryTracker) visitNewDirectories(key []byte, visit func(directory []byte)) {
+	directory := findDirectory(key)
+	for added := directory; !bytes.HasPrefix(t.previous, added); {
+		visit(added)
 		added = added[:bytes.LastIndexByte(added[:len(added)-1], directorySeparator)+1]
 	}
-	c.directory, c.keyCount = append(c.directory[:0], directory...), c.keyCount+1
+	t.previous = append(t.previous[:0], directory...)
+}
+
+// findRangeDirectory returns the longest directory that contains all keys in [lower, upper). It may be empty.
+func findRangeDirectory(lower, upper []byte) []byte {
+	sharedLength := 0
+	for sharedLength < min(len(lower), len(upper)) && lower[sharedLength] == upper[sharedLength] {
+		sharedLength++
+	}
+	return findDirectory(lower[:sharedLength])
+}
+
+func (*prefixCollector) Name() string { return prefixFilterName }
+
+func (c *prefixCollector) AddPointKey(key sstable.InternalKey, _ []byte) error {
+	c.tracker.visitNewDirectories(key.UserKey, func(directory []byte) { c.hashes = append(c.hashes, xxh3.Hash(directory)) })
+	c.keyCount++
 	return nil
 }
 
-// FinishTable appends one byte per directory, and at most two per key.
+// FinishTable sizes the filter for at most two directories per key.
 func (c *prefixCollector) FinishTable(buffer []byte) ([]byte, error) {
-	words := make([]uint64, min(len(c.hashes), 2*c.keyCount)/filterKeysPerWord+1)
+	words := make([]uint64, min(len(c.hashes), 2*c.keyCount)*c.bytesPerDirectory/filterKeysPerWord+1)
 	for _, hash := range c.hashes {
 		index, mask := locateFilterBits(hash, len(words))
 		words[index] |= mask
@@ -84,11 +112,7 @@ type prefixFilter uint64
 
 // makePrefixFilters returns the filter for the longest directory that contains all Pebble keys in [lower, upper), if any.
 func makePrefixFilters(lower, upper []byte) []pebble.BlockPropertyFilter {
-	sharedLength := 0
-	for sharedLength < min(len(lower), len(upper)) && lower[sharedLength] == upper[sharedLength] {
-		sharedLength++
-	}
-	directory := findDirectory(lower[:sharedLength])
+	directory := findRangeDirectory(lower, upper)
 	if len(directory) == 0 {
 		return nil
 	}

@@ -44,6 +44,7 @@ type Options struct {
 	Logger    *slog.Logger
 	// MemoryBytes bounds the memtables, the row cache and Pebble's block cache
 	// together. The key filters take another 1 to 3 bytes per key, or up to 1 MiB per tree.
+	// The directory filter of a tree that is listed takes half as much.
 	MemoryBytes int
 	// BeforeFlush is called once the batches of a flush are fixed, and before any
 	// of them reaches the disk. An error ends the flush.
@@ -120,6 +121,7 @@ func Open(options Options) (*Store, error) {
 		return nil, markDamage(err)
 	}
 	s.writerOptions = s.pebbleOptions.MakeWriterOptions(0, s.database.TableFormat())
+	s.writerOptions.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newFlushPrefixCollector}
 	s.readerOptions = s.pebbleOptions.MakeReaderOptions()
 	s.readerOptions.CacheOpts.CacheHandle = s.pebbleOptions.Cache.NewHandle()
 	if err = s.loadCatalog(); err == nil {

@@ -56,13 +56,14 @@ const (
 // admission bounds the requests of a node and the memory of their bodies.
 type admission struct {
 	pendingCount       atomic.Int64
-	exemptCount        atomic.Int64 // Pending, but under another limit: large bodies, and the deletions of DeleteObjects.
+	exemptCount        atomic.Int64 // Pending, but under another limit: large bodies, listings, and the deletions of DeleteObjects.
 	throttledCount     atomic.Int64
 	completedCount     atomic.Uint64
 	waitingUploadCount atomic.Int64
 	refusalCount       atomic.Uint64
 
 	overload overloadDetector
+	listings listingQueue
 	throttle scheduler.Throttle
 	// uploadTimedOutAt is when an upload last timed out waiting for a large buffer.
 	uploadTimedOutAt atomic.Pointer[time.Time]
@@ -79,6 +80,8 @@ type admission struct {
 
 func newAdmission() *admission {
 	return &admission{
+		overload:      overloadDetector{maxDelay: maxQueueDelay},
+		listings:      listingQueue{overload: overloadDetector{maxDelay: maxListingDelay}},
 		throttle:      scheduler.NewThrottle(requestSlotsPerThread),
 		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
 		largeUploads:  semaphore.NewWeighted(largeUploadBudget),

@@ -54,6 +54,10 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 	if query.Limit <= 0 { // S3 never calls an empty page truncated.
 		return page, g.ConfirmBucket(ctx, bucket)
 	}
+	if err := g.admission.beginListing(); err != nil {
+		return page, err
+	}
+	defer g.admission.endListing()
 	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
 		page, err = g.router.List(ctx, cluster, shardrpc.ListQuery{
 			Bucket:    bucket.ID,

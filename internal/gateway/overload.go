@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,7 +12,10 @@ const (
 	minSustainedRequests, maxSustainedRequests = 256, 2048
 	maxQueueDelay                              = time.Second
 	rateInterval                               = 250 * time.Millisecond
-	// burstTimeout is how long that limit may be exceeded. It lets a node absorb
+	// maxListingDelay replaces maxQueueDelay for listings. They wait for the slowest node, and
+	// must not fill the queue for which other requests are refused.
+	maxListingDelay = 250 * time.Millisecond
+	// burstTimeout is how long such a limit may be exceeded. It lets a node absorb
 	// an election or a switchover, and then work off the queue.
 	burstTimeout = 1500 * time.Millisecond
 	// recoveryPeriod is how long the limit must hold for a burst to end. Replies
@@ -23,6 +27,8 @@ const (
 
 // overloadDetector tells a burst from sustained overload.
 type overloadDetector struct {
+	maxDelay time.Duration
+
 	mutex                        sync.Mutex
 	burstStartedAt, lastExcessAt time.Time
 
@@ -41,7 +47,7 @@ func (d *overloadDetector) isOverloaded(queueLength int64, completedCount uint64
 		d.limit = maxSustainedRequests
 		// A stall has no rate, and neither has an interval in which the node was mostly not busy.
 		if count := completedCount - d.completedAtLastStart; count > 0 && elapsed < burstTimeout {
-			d.limit = min(d.limit, int64(float64(count)*float64(maxQueueDelay)/float64(elapsed)))
+			d.limit = min(d.limit, int64(float64(count)*float64(d.maxDelay)/float64(elapsed)))
 		}
 		d.intervalStartedAt, d.completedAtLastStart = now, completedCount
 	}
@@ -73,4 +79,28 @@ func (g *Gateway) AdmitRequest() error {
 	defer a.throttledCount.Add(-1)
 	a.throttle.YieldProcessor()
 	return nil
+}
+
+// listingQueue counts the listings in progress at a gateway.
+type listingQueue struct {
+	pendingCount   atomic.Int64
+	completedCount atomic.Uint64
+	overload       overloadDetector
+}
+
+// beginListing admits one listing, which endListing ends. It refuses before any node is asked.
+func (a *admission) beginListing() error {
+	queue := &a.listings
+	if length := queue.pendingCount.Load(); length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
+		return a.refuseRequest()
+	}
+	queue.pendingCount.Add(1)
+	a.exemptCount.Add(1)
+	return nil
+}
+
+func (a *admission) endListing() {
+	a.exemptCount.Add(-1)
+	a.listings.pendingCount.Add(-1)
+	a.listings.completedCount.Add(1)
 }

@@ -174,3 +174,27 @@ func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 		require.Value(a.reserveBuffer(t.Context(), object.ChunkSize))
 	})
 }
+
+func TestExcessListingsAreRefusedWithoutOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Gateway{admission: newAdmission()}
+		a := g.admission
+		for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Millisecond) {
+			for range 2 { // Twice the rate at which they complete.
+				if g.AdmitRequest() == nil && a.beginListing() == nil {
+					require.NoError(t, a.beginRequest())
+				} else if time.Since(start) < burstTimeout {
+					t.Fatalf("a listing was refused after %v, expected none within %v", time.Since(start), burstTimeout)
+				}
+			}
+			if time.Since(start) > 4*time.Second {
+				require.NoError(t, g.AdmitRequest())
+				if pendingCount := a.listings.pendingCount.Load(); pendingCount != minSustainedRequests {
+					t.Fatalf("%d listings are pending after %v, expected %d", pendingCount, time.Since(start), minSustainedRequests)
+				}
+			}
+			a.endRequest()
+			a.endListing()
+		}
+	})
+}

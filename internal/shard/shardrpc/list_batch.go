@@ -12,6 +12,9 @@ const (
 	// listIntervalPerNode, times the nodes of the cluster, is the least time between two batches
 	// that are not full. A gateway thus sends at most 4,000 requests a second until its batches fill.
 	listIntervalPerNode = 250 * time.Microsecond
+	// Slow replies lengthen that interval to 1/listLatencyDivisor of their latency, by at most
+	// maxListIntervalFactor. So a loaded cluster gets fuller batches, and its capacity rises.
+	listLatencyDivisor, maxListIntervalFactor = 2, 4
 	// maxListBatchLength bounds how long one request occupies a worker. A node of a small
 	// cluster holds more of each page, so a batch also has at most one query per node.
 	maxListBatchLength = 32
@@ -25,10 +28,11 @@ type listBatcher struct {
 	collectRounds func(context.Context, []ListQuery) ([]listRound, error)
 
 	mutex        sync.Mutex
-	open         *listBatch // Accepts queries. It may be nil.
-	sentAt       time.Time  // Of the latest batch.
-	wasShared    bool       // The latest batch had several queries.
-	listingCount int        // The calls of collectRound in progress.
+	open         *listBatch    // Accepts queries. It may be nil.
+	sentAt       time.Time     // Of the latest batch.
+	latency      time.Duration // Of the latest completed batch.
+	wasShared    bool          // The latest batch had several queries.
+	listingCount int           // The calls of collectRound in progress.
 }
 
 type listBatch struct {
@@ -71,7 +75,8 @@ func (b *listBatcher) joinBatch(query ListQuery) (batch *listBatch, index int) {
 	if b.open == nil {
 		var delay time.Duration
 		if b.listingCount > 0 || b.wasShared {
-			delay = time.Duration(nodeCount)*listIntervalPerNode - time.Since(b.sentAt)
+			minInterval := time.Duration(nodeCount) * listIntervalPerNode
+			delay = min(max(b.latency/listLatencyDivisor, minInterval), maxListIntervalFactor*minInterval) - time.Since(b.sentAt)
 		}
 		b.open = b.scheduleBatch(delay)
 	}
@@ -91,11 +96,15 @@ func (b *listBatcher) scheduleBatch(delay time.Duration) *listBatch {
 	ctx, cancel := context.WithCancel(context.Background())
 	batch := &listBatch{cancel: cancel, completed: make(chan struct{})}
 	batch.timer = time.AfterFunc(delay, func() {
+		sentAt := time.Now()
 		b.mutex.Lock()
 		b.closeBatchLocked(batch)
-		b.sentAt, b.wasShared = time.Now(), len(batch.queries) > 1
+		b.sentAt, b.wasShared = sentAt, len(batch.queries) > 1
 		b.mutex.Unlock()
 		batch.rounds, batch.err = b.collectRounds(ctx, batch.queries)
+		b.mutex.Lock()
+		b.latency = time.Since(sentAt)
+		b.mutex.Unlock()
 		close(batch.completed)
 	})
 	return batch

@@ -117,3 +117,21 @@ func TestFailedOrCanceledListingDoesNotAffectItsBatch(t *testing.T) {
 		checkBatchedListing(t, batcher, "last", 3*time.Second)
 	})
 }
+
+func TestSlowRepliesFillBatches(t *testing.T) {
+	const listingCount, roundTrip = 3200, 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var batchCount atomic.Int64
+		var listings sync.WaitGroup
+		batcher := newTestBatcher(roundTrip, &batchCount)
+		for index := range listingCount {
+			listings.Go(func() {
+				checkBatchedListing(t, batcher, strconv.Itoa(index), roundTrip+maxListIntervalFactor*testListInterval)
+			})
+			time.Sleep(testListInterval / 4)
+		}
+		if listings.Wait(); batchCount.Load() > listingCount/14 {
+			t.Errorf("%d listings took %d batches, expected at most %d", listingCount, batchCount.Load(), listingCount/14)
+		}
+	})
+}

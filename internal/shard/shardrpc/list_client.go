@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -67,6 +65,11 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 // after which some node has more entries.
 func mergePages(pages []nodePage) (entries []*ListEntry, hasMore bool) {
 	var bound ListPosition
+	entryCount := 0
+	for _, page := range pages {
+		entryCount += len(page.Entries)
+	}
+	entries = make([]*ListEntry, 0, entryCount)
 	for _, page := range pages {
 		for index := range page.Entries {
 			entries = append(entries, &page.Entries[index])
@@ -118,42 +121,45 @@ func (r *Router) collectRounds(ctx context.Context, cluster topology.Site, queri
 		pending = append(pending, &routes[index])
 	}
 	rounds := make([]listRound, len(queries))
-	deadline := getDeadline(ctx)
+	request, deadline := listRequest{Queries: slices.Clone(queries)}, getDeadline(ctx)
+	var encoded []byte
 	for attemptCount := 1; ; attemptCount++ {
 		routesByNode := map[topology.NodeID][]*route{}
 		for _, target := range pending {
 			leader := r.getLeader(target)
 			routesByNode[leader] = append(routesByNode[leader], target)
 		}
-		pending = nil
-		var (
-			calls   sync.WaitGroup
-			mutex   sync.Mutex
-			refusal error
-		)
+		calls := make([]listCall, 0, len(routesByNode))
 		for node, nodeRoutes := range routesByNode {
-			nodeQueries := slices.Clone(queries)
 			for index, query := range queries {
 				if limitsToShare {
-					nodeQueries[index].Limit = min(query.Limit, query.Limit*len(nodeRoutes)*5/(len(routes)*4)+minNodePageSize)
+					request.Queries[index].Limit = min(query.Limit, query.Limit*len(nodeRoutes)*5/(len(routes)*4)+minNodePageSize)
 				}
 			}
-			calls.Go(func() {
-				reply, uncovered, err := r.listNode(ctx, node, nodeRoutes, nodeQueries, deadline)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if pending = append(pending, uncovered...); err != nil {
-					refusal = err
-				} else if reply != nil {
-					for index, page := range reply.Pages {
-						rounds[index] = listRound{pages: append(rounds[index].pages, page), revision: max(rounds[index].revision, reply.Revision)}
-					}
-				}
-			})
+			request.Shards = request.Shards[:0]
+			for _, target := range nodeRoutes {
+				request.Shards = append(request.Shards, r.getReference(target.address))
+			}
+			call := attempt{node: node, lane: transport.LaneRequest, method: methodList, deadline: deadline}
+			encoded = codec.Append(encoded[:0], &request) // The transport copies it.
+			calls = append(calls, listCall{attempt: call, routes: nodeRoutes, waiter: r.sendAttempt(call, [][]byte{encoded})})
 		}
-		calls.Wait()
-		if refusal != nil || len(pending) == 0 {
-			return rounds, refusal
+		for index := range rounds {
+			rounds[index].pages = slices.Grow(rounds[index].pages, len(calls))
+		}
+		pending = pending[:0]
+		for _, call := range calls {
+			reply, uncovered, err := r.awaitPages(ctx, call)
+			if err != nil {
+				return nil, err
+			}
+			pending = append(pending, uncovered...)
+			for index, page := range reply.Pages {
+				rounds[index] = listRound{pages: append(rounds[index].pages, page), revision: max(rounds[index].revision, reply.Revision)}
+			}
+		}
+		if len(pending) == 0 {
+			return rounds, nil
 		}
 		if !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			return nil, fmt.Errorf("%s: %w", pending[0].address, ErrUnavailable)
@@ -161,29 +167,29 @@ func (r *Router) collectRounds(ctx context.Context, cluster topology.Site, queri
 	}
 }
 
-// listNode asks node for the pages of routes. It returns the reply, if any, and
-// the routes to ask again.
-func (r *Router) listNode(ctx context.Context, node topology.NodeID, routes []*route, queries []ListQuery, deadline time.Time) (*listReply, []*route, error) {
-	request := listRequest{Queries: queries}
-	for _, target := range routes {
-		request.Shards = append(request.Shards, r.getReference(target.address))
-	}
-	call := attempt{node: node, lane: transport.LaneRequest, method: methodList, deadline: deadline}
-	encoded, err := r.runAttempt(ctx, call, routes, [][]byte{codec.Encode(&request)})
+// listCall is a request to one node that has been sent.
+type listCall struct {
+	attempt
+	routes []*route
+	waiter *waiter
+}
+
+// awaitPages returns the reply to call, which is empty if there is none, and the routes to ask again.
+func (r *Router) awaitPages(ctx context.Context, call listCall) (reply listReply, uncovered []*route, err error) {
+	node, routes := call.node, call.routes
+	encoded, err := r.awaitAttempt(ctx, call.attempt, routes, call.waiter)
 	if err != nil {
 		if failure := classifyFailure(err); failure.isRefusal {
-			return nil, nil, failure.refusal
+			return reply, nil, failure.refusal
 		}
 		for _, target := range routes {
 			r.replaceLeader(target, node, 0)
 		}
-		return nil, routes, nil
+		return reply, routes, nil
 	}
-	reply := new(listReply)
 	if _, err := reply.UnmarshalMsg(encoded); err != nil {
-		return nil, nil, fmt.Errorf("decode list reply of %s: %w", node, err)
+		return reply, nil, fmt.Errorf("decode list reply of %s: %w", node, err)
 	}
-	var uncovered []*route
 	for _, redirected := range reply.Redirects {
 		target := r.getRoute(Address{Cluster: node.GetSite(), Shard: redirected.Shard})
 		r.replaceLeader(target, node, redirected.Leader)

@@ -61,7 +61,7 @@ func (l *nodeListing) resolveShard(read Request, leader topology.NodeID) {
 	if len(l.reads)+len(l.reply.Redirects) < len(l.request.Shards) {
 		return
 	}
-	if !l.server.bulkWorkers.submitTask(readTask{request: Request{call: l.call}, handler: l.sendPages}) {
+	if !l.server.listWorkers.submitTask(readTask{request: Request{call: l.call}, handler: l.sendPages}) {
 		l.call.ReplyError(ErrOverloaded)
 	}
 }

@@ -94,7 +94,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 	mayHaveEffect := false
 	for attemptCount := 1; ; attemptCount++ {
 		call.node = r.getLeader(target)
-		reply, err := r.runAttempt(ctx, call, []*route{target}, parts)
+		reply, err := r.awaitAttempt(ctx, call, []*route{target}, r.sendAttempt(call, parts))
 		if err == nil {
 			return reply, nil
 		}
@@ -170,15 +170,20 @@ type attempt struct {
 	onReceipt func(error) // May be nil.
 }
 
-// runAttempt sends a request to the presumed leader of routes and waits for the
-// reply. It does not repeat a slow request, which would add to an overload.
-// Instead it probes the other replicas, and cancels the call once one of them leads.
-func (r *Router) runAttempt(ctx context.Context, call attempt, routes []*route, parts [][]byte) ([]byte, error) {
+// sendAttempt sends a request, and returns the argument of awaitAttempt.
+func (r *Router) sendAttempt(call attempt, parts [][]byte) *waiter {
 	w := r.waiters.Get().(*waiter)
 	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
 	if call.onReceipt != nil {
 		r.transport.ConfirmReceipt(call.node, call.lane, time.Until(call.deadline), call.onReceipt)
 	}
+	return w
+}
+
+// awaitAttempt waits for the reply of the presumed leader of routes. It does not repeat
+// a slow request, which would add to an overload. Instead it probes the other replicas,
+// and cancels the call once one of them leads.
+func (r *Router) awaitAttempt(ctx context.Context, call attempt, routes []*route, w *waiter) ([]byte, error) {
 	for tickCount := 0; ; tickCount++ {
 		current := r.ticker.getTick()
 		select {

@@ -17,13 +17,17 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// Sizes of the worker pools. Bulk reads have their own, so that they never
-// delay a small one.
+// Sizes of the worker pools. Bulk reads and listings have their own, so that they never
+// delay a small read or each other.
 const (
 	readWorkerCount = 16
 	readQueueSize   = 4096
 	bulkWorkerCount = 8
 	bulkQueueSize   = 1024
+	listWorkerCount = 8
+	// listQueueSize exceeds the batches that the gateways admit. They refuse a listing before
+	// any work is done, whereas a refusal here wastes the work of every other node.
+	listQueueSize = 4096
 )
 
 // ServerOptions configures a Server.
@@ -40,6 +44,7 @@ type Server struct {
 	host          *multiraft.Host
 	readWorkers   *workerPool
 	bulkWorkers   *workerPool
+	listWorkers   *workerPool
 	uploads       uploadBacklogs
 	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
@@ -59,6 +64,7 @@ func NewServer(options ServerOptions) *Server {
 		clock:       newWallClock(options.Now),
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
+		listWorkers: newWorkerPool(listWorkerCount, listQueueSize),
 		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
 	}
 	s.Handle(methodFindLeader, s.announceLeader)
@@ -90,6 +96,7 @@ func (s *Server) Close() {
 	s.localReadMutex.Unlock()
 	s.readWorkers.close()
 	s.bulkWorkers.close()
+	s.listWorkers.close()
 }
 
 // Request is a request from Router.Call to a shard that this node leads.

@@ -19,7 +19,7 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	if site == d.status.Primary && canFailOver && (cluster.State == ClusterDown || cluster.State == ClusterFenced) {
 		d.addProblem(problem.NoPrimary, site, "Cluster %s holds no lease for epoch %d.", site, d.status.Epoch)
 	}
-	if cluster.IsFailoverBlocked {
+	if site == d.status.Primary && cluster.IsFailoverBlocked {
 		d.addProblem(problem.FailoverBlocked, site, "The lag exceeds max-failover-lag. %s", d.status.DescribeUnshipped(site))
 	}
 	switch {

@@ -85,7 +85,8 @@ func TestDiagnosis(t *testing.T) {
 		expectedDetail string // Of the first problem.
 	}{
 		"healthy": {func(reportSet) {}, nil, ""},
-		"a primary that only the observer misses": {func(s reportSet) { s.removeReports("a0", "a1", "a2") }, kinds{problem.ClusterUnreachable}, "has not found it down"},
+		"a primary that only the observer misses":           {func(s reportSet) { s.removeReports("a0", "a1", "a2") }, kinds{problem.ClusterUnreachable}, "has not found it down"},
+		"a blocked failover that an operator has just made": {func(s reportSet) { s.b.Health.IsFailoverBlocked = true }, nil, ""},
 		"a dead primary with too much lag": {func(s reportSet) {
 			s.removeReports("a0", "a1", "a2")
 			s.a.Health = control.Health{UnavailableShards: allShards, IsFailoverBlocked: true}

@@ -19,6 +19,9 @@ func TestVirtualTimeTestsCatchDefectsOfLifecycleAndPolicies(t *testing.T) {
 		"a purge ignores a Deny on part of its prefix": {patch{
 			"internal/policy/policy.go", "matches = pattern.overlapsPrefix", "matches = pattern.matchesText",
 		}, "./internal/policy", "TestDenyOnPartOfPrefixApplies", "expected Deny"},
+		"an isolated node keeps its policies for good": {patch{
+			"internal/control/controlrpc/staleness.go", "now.Before(s.catalogExpiresAt)", "!s.catalogExpiresAt.IsZero()",
+		}, "./internal/tools/simulation", "TestIsolatedClusterStopsGrantingWhatAPolicyRevokes", "of the revoked key"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}

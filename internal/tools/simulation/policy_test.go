@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
@@ -84,7 +85,8 @@ func (l *revocationLoad) revokeKeys(ctx context.Context, clients []*s3client.Cli
 func (l *revocationLoad) accessKeys(ctx context.Context, endpoint string, client *s3client.Client, random *rand.Rand) {
 	for deniedThrough := -1; ctx.Err() == nil; time.Sleep(drawDuration(random, 0, time.Second)) {
 		revokedAt, start := l.listRevocations(), time.Now()
-		key, method := max(0, len(revokedAt)-random.IntN(4)), []string{http.MethodGet, http.MethodPut}[random.IntN(2)]
+		age := random.IntN(len(revokedAt)+1) >> (4 * random.IntN(2)) // Half of the requests are for the latest keys.
+		key, method := len(revokedAt)-age, []string{http.MethodGet, http.MethodPut}[random.IntN(2)]
 		var response s3client.Response
 		if client.Do(&s3client.Request{Method: method, Bucket: policyBucket, Key: strconv.Itoa(key)}, &response) != nil {
 			continue
@@ -93,10 +95,26 @@ func (l *revocationLoad) accessKeys(ctx context.Context, endpoint string, client
 		if method == http.MethodPut || string(response.Header.Peek("x-epochstore-role")) == string(controlrpc.RolePrimary) {
 			maxDelay = controlrpc.LeaseDuration
 		}
+		isGranted := response.CheckStatus() == nil || response.GetErrorCode() == "NoSuchKey"
 		if response.GetErrorCode() == "AccessDenied" {
 			deniedThrough = max(deniedThrough, key)
-		} else if isOverdue := key < len(revokedAt) && start.Sub(revokedAt[key]) > maxDelay; response.CheckStatus() == nil && (isOverdue || key <= deniedThrough) {
+		} else if isOverdue := key < len(revokedAt) && start.Sub(revokedAt[key]) > maxDelay; isGranted && (isOverdue || key <= deniedThrough) {
 			l.t.Errorf("%s granted %s of the revoked key %d at %v; it has denied key %d, and the revocations were at %v", endpoint, method, key, start, deniedThrough, revokedAt)
 		}
 	}
+}
+
+func TestIsolatedClusterStopsGrantingWhatAPolicyRevokes(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, shape layout, random *rand.Rand) {
+		shape.hasAutomaticFailover, shape.nodeCount, shape.shardCount, shape.diskCount = true, 3, 1, 0
+		d := startDeployment(t, shape)
+		stopLoad := d.startRevocationLoad(random.Uint64())
+		time.Sleep(2 * revocationInterval)
+		heal := d.cutRoutes(func(r route) bool {
+			return r.isBetweenSites() && (r.from.GetSite() == topology.ClusterA || r.to.GetSite() == topology.ClusterA)
+		})
+		time.Sleep(controlrpc.RevocationDelay + 25*time.Second)
+		heal()
+		stopLoad()
+	})
 }

@@ -140,20 +140,30 @@ func (k *testDatedKey) runRandomStep() {
 		selectRandom(k.random, k.offers[max(0, len(k.offers)-5):]).deliver()
 	case draw < 75:
 		k.shipRecord(c)
+	case draw < 78:
+		k.drainAndCollect(c)
 	case draw < 82:
-		if draw < 78 {
-			k.drainAll()
-		}
-		sweep := c.planSweep()
-		sweep.Time = k.now + k.offsets[c.leader]
-		c.run(sweep)
-		c.run(&CollectTombstones{Stable: c.getStable(), Time: sweep.Time})
+		k.collectTombstones(c)
 	default: // After offsets[1], the slowest clock repeats the fastest one.
 		k.now += selectRandom(k.random, []int64{300, 1000, 1000, 1100, 2000, k.offsets[1], k.offsets[1], 130_000})
 	}
 }
 
-func (k *testDatedKey) drainAll() {
+func (k *testDatedKey) collectTombstones(c *testDatedCluster) {
+	sweep := c.planSweep()
+	sweep.Time = k.now + k.offsets[c.leader]
+	c.run(sweep)
+	c.run(&CollectTombstones{Stable: c.getStable(), Time: sweep.Time})
+}
+
+func (k *testDatedKey) drainAndCollect(c *testDatedCluster) {
+	k.drainBacklogs()
+	k.checkDates()
+	k.now += 1000 // A tombstone stays until the end of its date's second.
+	k.collectTombstones(c)
+}
+
+func (k *testDatedKey) drainBacklogs() {
 	for round := 0; round < 2 || len(k.a.listBacklog())+len(k.b.listBacklog()) > 0; round++ {
 		k.shipRecord(k.clusters[0])
 		k.shipRecord(k.clusters[1])
@@ -210,7 +220,7 @@ func (k *testDatedKey) isWithinOneSecond(x, y testDate) bool {
 
 // checkRevalidation drains everything, after which the key must have one date, which validates on both clusters.
 func (k *testDatedKey) checkRevalidation() {
-	k.drainAll()
+	k.drainBacklogs()
 	for _, c := range k.clusters {
 		k.refreshConfiguration(c)
 		k.checkDates()
@@ -233,4 +243,32 @@ func TestDateOfOtherContentNeverValidates(t *testing.T) {
 			key.checkRevalidation()
 		}
 	})
+}
+
+// TestSlowClockDoesNotRepeatADate writes under the fastest clock, and again when the slowest one shows the same time.
+func TestSlowClockDoesNotRepeatADate(t *testing.T) {
+	for name, prepareOverwrite := range map[string]func(*testDatedKey){
+		"after a change of leader": func(*testDatedKey) {},
+		"after a failover":         (*testDatedKey).failOver,
+		"after the tombstone was collected": func(k *testDatedKey) {
+			k.sendWrite(Write{Operation: OperationDelete})()
+			k.drainAndCollect(k.getPrimary())
+			if keys := k.a.listStoredKeys(); len(keys) > 0 {
+				k.t.Fatalf("the shard still has %v", keys)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newTestDatedKey(t, 0, VersioningOff)
+			start := k.now
+			k.getPrimary().leader = 1
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.checkDates()
+			prepareOverwrite(k)
+			k.now, k.getPrimary().leader = start+k.offsets[1], 0
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.checkDates()
+			k.checkRevalidation()
+		})
+	}
 }

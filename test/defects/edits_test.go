@@ -19,7 +19,7 @@ func TestChaosCatchesDefectsOfEdits(t *testing.T) {
 func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 	t.Parallel()
 	const histories, retention = "TestHistoriesThatNeedEachRule", "TestSupersededUploadIsRetainedWhicheverDirectionShipsFirst"
-	const dates = "TestDateOfOtherContentNeverValidates"
+	const dates = "TestSlowClockDoesNotRepeatADate"
 	for name, test := range map[string]struct {
 		patch
 		testName, expectedOutput string

@@ -39,12 +39,15 @@ the date of the content that lost. Three cases gave a wrong 304:
 ## What the property test found
 
 It runs 500 random steps on two real shards, and after each one tries every date ever given on both. It found these in the new
-design, which then passed 15,000 histories:
+design, the last only after 15,000 histories had passed:
 
 - A write shared the second of a date that had been merged from the other cluster.
 - A tombstone ignored a conflict that was a few milliseconds before its own date.
 - A new version shared the second of a deleted version's tombstone, although a purged version had it from another clock.
 - A node that had not learned of a failover validated versions from it.
+- A merge gave a noncurrent `null` version the second of the version above it, which was then deleted.
+
+It rarely reaches a collection followed by a slow clock, so that case has a scripted test.
 
 ## Limits
 

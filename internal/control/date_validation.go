@@ -37,7 +37,7 @@ type DateValidator struct {
 func (v *DateValidator) IdentifiesContent(record *object.Record, seconds int64) bool {
 	c, issued, date := v.Configuration, record.GetDate(), time.Unix(seconds, 0)
 	isExact := seconds == issued.Time/1000
-	if seconds < issued.Time/1000 || seconds <= issued.Conflict/1000 || v.SelectsAmongVersions && v.mayBelongToOtherVersion(date, isExact) {
+	if seconds < issued.Time/1000 || seconds <= issued.Conflict/1000 || v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact) {
 		return false
 	}
 	endMargin := lateDateMargin
@@ -79,9 +79,12 @@ func haveSameContentAndDate(record, other *object.Record) bool {
 
 // mayBelongToOtherVersion reports whether another version than the current one may have date. A deleted version had a later
 // date. Around a failover, both clusters date versions without knowing of each other's, and no merge compares those.
-func (v *DateValidator) mayBelongToOtherVersion(date time.Time, isExact bool) bool {
+func (v *DateValidator) mayBelongToOtherVersion(record *object.Record, date time.Time, isExact bool) bool {
 	if !isExact {
 		return date.Sub(v.Now) <= clockOffsetMargin
+	}
+	if record.ExplicitDate != nil && record.GetVersionID() == object.NullVersionID { // A merge may have issued it, at any time.
+		return true
 	}
 	return v.mayBelongToUnknownEpoch(date) || slices.ContainsFunc(v.Configuration.Epochs[1:], func(epoch EpochRecord) bool {
 		offset := date.Sub(epoch.ActivatedAt)

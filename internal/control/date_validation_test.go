@@ -76,11 +76,22 @@ func TestDateOfOtherVersionDoesNotValidateTheCurrentOne(t *testing.T) {
 		"drained version with the same date": {failoverAt + 1, failoverAt + 1, false},
 		"drained version with a later date":  {failoverAt + 1, failoverAt + 25, false},
 		"deleted version":                    {failoverAt + 100, failoverAt + 1000, false},
-		"own date long after the failover":   {failoverAt + 100, failoverAt + 100, true},
+		"own date long after the failover":   {failoverAt + 121, failoverAt + 121, true},
 		"date in the future":                 {failoverAt + 1, failoverAt + 3600, true},
 	} {
 		if actual := validator.IdentifiesContent(newDatedRecord(2, test.modifiedAt), test.date); actual != test.expected {
 			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestReplacedDateDoesNotValidateTheNullVersion(t *testing.T) {
+	const drainedAt = failoverAt + 1000
+	validator, record := newDateValidator(topology.ClusterB, EpochDrained), newDatedRecord(1, 5000)
+	record.IssueDate(2, drainedAt*1000, 0)
+	for _, validator.SelectsAmongVersions = range []bool{false, true} {
+		if actual := validator.IdentifiesContent(record, drainedAt); actual == validator.SelectsAmongVersions {
+			t.Errorf("IdentifiesContent = %t with SelectsAmongVersions = %[1]t", actual)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (e exportSource) ScanRows(startKey []byte, visit func(snapshot.Row) bool) e
 // ReadBody implements snapshot.Source.
 func (e exportSource) ReadBody(key []byte) ([]byte, error) {
 	row, _, err := decodeResult(e.snapshot.Get(key, new([]byte)))
-	if err != nil || e.table.lostBodies.contains(key, row.Body) { // Another search could outlast the request.
+	if err != nil || e.table.lostBodies.Contains(key, row.Body) { // Another search could outlast the request.
 		return nil, err
 	}
 	body, err := e.table.ReadBody(key, row.Body, nil)

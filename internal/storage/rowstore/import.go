@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/storage/bodystore"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -22,7 +23,7 @@ var errImportCanceled = errors.New("import was aborted or superseded")
 type Import struct {
 	table        *Table
 	tree         *writeback.Tree
-	absentBodies lostBodySet // Those that the export could not supply.
+	absentBodies bodystore.LostSet[Body] // Those that the export could not supply.
 }
 
 // Import copies an export into the table's staging tree, superseding any other
@@ -128,7 +129,7 @@ func (i *Import) StageBodies(rows []snapshot.Row, bodies [][]byte) error {
 		if len(bodies[index]) == 0 {
 			absent := newAbsentBody(row.BodyLength, row.BodyCRC)
 			batch.Set(row.Key, row.Value, absent)
-			i.absentBodies.addBody(row.Key, absent)
+			i.absentBodies.AddBody(row.Key, absent)
 			continue
 		}
 		body := Body{Location: s.log.AppendBody(bodies[index]), CRC: row.BodyCRC}
@@ -157,8 +158,8 @@ func (i *Import) Commit() error {
 		return errImportCanceled
 	}
 	t.active.Store(i.tree)
-	for key, body := range i.absentBodies.clone() {
-		t.lostBodies.addBody([]byte(key), body)
+	for key, body := range i.absentBodies.ListBodies() {
+		t.lostBodies.AddBody([]byte(key), body)
 	}
 	t.store.trees.RenameTree(getStagingTreeID(t.id), getActiveTreeID(t.id))
 	t.resetStagingLocked()

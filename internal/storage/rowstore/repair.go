@@ -19,7 +19,7 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 		return nil, readError
 	}
 	s := t.store
-	if !t.lostBodies.contains(key, row.Body) {
+	if !t.lostBodies.Contains(key, row.Body) {
 		s.counters.corruptBodies.Add(1)
 	}
 	logger := s.options.Logger.With("table", t.id, "row", string(key), "location", row.Body.Location, "error", readError)
@@ -28,7 +28,7 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 		data, message = s.sources.FetchRemoteCopy(s.lifetime, t.id, describeRow(key, row)), "repaired a corrupt body from the other cluster"
 	}
 	if data == nil {
-		if t.lostBodies.addBody(key, row.Body) {
+		if t.lostBodies.AddBody(key, row.Body) {
 			logger.Error("no replica or cluster supplied a copy of a corrupt body")
 		}
 		return nil, fmt.Errorf("%w: %v: %w", ErrBodyCorrupt, row.Body.Location, readError)
@@ -41,7 +41,7 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 	if err := batch.Commit(); err != nil {
 		return nil, err
 	}
-	t.lostBodies.removeBody(key, row.Body)
+	t.lostBodies.RemoveBody(key, row.Body)
 	s.counters.repairedBodies.Add(1)
 	logger.Warn(message)
 	return data, nil

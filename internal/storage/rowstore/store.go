@@ -154,7 +154,7 @@ func Open(options Options) (*Store, error) {
 	s.scrubber = scrub.NewScrubber(scrub.Options{Tables: s, Deadline: options.ScrubDeadline, Now: options.Now, Logger: options.Logger})
 	s.workers.Go(func() { s.runCompaction(s.lifetime) })
 	s.workers.Go(func() { s.runIndexSpaceMonitor(s.lifetime) })
-	s.workers.Go(func() { s.runLostBodyRepair(s.lifetime) })
+	s.workers.Go(func() { s.scrubber.RunRetries(s.lifetime, s) })
 	s.workers.Go(func() { s.scrubber.Run(s.lifetime) })
 	return s, nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/storage/bodystore"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
@@ -20,7 +21,7 @@ type Table struct {
 	id    uint32
 	// active is replaced before the previous tree is closed.
 	active     atomic.Pointer[writeback.Tree]
-	lostBodies lostBodySet
+	lostBodies bodystore.LostSet[Body]
 
 	// pruneLock is a semaphore that is held to remove entries from the body lists, before writeLock.
 	pruneLock chan struct{}

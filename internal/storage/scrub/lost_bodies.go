@@ -1,0 +1,36 @@
+package scrub
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+)
+
+const (
+	lostBodyRetryInterval = 10 * time.Second
+	// hasLostBodiesKey is the metadata that makes the next start scrub, to find the lost bodies again.
+	hasLostBodiesKey = "scrub/has-lost-bodies"
+)
+
+// LostBodies are the corrupt bodies of a node's log for which no copy has been found.
+type LostBodies interface {
+	CountLostBodies() int
+	// RetryLostBodies repeats the repair of some of them.
+	RetryLostBodies(ctx context.Context)
+}
+
+// RunRetries repeats the repair of lost until ctx ends, because the holder of a copy may have been unreachable.
+func (s *Scrubber) RunRetries(ctx context.Context, lost LostBodies) {
+	if hasLostBodies, _ := s.options.Tables.GetMetadata(hasLostBodiesKey); string(hasLostBodies) == strconv.FormatBool(true) {
+		s.RequestPass()
+	}
+	startedAt := s.options.Now()
+	for wait.Sleep(ctx, lostBodyRetryInterval) == nil {
+		if hasLostBodies := lost.CountLostBodies() > 0; hasLostBodies || s.GetState().CompletedAt.After(startedAt) {
+			s.options.Tables.SetMetadata(hasLostBodiesKey, strconv.AppendBool(nil, hasLostBodies))
+		}
+		lost.RetryLostBodies(ctx)
+	}
+}

@@ -93,7 +93,7 @@ func (r *columnRead) fillTargets(ctx context.Context) error {
 	if isUser {
 		r.observeTimings(start)
 	}
-	return r.copyToTargets()
+	return r.copyToTargets(ctx)
 }
 
 func (r *columnRead) releaseCells() {
@@ -239,7 +239,7 @@ func (r *columnRead) observeTimings(start time.Time) {
 	}
 }
 
-func (r *columnRead) copyToTargets() error {
+func (r *columnRead) copyToTargets(ctx context.Context) error {
 	var absentIndexes []int
 	for _, target := range r.targets {
 		switch {
@@ -255,5 +255,5 @@ func (r *columnRead) copyToTargets() error {
 		return nil
 	}
 	r.store.counters.decodedReads.Add(1)
-	return getCode(r.layout).restoreCells(r.cells, absentIndexes)
+	return r.store.options.Scheduler.RunSlice(ctx, func() error { return getCode(r.layout).restoreCells(r.cells, absentIndexes) })
 }

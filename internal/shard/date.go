@@ -29,7 +29,7 @@ const (
 func EncodeWrite(write *Write) []byte {
 	data := make([]byte, clockPrefixSize, clockPrefixSize+1+write.Msgsize())
 	data[0] = clockPrefixMarker
-	return codec.Append(append(data, byte(kindWrite)), write)
+	return codec.Append(append(data, byte(write.getKind())), write)
 }
 
 func hasClockPrefix(data []byte) bool {

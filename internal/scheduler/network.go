@@ -5,46 +5,30 @@ import (
 	"time"
 )
 
-// sharedWindow is three pieces of a transfer: one at the sender, one on the way and one at the receiver.
-const sharedWindow = 3 * minWindow
+// minSharedWindow is three pieces of a transfer: one at the sender, one on the way and one at the receiver.
+const minSharedWindow = 3 * minWindow
 
-// medianStep is the fraction by which one sample moves the estimate of a median.
-const medianStep = 1.0 / 32
+// sharedWindowStep is the change of the window for each piece that returns: a sixteenth of the window in each round trip.
+const sharedWindowStep = minWindow / 16
 
-// network is the node's interface to its own cluster. All peers' packets share its queues with
-// those of users, so elastic transfers leave evenly spaced, at sharedWindow bytes per round trip.
-// Any queue on the way lengthens the round trip, and so lowers their rate.
+// network is the node's interface to its own cluster. All peers' packets share its queues with those
+// of users, so elastic transfers leave evenly spaced, at one window per round trip. The window grows
+// until the median round trip has risen by a slice more than it varies anyway.
 type network struct {
 	dispatcher
 	scheduler *Scheduler
-	// roundTrip is the median over all peers, so one slow peer does not slow the others.
-	roundTrip time.Duration
-	// receivedBytes counts the elastic bytes from peers that no sent byte has been matched with yet.
-	receivedBytes int64
+	// roundTrips covers all peers, so one slow peer does not slow the others.
+	roundTrips roundTripMeter
+	window     float64
 }
 
 func newNetwork(s *Scheduler) *network {
-	n := &network{scheduler: s, roundTrip: SliceDuration}
+	n := &network{scheduler: s, window: minSharedWindow}
 	n.hasCapacity = func() bool { return true }
-	n.begin = n.beginTransferLocked
-	return n
-}
-
-// beginTransferLocked charges half of a transfer's interval for its own bytes, and half for as many
-// received ones. So the last nodes of a drain get the capacity that the finished ones free.
-func (n *network) beginTransferLocked(started *operation) time.Duration {
-	matchedBytes := min(n.receivedBytes, started.byteCount)
-	n.receivedBytes -= matchedBytes
-	return time.Duration(float64(n.roundTrip) * float64(started.byteCount+matchedBytes) / (2 * sharedWindow))
-}
-
-// ObserveReceivedBytes reports a transfer in class from a peer of the node's own cluster.
-func (s *Scheduler) ObserveReceivedBytes(class Class, byteCount int) {
-	if n := s.network; s.mustYield(class) {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.receivedBytes = min(n.receivedBytes+int64(byteCount), maxWindow)
+	n.begin = func(started *operation) time.Duration {
+		return time.Duration(float64(n.roundTrips.median) * float64(started.byteCount) / n.window)
 	}
+	return n
 }
 
 func (n *network) paceTransfer(ctx context.Context, byteCount int64) error {
@@ -57,9 +41,10 @@ func (n *network) paceTransfer(ctx context.Context, byteCount int64) error {
 func (n *network) observeRoundTrip(roundTrip time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if step := time.Duration(medianStep * float64(n.roundTrip)); roundTrip > n.roundTrip {
-		n.roundTrip += step + time.Microsecond
-	} else {
-		n.roundTrip -= step
+	n.roundTrips.addSample(roundTrip, n.window == minSharedWindow)
+	if roundTrip > n.roundTrips.base+n.roundTrips.baseJitter+SliceDuration {
+		n.window = max(n.window-sharedWindowStep, minSharedWindow)
+	} else if n.waiting.Len() > 0 { // Only a window that is in use may grow.
+		n.window = min(n.window+sharedWindowStep, maxWindow)
 	}
 }

@@ -12,8 +12,6 @@ const (
 	minWindow, maxWindow = 64 << 10, 16 << 20
 	// One round trip changes the window by at most these factors.
 	maxGrowth, maxShrink = 1.5, 0.7
-	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
-	baseRiseDivisor = 32
 )
 
 // Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
@@ -26,7 +24,7 @@ type Resource struct {
 	window        float64
 	inFlight      []*operation // Oldest first.
 	inFlightBytes int64
-	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
+	roundTrips    roundTripMeter
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -83,6 +81,14 @@ func (c Credit) Release(err error) {
 	r.dispatchLocked()
 }
 
+// ExcludeServiceTime takes the time that a peer has spent on the operation out of its round trip.
+// The peer's disk has credits of its own, so its delay must not count as a queue on the network too.
+func (c *Credit) ExcludeServiceTime(serviceTime time.Duration) {
+	if c.resource != nil {
+		c.start = c.start.Add(min(serviceTime, time.Since(c.start)))
+	}
+}
+
 // Cancel returns a credit that was not used.
 func (c Credit) Cancel() { c.Release(context.Canceled) }
 
@@ -95,20 +101,16 @@ func (r *Resource) hasCreditLocked() bool {
 // beginOperationLocked spreads a window over half a round trip, so that it is no burst.
 func (r *Resource) beginOperationLocked(started *operation) time.Duration {
 	r.inFlight, r.inFlightBytes = append(r.inFlight, started), r.inFlightBytes+started.byteCount
-	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
+	return time.Duration(float64(r.roundTrips.base) * min(float64(started.byteCount)/r.window, 1) / 2)
 }
 
 // resizeWindowLocked learns from an operation that had the given share of the bytes in flight.
 func (r *Resource) resizeWindowLocked(roundTrip time.Duration, share float64) {
-	switch {
-	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:
-		r.baseRoundTrip = roundTrip
-	case r.window == minWindow: // Sending less would not shorten the round trip.
-		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
-	}
+	r.roundTrips.addSample(roundTrip, r.window == minWindow)
+	base := float64(r.roundTrips.base)
 	// The operation's own share of the delay is its transmission, not a queue.
-	queueDelay := (1 - share) * float64(roundTrip-r.baseRoundTrip)
-	base, tolerated := float64(r.baseRoundTrip), float64(r.baseRoundTrip/2+SliceDuration)
+	queueDelay := (1 - share) * max(float64(roundTrip)-base, 0)
+	tolerated := base/2 + float64(SliceDuration)
 	factor := min(max((base+tolerated)/(base+queueDelay+1), maxShrink), maxGrowth)
 	if factor < 1 || !r.hasCreditLocked() { // Only a window that is in use may grow.
 		r.window = min(max(r.window*math.Pow(factor, share), minWindow), maxWindow)

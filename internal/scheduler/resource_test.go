@@ -16,7 +16,7 @@ import (
 type simulatedLink struct {
 	bytesPerSecond float64
 	roundTrip      time.Duration
-	afterSend      func(byteCount int) // May be nil.
+	afterSend      func() // May be nil.
 }
 
 // saturate sends operations through resource for a minute. It returns the rate, and the longest queue delay of the second half.
@@ -37,7 +37,7 @@ func (l simulatedLink) saturate(ctx context.Context, resource *Resource, byteCou
 			operations.Done()
 		})
 		if l.afterSend != nil {
-			l.afterSend(int(byteCount))
+			l.afterSend()
 		}
 	}
 	return float64(sentBytes) / idleAt.Sub(start).Seconds(), maxDelay
@@ -67,32 +67,24 @@ func TestCreditsFillALinkWithAShortQueue(t *testing.T) {
 }
 
 func TestTransfersToPeersYieldOnlyWhileTheNodeHasUsers(t *testing.T) {
-	const linkRate, roundTrip = 200e6, 10 * time.Millisecond
-	pacedRate := sharedWindow / roundTrip.Seconds()
+	const linkRate, roundTrip = 200e6, 4 * time.Millisecond
 	for name, test := range map[string]struct {
-		class                 Class
-		hasUsers, isReceiving bool
-		expectedRate          float64
+		class                Class
+		hasUsers, isYielding bool
 	}{
-		"no users":                 {ClassDrain, false, true, linkRate},
-		"ingest":                   {ClassIngest, true, true, linkRate},
-		"all nodes drain":          {ClassDrain, true, true, pacedRate},
-		"the other nodes are done": {ClassDrain, true, false, 2 * pacedRate},
+		"no users": {ClassDrain, false, false},
+		"ingest":   {ClassIngest, true, false},
+		"drain":    {ClassDrain, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s := New()
-				link := simulatedLink{bytesPerSecond: linkRate, roundTrip: roundTrip, afterSend: func(byteCount int) {
-					if test.hasUsers {
-						s.ObserveUserRequest()
-					}
-					if test.isReceiving {
-						s.ObserveReceivedBytes(test.class, byteCount)
-					}
-				}}
-				rate, _ := link.saturate(WithClass(t.Context(), test.class), s.GetPeer(topology.NewNodeID(topology.ClusterA, 1)), minWindow)
-				if rate < 0.9*test.expectedRate || rate > 1.1*test.expectedRate {
-					t.Errorf("the peer received %.0f bytes a second, expected %.0f within 10%%", rate, test.expectedRate)
+				s, link := New(), simulatedLink{bytesPerSecond: linkRate, roundTrip: roundTrip}
+				if test.hasUsers {
+					link.afterSend = s.ObserveUserRequest
+				}
+				rate, delay := link.saturate(WithClass(t.Context(), test.class), s.GetPeer(topology.NewNodeID(topology.ClusterA, 1)), minWindow)
+				if rate < 0.95*linkRate || (delay < 5*SliceDuration/2) != test.isYielding {
+					t.Errorf("the peer received %.0f bytes a second with a queue of %v, expected %.0f, and a queue of about one slice: %t", rate, delay, linkRate, test.isYielding)
 				}
 			})
 		})

@@ -181,11 +181,10 @@ func (r *columnRead) requestCell(ctx context.Context, index int) {
 }
 
 func (s *Store) fetchRange(ctx context.Context, request *readRequest) (data []byte, err error) {
-	node, credit := request.Disk.GetNode(), scheduler.Credit{}
-	if node != s.options.Transport.GetSelf() {
-		if credit, err = s.options.Scheduler.GetPeer(node).Acquire(ctx, int64(request.Size)); err != nil {
-			return nil, err
-		}
+	node := request.Disk.GetNode()
+	credit, err := s.acquireCredit(ctx, node, request.Size)
+	if err != nil {
+		return nil, err
 	}
 	data, err = s.options.Transport.Call(ctx, node, selectLane(request.Class, request.Size), methodRead, codec.Encode(request))
 	switch {

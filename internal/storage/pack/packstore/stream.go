@@ -54,7 +54,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 
 	for offset := 0; offset < len(cell) && ctx.Err() == nil; offset += disk.PieceSize {
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
-		credit, err := s.options.Scheduler.GetPeer(target.node).Acquire(ctx, int64(len(piece)))
+		credit, err := s.acquireCredit(ctx, target.node, len(piece))
 		if err != nil {
 			break
 		}
@@ -75,6 +75,14 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 	}
 	s.options.Transport.Send(target.node, lane, methodAbort, codec.Encode(&pieceHeader{Stream: write.Stream}))
 	return 0, context.Cause(ctx)
+}
+
+// acquireCredit waits until the network admits byteCount bytes to or from node. The node's own disks need no network.
+func (s *Store) acquireCredit(ctx context.Context, node topology.NodeID, byteCount int) (scheduler.Credit, error) {
+	if node == s.options.Transport.GetSelf() {
+		return scheduler.Credit{}, nil
+	}
+	return s.options.Scheduler.GetPeer(node).Acquire(ctx, int64(byteCount))
 }
 
 // incomingTable holds the streams that the node is receiving. Pieces are acknowledged on
@@ -119,11 +127,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		}
 		defer release()
 		id := d.GetID()
-		receivePiece := func() ([]byte, error) {
-			piece, err := s.incoming.receivePiece(ctx, stream)
-			s.options.Scheduler.ObserveReceivedBytes(write.Class, len(piece))
-			return piece, err
-		}
+		receivePiece := func() ([]byte, error) { return s.incoming.receivePiece(ctx, stream) }
 		if err := d.Write(ctx, write.Fragment, write.Size, receivePiece, write.DamagedOffsets...); err != nil {
 			return translateDiskError(err)
 		}

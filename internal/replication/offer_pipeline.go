@@ -23,6 +23,8 @@ const (
 	maxBatchBodySize = 192 << 10
 	// maxBatchesInFlight lets the receiver fill one pack, write another and merge a third.
 	maxBatchesInFlight = 3 * packSize / maxBatchBodySize
+	// maxBatchesLoading overlaps the reads of bodies, which may be in packs on other nodes.
+	maxBatchesLoading = 8
 	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
 	maxSteadyRoundLength = 2048
 	// maxAttachedBodySize is the largest body that travels with its first offer.
@@ -99,10 +101,10 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 // sendBatches reads the entries in [from, to) in order, and sends them without
 // waiting for earlier answers.
 func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
-	initialLength := to - from
-	for readEpoch, reader := w.Shard.GetEpoch(), w.Shard.NewDirtyReader(from, to); from < to; {
+	initialLength, loadSlots := to-from, make(chan struct{}, maxBatchesLoading)
+	for readEpoch, reader := w.Shard.GetEpoch(), w.Shard.NewDirtyReader(from, to, isBodyAttached); from < to; {
 		if epoch := w.Shard.GetEpoch(); epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
-			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, to)
+			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, to, isBodyAttached)
 		}
 		// A backlog must not grow, so only the work that shrinks it is a drain's.
 		class := scheduler.ClassDrain
@@ -110,41 +112,37 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 			class = scheduler.ClassIngest
 		}
 		ctx := scheduler.WithClass(ctx, class)
-		batch, err := w.readBatch(ctx, reader)
+		objects, err := reader.Read(batchLength, maxBatchBodySize)
 		if err != nil {
 			return err
 		}
-		batch.readEpoch = readEpoch
+		from = objects[len(objects)-1].Entry.Position + 1
+		batch := &offerBatch{end: from, readEpoch: readEpoch, answered: make(chan struct{})}
 		select {
 		case batches <- batch:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if from = batch.end; len(batch.entries) == 0 {
-			close(batch.answered)
-			continue
-		}
-		// The pipeline carries deletes and revocations, so on the link it precedes all content.
-		credit, err := w.link.Acquire(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
-		if err != nil {
+		if err := wait.AcquireSlot(ctx, loadSlots); err != nil {
 			return err
 		}
-		tasks.Go(func() error { return w.sendBatch(ctx, batch, credit) })
+		tasks.Go(func() error {
+			reader.LoadBodies(ctx, objects)
+			w.addObjects(batch, objects)
+			return w.sendBatch(ctx, batch, loadSlots)
+		})
 	}
 	return nil
 }
 
-// readBatch reads the next objects of reader, which must have some. An object that
-// cannot be read is deferred, so that it blocks no other.
-func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*offerBatch, error) {
-	epoch := w.Shard.GetEpoch()
-	objects, err := reader.Read(ctx, batchLength, maxBatchBodySize, func(entry *shard.DirtyEntry, record *object.Record) bool {
-		return record.Content.Size <= maxAttachedBodySize && entry.FindChanges(record).Has(object.ContentRegister)
-	})
-	if err != nil {
-		return nil, err
-	}
-	batch := &offerBatch{end: objects[len(objects)-1].Entry.Position + 1, answered: make(chan struct{}), entries: make([]*shard.DirtyEntry, 0, len(objects))}
+// isBodyAttached reports whether the body of record travels with the offer for entry.
+func isBodyAttached(entry *shard.DirtyEntry, record *object.Record) bool {
+	return record.Content.Size <= maxAttachedBodySize && entry.FindChanges(record).Has(object.ContentRegister)
+}
+
+// addObjects fills batch. An object that could not be read is deferred, so that it blocks no other.
+func (w *worker) addObjects(batch *offerBatch, objects []shard.DirtyObject) {
+	batch.entries = make([]*shard.DirtyEntry, 0, len(objects))
 	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
 	for _, dirty := range objects {
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
@@ -157,7 +155,7 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		case record == nil:
 			batch.missing = append(batch.missing, entry)
-		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == epoch && entry.FindChanges(record).Has(object.ContentRegister):
+		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == batch.readEpoch && entry.FindChanges(record).Has(object.ContentRegister):
 			// Nothing supersedes content of the current epoch, so the answer is known.
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
 		default:
@@ -169,11 +167,22 @@ func (w *worker) readBatch(ctx context.Context, reader *shard.DirtyReader) (*off
 		}
 	}
 	batch.byteCount += int64(batch.merge.Msgsize())
-	return batch, nil
 }
 
-func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, credit scheduler.Credit) (err error) {
+// sendBatch offers batch to the peer. It holds one of loadSlots until the link admits it.
+func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-chan struct{}) error {
+	if len(batch.entries) == 0 {
+		<-loadSlots
+		close(batch.answered)
+		return nil
+	}
+	// The pipeline carries deletes and revocations, so on the link it precedes all content.
+	credit, err := w.link.Acquire(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
+	if <-loadSlots; err != nil {
+		return err
+	}
 	if batch.outcomes, err = w.sendOffers(ctx, request{credit: credit, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
+		batch.bodies = nil // The batch may wait for the answers to earlier ones.
 		close(batch.answered)
 	}
 	return err

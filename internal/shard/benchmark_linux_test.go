@@ -323,10 +323,11 @@ func BenchmarkReadBacklog(b *testing.B) {
 	for b.Loop() {
 		for _, shard := range n.shards[:testShardCount/3] {
 			from, _, tail := shard.GetDirtyRange()
-			for reader := shard.NewDirtyReader(from, tail); from < tail; {
+			for reader := shard.NewDirtyReader(from, tail, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 }); from < tail; {
 				batchStart := time.Now()
-				objects, err := reader.Read(b.Context(), batchLength, 96<<10, func(_ *DirtyEntry, record *object.Record) bool { return record.Content.Version.Epoch == 2 })
+				objects, err := reader.Read(batchLength, 96<<10)
 				require.NoError(b, err)
+				reader.LoadBodies(b.Context(), objects)
 				latencies, objectCount, from = append(latencies, time.Since(batchStart)), objectCount+len(objects), from+uint64(len(objects))
 				waitForSchedule(start, objectCount)
 			}

@@ -29,6 +29,7 @@ const (
 // A record may be seconds old, but is always read after the reader was created.
 type DirtyReader struct {
 	shard      *Shard
+	needsBody  func(*DirtyEntry, *object.Record) bool
 	from, to   uint64 // The positions that are not yet read ahead.
 	nextLength uint64
 
@@ -48,25 +49,27 @@ type readAheadRow struct {
 type DirtyObject struct {
 	Entry  *DirtyEntry
 	Record *object.Record // Nil if the record has been collected.
-	Body   []byte         // The verified inline body, if it was requested.
+	Body   []byte         // The verified inline body, if it is needed. LoadBodies sets it.
 	Err    error          // Set if the body could not be read.
+
+	neededBody rowstore.Body
 }
 
-// NewDirtyReader returns a reader of the entries in [from, to).
-func (s *Shard) NewDirtyReader(from, to uint64) *DirtyReader {
-	return &DirtyReader{shard: s, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
+// NewDirtyReader returns a reader of the entries in [from, to). needsBody selects the inline bodies to load.
+func (s *Shard) NewDirtyReader(from, to uint64, needsBody func(*DirtyEntry, *object.Record) bool) *DirtyReader {
+	return &DirtyReader{shard: s, needsBody: needsBody, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
 }
 
-// Read returns up to maxCount further objects, and stops once their bodies reach
+// Read returns up to maxCount further objects without their bodies, and stops once those reach
 // maxBodyBytes. It returns at least one, unless the range has ended.
-func (r *DirtyReader) Read(ctx context.Context, maxCount, maxBodyBytes int, needsBody func(*DirtyEntry, *object.Record) bool) ([]DirtyObject, error) {
+func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
 			return nil, err
 		}
 	}
 	maxCount = min(maxCount, len(r.entries))
-	objects, records, bodies := make([]DirtyObject, maxCount), make([]storedRecord, maxCount), make([]rowstore.Body, maxCount)
+	objects, records := make([]DirtyObject, maxCount), make([]storedRecord, maxCount)
 	table, count := r.shard.table.Load(), 0
 	for bodyBytes := 0; count < maxCount && bodyBytes < maxBodyBytes; count++ {
 		dirty, row := &objects[count], r.rows[count]
@@ -84,18 +87,27 @@ func (r *DirtyReader) Read(ctx context.Context, maxCount, maxBodyBytes int, need
 		}
 		dirty.Record = &records[count].Record
 		applyCoveringVersion(dirty.Record, row.covering)
-		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && needsBody(dirty.Entry, dirty.Record) {
-			bodies[count], bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
-		}
-	}
-	for index, body := range r.shard.readBodies(ctx, bodies[:count]) {
-		dirty := &objects[index]
-		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
-			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(ctx, dirty.Entry.Key, func(record *object.Record) bool { return needsBody(dirty.Entry, record) })
+		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
+			dirty.neededBody, bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
 		}
 	}
 	r.entries, r.rowKeys, r.rows = r.entries[count:], r.rowKeys[count:], r.rows[count:]
 	return objects[:count], nil
+}
+
+// LoadBodies completes a result of Read. It may run concurrently with any method. If a
+// body is gone, it reads the object again, so the record may change.
+func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
+	bodies := make([]rowstore.Body, len(objects))
+	for index := range objects {
+		bodies[index] = objects[index].neededBody
+	}
+	for index, body := range r.shard.readBodies(ctx, bodies) {
+		dirty := &objects[index]
+		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
+			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(ctx, dirty.Entry.Key, func(record *object.Record) bool { return r.needsBody(dirty.Entry, record) })
+		}
+	}
 }
 
 func (r *DirtyReader) readAhead() error {

@@ -49,12 +49,13 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 		replica.runBatch(batch...)
 	}
 
-	reader := replica.NewDirtyReader(uint64(head), uint64(len(entries)+1))
+	reader := replica.NewDirtyReader(uint64(head), uint64(len(entries)+1), func(entry *DirtyEntry, _ *object.Record) bool { return entry.Position%4 > 0 })
 	for position := head; position <= len(entries); {
-		objects, err := reader.Read(t.Context(), 100, 300, func(entry *DirtyEntry, _ *object.Record) bool { return entry.Position%4 > 0 })
+		objects, err := reader.Read(100, 300)
 		if err != nil || len(objects) == 0 {
 			t.Fatalf("Read at position %d returned %d objects and error %v", position, len(objects), err)
 		}
+		reader.LoadBodies(t.Context(), objects)
 		for _, dirty := range objects {
 			expected := entries[position-1]
 			body := bodies[expected.Key.Name]

@@ -60,8 +60,10 @@ func TestPurgedObjectShipsAsTombstone(t *testing.T) {
 	purge := a.purgePrefix(testKey.Name)
 	a.run(&Acknowledge{From: 1, To: 1})
 	for _, phase := range []string{"before", "after"} {
-		objects, err := a.NewDirtyReader(1, 2).Read(t.Context(), 1, 1, func(*DirtyEntry, *object.Record) bool { return true })
+		reader := a.NewDirtyReader(1, 2, func(*DirtyEntry, *object.Record) bool { return true })
+		objects, err := reader.Read(1, 1)
 		require.NoError(t, err)
+		reader.LoadBodies(t.Context(), objects)
 		if record := objects[0].Record; record == nil || !record.Content.Deleted || record.Content.Version != purge.Version || objects[0].Body != nil {
 			t.Fatalf("%s the sweep the dirty object is %+v, expected a tombstone at %v", phase, objects[0], purge.Version)
 		}

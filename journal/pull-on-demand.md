@@ -60,3 +60,15 @@ replica would still have none. Raising the timeout alone would hold requests for
 
 In virtual time on a 40 ms link, where a commit takes no time, 100 concurrent pulls take exactly one round trip. Two queues that only show under load were
 removed without a separate measurement: the sender read a packed body as background work, behind credits and the drain's connection, and the merge yielded its processor.
+
+`bench failback --nodes 5 --concurrency 256 --backlog 100000 --rate 1500 --link-delay 40ms --link-rate 4MB` drains in 16 to 18 s. One node of each cluster was paused for 1.2 s
+during it, on a machine with a load average above 100.
+
+| Build | Stale window of each run |
+|---|---|
+| Before | 12.0, 11.9 s |
+| Without the second confirmation of leadership | 11.4, 1.3 s |
+| With it | 1.7, 11.3, 1.4 s |
+
+In the run of 11.3 s the write p99 itself was 1.5 s, and 19 pulls were incomplete. The median pull took 120 to 195 ms in all of these runs, against 49 ms
+without the cap. The likely cause is the drain's batches on the link, each of which occupies it for 48 ms.

@@ -67,3 +67,11 @@ The model had treated a node at three times the median as one to find, and had n
 
 Dividing a node's latency by its share of the traffic was rejected without being built: queueing is not linear, so a saturated node would still be marked.
 The new rule was fitted to the model and to the figures above, not run on separate machines.
+
+`bench steady --nodes 5 --rate 1000 --body-size 512 --hot-keys 2000 --concurrency 64 --duration 10s` on a busy machine marked only the victim:
+
+| Event | Write p99 before | From 5 s after | Longest request |
+|---|---|---|---|
+| `slow-cpu`, two runs | 33, 39 ms | 25, 20 ms | 49, 216 ms |
+| `slow-network` | 19 ms | 19 ms | 124 ms |
+| `slow-disk` | 16 ms | 23 ms | 47 ms |

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,7 +19,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 		return err
 	}
 	// Reclaiming precedes packing, because it frees space on a full cluster.
-	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy); err != nil {
+	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy, func() scheduler.Class { return scheduler.GetClass(ctx) }); err != nil {
 		return err
 	}
 	if _, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0); err != nil {

@@ -17,9 +17,11 @@ const (
 	// Aged bodies wait until they fill 1/minPackDivisor of a pack, but for at most maxWaitFactor times the pack age.
 	minPackDivisor = 8
 	maxWaitFactor  = 20
-	// drainAgeFactor multiplies the pack age while the node sends or receives a drain, which needs the same
-	// network and disks. So a short drain has them to itself, and a long one cannot fill the log.
-	drainAgeFactor = 4
+	// maxPostponedAges is the number of pack ages by which a drain can postpone packing and reclaiming. So a
+	// short drain has the network and the disks to itself, and a long one cannot fill them.
+	maxPostponedAges = 3
+	// After a drain, packing exceeds the rate of uploads by 1/catchUpDivisor until it has caught up.
+	catchUpDivisor = 4
 )
 
 // logPacker moves bodies from the leader's log into packs.
@@ -29,10 +31,16 @@ type logPacker struct {
 	lock   *semaphore.Weighted // Held while bodies are being moved.
 
 	// Only the periodic task uses these.
-	samples      []logSample // Not yet aged, oldest first.
-	agedPosition uint64      // Of the latest sample that has aged.
-	backlogBytes int64       // Of the shard, at the last sample.
-	waitingSince time.Time   // Since when aged bodies have been too few for a pack; zero if there are none.
+	ages         logAges
+	backlogBytes int64     // Of the shard, in the last round.
+	waitingSince time.Time // Since when aged bodies have been too few for a pack; zero if there are none.
+}
+
+// logAges tracks the position of the log before which bodies are old enough to be packed.
+type logAges struct {
+	samples      []logSample   // Not yet aged, oldest first.
+	agedPosition uint64        // Of the latest sample that has aged.
+	postponement time.Duration // Caused by drains.
 }
 
 // logSample dates a position of the log by the leader's monotonic clock.
@@ -41,24 +49,34 @@ type logSample struct {
 	position uint64
 }
 
-// advanceAgedPosition takes a sample, and consumes those that have reached the pack age.
-func (p *logPacker) advanceAgedPosition() {
-	age, backlogBytes := p.options.PackAge, p.Shard.GetBacklogBytes()
-	if p.options.GetConfiguration().HasUndrainedEpoch() && (p.options.Scheduler.IsDraining() || backlogBytes < p.backlogBytes) {
-		age *= drainAgeFactor
+// advanceAgedPosition adds a sample at endPosition, and consumes those that have reached packAge plus the postponement.
+func (a *logAges) advanceAgedPosition(endPosition uint64, packAge time.Duration, isDraining bool) {
+	if len(a.samples) > 0 {
+		if elapsed := time.Since(a.samples[len(a.samples)-1].takenAt); isDraining {
+			a.postponement = min(a.postponement+elapsed, maxPostponedAges*packAge)
+		} else {
+			a.postponement = max(a.postponement-elapsed/catchUpDivisor, 0)
+		}
 	}
-	for len(p.samples) > 0 && time.Since(p.samples[0].takenAt) >= age {
-		p.agedPosition, p.samples = p.samples[0].position, p.samples[1:]
+	for len(a.samples) > 0 && time.Since(a.samples[0].takenAt) >= packAge+a.postponement {
+		a.agedPosition, a.samples = a.samples[0].position, a.samples[1:]
 	}
-	p.samples, p.backlogBytes = append(p.samples, logSample{takenAt: time.Now(), position: p.options.Log.GetEndPosition()}), backlogBytes
+	a.samples = append(a.samples, logSample{takenAt: time.Now(), position: endPosition})
+}
+
+// observeDrain reports whether the node is receiving a drain, or the shard has sent part of one since the last call.
+func (p *logPacker) observeDrain() bool {
+	previousBytes := p.backlogBytes
+	p.backlogBytes = p.Shard.GetBacklogBytes()
+	return p.options.GetConfiguration().HasUndrainedEpoch() && (p.options.Scheduler.IsDraining() || p.backlogBytes < previousBytes)
 }
 
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
-	p.advanceAgedPosition()
+	p.ages.advanceAgedPosition(p.options.Log.GetEndPosition(), p.options.PackAge, p.observeDrain())
 	if !p.options.Packs.CanWriteFullStrength() {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
-	position, minCost := p.agedPosition, p.getPackSize()/minPackDivisor
+	position, minCost := p.ages.agedPosition, p.getPackSize()/minPackDivisor
 	if log := p.options.Log; log.GetSpace().GetFreeBytes() < log.GetStatistics().SizeBytes {
 		position = log.GetEndPosition() // The log is filling its disk.
 	}

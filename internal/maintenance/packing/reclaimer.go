@@ -31,9 +31,10 @@ type reclaimer struct {
 	lock   *semaphore.Weighted // Held during a round.
 
 	// Only the periodic task uses these.
-	lastRoundAt   time.Time
-	settledTotals shard.PackTotals // As of the last round that found nothing to do.
-	settledPolicy reclaimPolicy
+	lowestDeadShare float64 // Since the term began or a drain ended.
+	lastRoundAt     time.Time
+	settledTotals   shard.PackTotals // As of the last round that found nothing to do.
+	settledPolicy   reclaimPolicy
 }
 
 // reserveStore may write into the reserve of full disks, because a rewrite frees more than it takes.
@@ -49,42 +50,47 @@ func (r *reclaimer) isFull() bool { return r.options.Log.IsFull() || r.options.P
 func (r *reclaimer) reclaimIfDue(ctx context.Context) error {
 	policy, interval := steadyPolicy, r.options.PackAge/reclaimRoundsPerPackAge
 	if r.options.Scheduler.IsDraining() {
-		interval = drainAgeFactor * r.options.PackAge
+		interval, r.lowestDeadShare = maxPostponedAges*r.options.PackAge, 1
 	}
 	if r.isFull() {
 		policy = aggressivePolicy
 	} else if time.Since(r.lastRoundAt) < interval || !r.options.Packs.CanWriteFullStrength() {
 		return nil
 	}
-	r.lastRoundAt = time.Now()
 	totals, err := r.Shard.GetPackTotals()
+	r.lastRoundAt, r.lowestDeadShare = time.Now(), min(r.lowestDeadShare, getShardDeadShare(totals))
 	if err != nil || totals == r.settledTotals && policy == r.settledPolicy {
 		return err
 	}
-	class := scheduler.ClassMaintenance
-	if policy == aggressivePolicy || exceedsDeadShare(totals, urgentDeadShare) {
-		class = scheduler.ClassIngest
-	}
-	isSettled, err := r.runRound(scheduler.WithClass(ctx, class), policy)
+	isSettled, err := r.runRound(ctx, policy, r.selectClass)
 	if isSettled {
 		r.settledTotals, r.settledPolicy = totals, policy
 	}
 	return err
 }
 
-// runRound rewrites the packs that policy selects. It reports whether there
+// selectClass returns the class of the periodic task, which yields to users unless that is too slow.
+func (r *reclaimer) selectClass() scheduler.Class {
+	totals, _ := r.Shard.GetPackTotals() // The round reports a failure of the index.
+	if r.isFull() || getShardDeadShare(totals) > max(r.lowestDeadShare, steadyPolicy.maxShardDeadShare)+maxDeadShareRise {
+		return scheduler.ClassIngest
+	}
+	return scheduler.ClassMaintenance
+}
+
+// runRound rewrites the packs that policy selects, each in the class that selectClass then returns. It reports whether there
 // were none, and none can be selected until the totals change.
-func (r *reclaimer) runRound(ctx context.Context, policy reclaimPolicy) (isSettled bool, err error) {
+func (r *reclaimer) runRound(ctx context.Context, policy reclaimPolicy, selectClass func() scheduler.Class) (isSettled bool, err error) {
 	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
 	defer r.lock.Release(1)
 	for {
-		victims, hasOpenPack, err := r.selectVictims(ctx, policy)
+		victims, hasOpenPack, err := r.selectVictims(scheduler.WithClass(ctx, selectClass()), policy)
 		if err != nil || len(victims) == 0 {
 			return err == nil && !hasOpenPack, err
 		}
-		if err := r.rewritePacks(ctx, victims); err != nil || len(victims) < maxVictimCount {
+		if err := r.rewritePacks(ctx, victims, selectClass); err != nil || len(victims) < maxVictimCount {
 			return false, err
 		}
 	}
@@ -115,11 +121,12 @@ func (r *reclaimer) scanUsages(ctx context.Context, visit func(*shard.PackUsage)
 }
 
 // rewritePacks moves every body out of victims. The shard drops each with its last body.
-func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage) error {
+func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage, selectClass func() scheduler.Class) error {
 	target := &relocator{worker: r.worker, slots: r.rewrites, writer: r.writer, movedBytes: &r.rewrittenBytes}
 	unlisted := map[uint64]bool{} // The victims with more references than their manifest leads to.
 	listOtherBodies := r.Shard.ListMovedBodies
 	for _, usage := range victims {
+		ctx := scheduler.WithClass(ctx, selectClass())
 		_, bodies, err := r.listLiveBodies(ctx, usage)
 		if errors.Is(err, shard.ErrManifestLost) {
 			listOtherBodies, err = r.Shard.ListPackedBodies, nil
@@ -133,6 +140,7 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 			}
 		}
 	}
+	ctx = scheduler.WithClass(ctx, selectClass())
 	if err := r.addUnlistedBodies(ctx, target, unlisted, listOtherBodies); err != nil {
 		return err
 	}

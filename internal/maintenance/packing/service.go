@@ -97,7 +97,10 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	incarnation := s.options.GetConfiguration().Clusters[s.options.Cluster].GetShardIncarnation(leader.ID)
 	w := &worker{Service: s, Leader: leader}
 	w.packer = logPacker{worker: w, writer: leader.NewPackWriter(s.options.Packs, incarnation), lock: semaphore.NewWeighted(1)}
-	w.reclaimer = reclaimer{worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1), lastRoundAt: time.Now()}
+	w.reclaimer = reclaimer{
+		worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1),
+		lastRoundAt: time.Now(), lowestDeadShare: 1,
+	}
 	w.eraser = eraser{reclaimer: &w.reclaimer, termStart: time.Now()}
 	return w
 }

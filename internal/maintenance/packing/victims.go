@@ -12,9 +12,9 @@ const (
 	smallPackDivisor = 16
 	// maxVictimCount bounds the work of one round, after which the counters are read again.
 	maxVictimCount = 4096
-	// urgentDeadShare is the dead share of a shard above which rewrites must keep up with users' writes.
-	// With the code 7 + 3, its packs then take 1.8 bytes per live byte.
-	urgentDeadShare = 0.2
+	// maxDeadShareRise is how far a shard's dead share may rise, above its target or above what a drain has left,
+	// before rewrites must keep up with users' writes. With 7 + 3, the former is 1.8 bytes of packs per live byte.
+	maxDeadShareRise = 0.05
 )
 
 // reclaimPolicy says which packs are worth rewriting. Freeing a byte of a pack
@@ -40,8 +40,8 @@ func getDeadShare(usage *shard.PackUsage) float64 {
 	return float64(getDeadBytes(usage)) / float64(usage.GetBodyBytes())
 }
 
-func exceedsDeadShare(totals shard.PackTotals, share float64) bool {
-	return float64(totals.BodyBytes-totals.LiveBytes) > share*float64(totals.BodyBytes)
+func getShardDeadShare(totals shard.PackTotals) float64 {
+	return float64(totals.BodyBytes-totals.LiveBytes) / float64(max(totals.BodyBytes, 1))
 }
 
 // victimSelector chooses the packs of one round from their counters.
@@ -73,7 +73,7 @@ func (s *victimSelector) keepEmptiest() {
 func (s *victimSelector) listVictims(totals shard.PackTotals) (victims []*shard.PackUsage) {
 	s.keepEmptiest()
 	for _, usage := range s.sparse {
-		if !exceedsDeadShare(totals, s.policy.maxShardDeadShare) && getDeadShare(usage) <= s.policy.maxPackDeadShare {
+		if getShardDeadShare(totals) <= s.policy.maxShardDeadShare && getDeadShare(usage) <= s.policy.maxPackDeadShare {
 			break
 		}
 		victims = append(victims, usage)

@@ -11,16 +11,32 @@ import (
 // concurrent use. After an error it is invalid, so callers must check Close.
 type Iterator struct {
 	view         *view // Nil after Close.
-	base         baseCursor
+	base         flushedRows
 	merger       merger
 	lower, upper []byte
+}
+
+// flushedRows is the source of an iterator's rows that are not in memtables.
+type flushedRows interface {
+	// appendCursors appends cursors from the newest rows to the oldest.
+	appendCursors(cursors []cursor) []cursor
+	close()
+	// getError returns the first error of a cursor or of close.
+	getError() error
 }
 
 // NewIterator returns an iterator over a point-in-time view of the keys in
 // [lower, upper), which it copies. A nil bound is unbounded.
 func (t *Tree) NewIterator(lower, upper []byte) (*Iterator, error) {
-	point, base, err := openReadPoint(t, func(point readPoint) (*pebble.Iterator, error) {
-		return point.openRows(t.store.database, lower, upper)
+	if v := t.acquireView(); v != nil {
+		point := readPoint{tree: t, view: v, limit: v.memtables[0].getCommitted()}
+		if selection := point.selectSSTables(lower, upper); selection != nil {
+			return point.mergeWith(selection, lower, upper), nil
+		}
+		v.release()
+	}
+	point, base, err := openReadPoint(t, func() (*pebble.Iterator, error) {
+		return t.generation.newRowIterator(t.store.database, lower, upper)
 	})
 	if err != nil {
 		return nil, err
@@ -28,24 +44,25 @@ func (t *Tree) NewIterator(lower, upper []byte) (*Iterator, error) {
 	return newIterator(point, base, lower, upper), nil
 }
 
-// newIterator takes ownership of base, which is nil if Pebble has no key in the range, and of the reference to point.view.
+// newIterator takes ownership of base and of the reference to point.view.
 func newIterator(point readPoint, base *pebble.Iterator, lower, upper []byte) *Iterator {
-	v := point.view
-	i := &Iterator{view: v, base: baseCursor{rows: base, generation: point.tree.generation}, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	store, directory := point.tree.store, findRangeDirectory(lower, upper)
-	for index, m := range v.memtables {
-		if len(directory) > 0 && !m.mayContainDirectory(store, store.hashKey(directory)) {
-			continue
-		}
-		limit := point.limit
+	return point.mergeWith(&baseCursor{rows: base, generation: point.tree.generation}, lower, upper)
+}
+
+// mergeWith is newIterator for any flushed rows.
+func (p readPoint) mergeWith(base flushedRows, lower, upper []byte) *Iterator {
+	i := &Iterator{view: p.view, base: base, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
+	store, directory := p.tree.store, findRangeDirectory(lower, upper)
+	for index, m := range p.view.memtables {
+		limit := p.limit
 		if index > 0 {
 			limit = m.getCommitted()
 		}
-		i.merger.cursors = m.appendCursors(i.merger.cursors, limit)
+		if len(directory) == 0 || m.mayContainDirectory(store, store.hashKey(directory)) {
+			i.merger.cursors = m.appendCursors(i.merger.cursors, limit)
+		}
 	}
-	if base != nil {
-		i.merger.cursors = append(i.merger.cursors, &i.base)
-	}
+	i.merger.cursors = base.appendCursors(i.merger.cursors)
 	return i
 }
 
@@ -64,7 +81,7 @@ func (i *Iterator) SeekGE(key []byte) bool {
 func (i *Iterator) Next() bool { return i.skipDeletions(i.merger.next()) }
 
 func (i *Iterator) skipDeletions(current *entry) bool {
-	for ; current != nil && i.base.err == nil && (i.upper == nil || bytes.Compare(current.key, i.upper) < 0); current = i.merger.next() {
+	for ; current != nil && i.base.getError() == nil && (i.upper == nil || bytes.Compare(current.key, i.upper) < 0); current = i.merger.next() {
 		if !current.isDeletion {
 			return true
 		}
@@ -82,13 +99,11 @@ func (i *Iterator) Value() []byte { return i.merger.getCurrent().value }
 // Further calls return the same result.
 func (i *Iterator) Close() error {
 	if i.view != nil {
-		if i.base.rows != nil {
-			i.base.err = cmp.Or(i.base.err, i.base.rows.Close())
-		}
+		i.base.close()
 		i.view.release()
 		i.view = nil
 	}
-	return i.base.err
+	return i.base.getError()
 }
 
 // baseCursor reads the rows of a tree from Pebble.
@@ -99,14 +114,6 @@ type baseCursor struct {
 	err        error // The first error. Pebble clears it at the next seek.
 }
 
-// openRows returns nil if the tree's directory filter shows that Pebble has no key in [lower, upper).
-func (p readPoint) openRows(reader pebble.Reader, lower, upper []byte) (rows *pebble.Iterator, err error) {
-	if directory := findRangeDirectory(lower, upper); len(directory) == 0 || p.mayHaveFlushedDirectory(directory) {
-		rows, err = p.tree.generation.newRowIterator(reader, lower, upper)
-	}
-	return rows, err
-}
-
 func (g generation) newRowIterator(reader pebble.Reader, lower, upper []byte) (*pebble.Iterator, error) {
 	options := &pebble.IterOptions{LowerBound: g.makeKey(kindRow, lower), UpperBound: g.makeKey(kindRow, upper)}
 	if upper == nil {
@@ -115,6 +122,10 @@ func (g generation) newRowIterator(reader pebble.Reader, lower, upper []byte) (*
 	options.PointKeyFilters = makePrefixFilters(options.LowerBound, options.UpperBound)
 	return reader.NewIter(options)
 }
+
+func (c *baseCursor) appendCursors(cursors []cursor) []cursor { return append(cursors, c) }
+func (c *baseCursor) close()                                  { c.err = cmp.Or(c.err, c.rows.Close()) }
+func (c *baseCursor) getError() error                         { return c.err }
 
 func (c *baseCursor) seek(key []byte) (entry, bool) {
 	c.keyBuffer = c.generation.appendKey(c.keyBuffer[:0], kindRow, key)

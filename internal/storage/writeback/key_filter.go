@@ -152,7 +152,7 @@ func (s *Store) runFilterBuilder() {
 			return
 		}
 		for _, tree := range s.getTrees() {
-			if err := errors.Join(tree.rebuildFilterIfDue(), tree.updateDirectoryFilter()); err != nil {
+			if err := tree.rebuildFilterIfDue(); err != nil {
 				s.fail(err)
 			}
 		}
@@ -171,27 +171,22 @@ func (t *Tree) rebuildFilterIfDue() error {
 	if next == nil {
 		return nil
 	}
-	err := t.scanFlushedKeys(func(key []byte) { next.addHash(s.hashKey(key)) })
-	s.flushLock <- struct{}{}
-	defer func() { <-s.flushLock }()
-	if t.nextFilter = nil; err != nil {
-		return err
-	}
-	t.filter.Store(next)
-	wait.Notify(s.wakeFilterBuilder) // The estimate of its keys may have been too low.
-	return nil
-}
-
-// scanFlushedKeys visits the tree's keys in Pebble, at the pace of a compaction.
-func (t *Tree) scanFlushedKeys(visit func(key []byte)) error {
-	s, scannedCount := t.store, 0
+	scannedCount := 0
 	err := scanRange(s.database, t.generation.makeKey(kindRow, nil), t.generation.makeKey(kindRow+1, nil), func(key, _ []byte) bool {
-		visit(key[keyPrefixSize:])
+		next.addHash(s.hashKey(key[keyPrefixSize:]))
 		if scannedCount++; scannedCount%filterScanStepLength == 0 {
 			s.pauseCompaction()
 			return s.lifetime.Err() == nil
 		}
 		return true
 	})
-	return errors.Join(err, context.Cause(s.lifetime))
+	s.flushLock <- struct{}{}
+	defer func() { <-s.flushLock }()
+	t.nextFilter = nil
+	if err := errors.Join(err, context.Cause(s.lifetime)); err != nil {
+		return err
+	}
+	t.filter.Store(next)
+	wait.Notify(s.wakeFilterBuilder) // The estimate of its keys may have been too low.
+	return nil
 }

@@ -132,6 +132,12 @@ func (f prefixFilter) Intersects(property []byte) (bool, error) {
 	return binary.LittleEndian.Uint64(property[8*index:])&mask == mask, nil
 }
 
+// mayMatch is Intersects for the property of a whole sstable, which it does not copy.
+func (f prefixFilter) mayMatch(property string) bool {
+	index, mask := locateFilterBits(uint64(f), len(property)/8)
+	return len(property) < 8 || binary.LittleEndian.Uint64([]byte(property[8*index:][:8]))&mask == mask
+}
+
 func (f prefixFilter) SyntheticSuffixIntersects(property, _ []byte) (bool, error) {
 	return f.Intersects(property)
 }

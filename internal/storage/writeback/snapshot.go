@@ -4,33 +4,24 @@ import "github.com/cockroachdb/pebble/v2"
 
 // readPoint is the memtables of a tree as of one moment, and a reference to them.
 type readPoint struct {
-	tree        *Tree
-	view        *view
-	limit       position
-	directories *keyFilter // Has every directory of the tree that Pebble had at that moment. It may be nil.
-}
-
-// baseReader is a view of Pebble as of one moment.
-type baseReader interface {
-	*pebble.Iterator | *pebble.Snapshot
-	Close() error
+	tree  *Tree
+	view  *view
+	limit position
 }
 
 // openReadPoint returns the tree's present state, with the result of openBase, which
 // captures Pebble's. Pebble then has every write before the view's memtables, and none after limit.
-func openReadPoint[T baseReader](t *Tree, openBase func(readPoint) (T, error)) (point readPoint, base T, err error) {
+func openReadPoint[T interface{ Close() error }](t *Tree, openBase func() (T, error)) (point readPoint, base T, err error) {
 	for v := t.acquireView(); v != nil; v = t.acquireView() {
-		point = readPoint{tree: t, view: v, limit: v.memtables[0].getCommitted(), directories: t.directories.current.Load()}
-		if base, err = openBase(point); err == nil && t.view.Load() == v {
+		point = readPoint{tree: t, view: v, limit: v.memtables[0].getCommitted()}
+		if base, err = openBase(); err == nil && t.view.Load() == v {
 			return point, base, nil
 		}
 		v.release()
 		if err != nil {
 			return readPoint{}, base, err
 		}
-		if base != nil {
-			_ = base.Close() // Unused, so it has no error to report.
-		}
+		_ = base.Close() // Unused, so it has no error to report.
 	}
 	return readPoint{}, base, ErrClosed
 }
@@ -43,7 +34,7 @@ type Snapshot struct {
 
 // NewSnapshot captures the committed batches.
 func (t *Tree) NewSnapshot() (*Snapshot, error) {
-	point, base, err := openReadPoint(t, func(readPoint) (*pebble.Snapshot, error) { return t.store.database.NewSnapshot(), nil })
+	point, base, err := openReadPoint(t, func() (*pebble.Snapshot, error) { return t.store.database.NewSnapshot(), nil })
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +52,11 @@ func (s *Snapshot) Get(key []byte, buffer *[]byte) (value []byte, found bool, er
 
 // NewIterator is like Tree.NewIterator.
 func (s *Snapshot) NewIterator(lower, upper []byte) (*Iterator, error) {
-	base, err := s.openRows(s.base, lower, upper)
+	if selection := s.selectSSTables(lower, upper); selection != nil {
+		s.view.referenceCount.Add(1)
+		return s.mergeWith(selection, lower, upper), nil
+	}
+	base, err := s.tree.generation.newRowIterator(s.base, lower, upper)
 	if err != nil {
 		return nil, err
 	}

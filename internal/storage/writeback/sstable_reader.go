@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -19,6 +20,9 @@ type sstableReader struct {
 	reader            *sstable.Reader
 	smallest, largest []byte
 	filter            []byte // The sstable's Bloom filter, or nil.
+	directories       string // Its filter of directories, or empty.
+	// referenceCount includes one for sstableSets.readers, and one for each sstableSelection.
+	referenceCount *atomic.Int32
 }
 
 func getSSTableName(info *pebble.SSTableInfo) string { return info.BackingSSTNum.String() + ".sst" }
@@ -42,7 +46,18 @@ func (s *Store) openSSTable(info *pebble.SSTableInfo, needsFilter bool) (sstable
 	if err != nil {
 		return sstableReader{}, errors.Join(err, readable.Close())
 	}
+	if property := r.reader.UserProperties[prefixFilterName]; property != "" {
+		r.directories = property[1:] // Pebble prepends the collector's ID.
+	}
+	r.referenceCount = new(atomic.Int32)
+	r.referenceCount.Store(1)
 	return r, nil
+}
+
+func (r *sstableReader) release() {
+	if r.referenceCount.Add(-1) == 0 {
+		_ = r.reader.Close() // The file was only read.
+	}
 }
 
 func readFilterBlock(reader *sstable.Reader) ([]byte, error) {
@@ -71,15 +86,23 @@ func (r *sstableReader) mayContain(key []byte) bool {
 		bytes.Compare(r.smallest, key) <= 0 && bytes.Compare(key, r.largest) <= 0
 }
 
-// findEntry returns the sstable's latest version of key, and ignores range deletions. Only
-// if it finds one, it copies the value to *buffer, of which key may be a part. With nil
-// blocks, it adds the blocks that it reads to the block cache.
-func (r *sstableReader) findEntry(key []byte, blocks *block.BufferPool, buffer *[]byte) (latest entry, found bool, err error) {
-	iterator, err := r.reader.NewPointIter(context.Background(), sstable.IterOptions{
+// newIterator reads into blocks. If that is nil, it adds the blocks that it reads to the block cache.
+func (r *sstableReader) newIterator(blocks *block.BufferPool) (sstable.Iterator, error) {
+	return r.reader.NewPointIter(context.Background(), sstable.IterOptions{
 		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
 		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: blocks}},
 		ReaderProvider:       sstable.MakeTrivialReaderProvider(r.reader),
 	})
+}
+
+func isDeletionKind(kind pebble.InternalKeyKind) bool {
+	return kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete
+}
+
+// findEntry returns the sstable's latest version of key, and ignores range deletions. Only
+// if it finds one, it copies the value to *buffer, of which key may be a part.
+func (r *sstableReader) findEntry(key []byte, blocks *block.BufferPool, buffer *[]byte) (latest entry, found bool, err error) {
+	iterator, err := r.newIterator(blocks)
 	if err != nil {
 		return entry{}, false, err
 	}
@@ -87,8 +110,7 @@ func (r *sstableReader) findEntry(key []byte, blocks *block.BufferPool, buffer *
 		var value []byte
 		value, _, err = row.Value(nil)
 		*buffer = append((*buffer)[:0], value...)
-		isSet := row.Kind() == pebble.InternalKeyKindSet || row.Kind() == pebble.InternalKeyKindSetWithDelete
-		latest, found = entry{value: *buffer, isDeletion: !isSet}, true
+		latest, found = entry{value: *buffer, isDeletion: isDeletionKind(row.Kind())}, true
 	}
 	return latest, found, cmp.Or(err, iterator.Close())
 }

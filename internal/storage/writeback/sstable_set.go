@@ -71,7 +71,7 @@ func (s *sstableSets) startLookup() *sstableSet {
 	return s.current
 }
 
-// replaceLocked installs next, waits for earlier lookups, and closes the readers that are not live. The caller holds reloadLock.
+// replaceLocked installs next, waits for earlier lookups, and releases the readers that are not live. The caller holds reloadLock.
 func (s *sstableSets) replaceLocked(next *sstableSet, isLive map[pebble.TableNum]bool) {
 	s.mutex.Lock()
 	previous := s.current
@@ -82,7 +82,7 @@ func (s *sstableSets) replaceLocked(next *sstableSet, isLive map[pebble.TableNum
 	}
 	for number, table := range s.readers {
 		if !isLive[number] {
-			_ = table.reader.Close() // The file was only read.
+			table.release()
 			delete(s.readers, number)
 		}
 	}

@@ -44,7 +44,6 @@ type Options struct {
 	Logger    *slog.Logger
 	// MemoryBytes bounds the memtables, the row cache and Pebble's block cache
 	// together. The key filters take another 1 to 3 bytes per key, or up to 1 MiB per tree.
-	// The directory filter of a tree that is listed takes half as much.
 	MemoryBytes int
 	// BeforeFlush is called once the batches of a flush are fixed, and before any
 	// of them reaches the disk. An error ends the flush.

@@ -19,8 +19,7 @@ type Tree struct {
 	// filter has every key of the tree that Pebble has.
 	filter atomic.Pointer[keyFilter]
 	// nextFilter is the filter that is being built, if any. Store.flushLock guards it.
-	nextFilter  *keyFilter
-	directories directoryFilter
+	nextFilter *keyFilter
 
 	// writeLock is a semaphore that the open batch holds. It guards batch, and the
 	// choice of the memtable that receives writes.

@@ -17,14 +17,11 @@ type treeWriter struct {
 	filter      *keyFilter
 	filterDelta []byte
 	keyBuffer   []byte
-
-	directoryFilters []*keyFilter
-	directoryTracker directoryTracker
 }
 
 // writeTree writes the latest version of each key in memtables, and the change to the key filter.
 func writeTree(writer *sstable.Writer, tree *Tree, memtables []*memtable) error {
-	w := treeWriter{Tree: tree, writer: writer, filter: tree.filter.Load(), directoryFilters: tree.directories.getFilters()}
+	w := treeWriter{Tree: tree, writer: writer, filter: tree.filter.Load()}
 	source := merger{cursors: appendCommittedCursors(nil, memtables)}
 	var entries [prefetchLength]entry
 	var hashes [prefetchLength]uint64
@@ -72,14 +69,5 @@ func (w *treeWriter) writeEntry(latest *entry, hash uint64) error {
 	if w.nextFilter != nil {
 		w.nextFilter.addHash(hash)
 	}
-	if len(w.directoryFilters) > 0 {
-		w.directoryTracker.visitNewDirectories(latest.key, w.addDirectory)
-	}
 	return w.writer.Set(w.keyBuffer, latest.value)
-}
-
-func (w *treeWriter) addDirectory(directory []byte) {
-	for _, filter := range w.directoryFilters {
-		filter.addHash(w.store.hashKey(directory))
-	}
 }

@@ -112,15 +112,20 @@ func (n *testNode) mergePackedRecords(count uint64, makeKey func(number uint64) 
 	n.sequence = firstSequence + count
 }
 
-// evictPageCache drops the clean pages of the sstables in directory until ctx ends.
-func evictPageCache(ctx context.Context, directory string) {
+// runPageCacheEviction imitates an index that is far larger than memory, until ctx ends.
+func (n *testNode) runPageCacheEviction(ctx context.Context) {
 	for wait.Sleep(ctx, 100*time.Millisecond) == nil {
-		paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
-		for _, path := range paths {
-			if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
-				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-				_ = file.Close()
-			}
+		n.evictionTime.Add(int64(n.measureThreadTime(func() { evictPageCache(n.storeOptions.Directory) })))
+	}
+}
+
+// evictPageCache drops the clean pages of the sstables in directory.
+func evictPageCache(directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	for _, path := range paths {
+		if file, err := os.Open(path); err == nil { // A compaction may have deleted it.
+			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+			_ = file.Close()
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +60,7 @@ type testNode struct {
 	encoded      []byte        // The commands of the current round.
 	openTime     time.Duration // The CPU time of the latest openStore.
 	openDuration time.Duration
+	evictionTime atomic.Int64 // The CPU time of evictPageCache, which getCPUTime excludes.
 }
 
 // testBatch is one call of Apply.
@@ -94,7 +95,7 @@ func newTestNode(b *testing.B) *testNode {
 		require.NoError(b, n.store.Flush())
 	})
 	if *testIsUncached {
-		go evictPageCache(b.Context(), n.storeOptions.Directory)
+		go n.runPageCacheEviction(b.Context())
 	}
 	return n
 }
@@ -214,7 +215,10 @@ func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
 
 func (n *testNode) apply(applied testBatch) {
 	batch := applied.shard.table.Load().NewBatch()
-	require.NoError(n.b, applied.shard.Apply(batch, applied.commands))
+	if err := applied.shard.Apply(batch, applied.commands); err != nil {
+		batch.Abort() // Close would wait for it.
+		n.b.Fatal(err)
+	}
 	batch.Set([]byte("\x00applied"), make([]byte, 16), rowstore.Body{})
 	require.NoError(n.b, batch.Commit())
 	applied.shard.Publish()
@@ -223,22 +227,18 @@ func (n *testNode) apply(applied testBatch) {
 func (n *testNode) getCPUTime() time.Duration {
 	var usage unix.Rusage
 	require.NoError(n.b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - n.evictionTime.Load())
 }
 
 // makeRound returns the batches of testRoundLength changes, and the CPU time that making them took.
 func (n *testNode) makeRound(batchLength int, makeCommands func(*testNode, int) []multiraft.Command) ([]testBatch, time.Duration) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var start, end unix.Timespec
-	require.NoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
 	n.encoded = n.encoded[:0]
 	batches := make([]testBatch, testRoundLength/batchLength)
-	for index := range batches {
-		batches[index] = testBatch{n.shards[n.random.IntN(testShardCount)], makeCommands(n, batchLength)}
-	}
-	require.NoError(n.b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
-	return batches, time.Duration(end.Nano() - start.Nano())
+	return batches, n.measureThreadTime(func() {
+		for index := range batches {
+			batches[index] = testBatch{n.shards[n.random.IntN(testShardCount)], makeCommands(n, batchLength)}
+		}
+	})
 }
 
 // waitForSchedule sleeps until changeCount changes are due.

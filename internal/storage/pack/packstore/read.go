@@ -14,9 +14,9 @@ import (
 
 const (
 	// maxColumnCount bounds the goroutines and decoding buffers of the read of one cell.
-	maxColumnCount = 8
-	// backgroundColumnSize crosses a network of 2 Gbit/s within a scheduler slice.
-	backgroundColumnSize = 4 * disk.PieceSize
+	maxColumnCount = 16
+	// backgroundColumnSize is the largest whose bursts did not lower the rate of a paced repair (journal/fragments.md).
+	backgroundColumnSize = 2 * disk.PieceSize
 	// maxRepairColumnBytes bounds the columns that a node's repairs read at once. More
 	// would wait for their credits until they counted as late, and be requested twice.
 	maxRepairColumnBytes = 24 << 20

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
@@ -45,8 +46,8 @@ func TestRepairRate(t *testing.T) {
 }
 
 func (m repairModel) measureRepair(t *testing.T) {
-	const packsPerNode, concurrentRepairsPerNode, roundCount = 8, 24, 3
-	c, data := startCluster(t, *repairNodeCount, 5), newData(7*backgroundColumnSize)
+	const packsPerNode, concurrentRepairsPerNode, roundCount, cellSize = 8, 24, 3, 4 * disk.PieceSize
+	c, data := startCluster(t, *repairNodeCount, 5), newData(7*cellSize)
 	lost, survivors := c.nodes[len(c.nodes)-1], c.nodes[:len(c.nodes)-1]
 	lost.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 60, AvailBytes: 1 << 60}) // It gets a fragment of every pack.
 	waitForReports()
@@ -105,7 +106,7 @@ func (m repairModel) measureRepair(t *testing.T) {
 	sendRequestsUntil(roundSize)
 	start, startCount := time.Now(), repairCount.Load()
 	latencies := sendRequestsUntil(roundCount * roundSize)
-	rate := float64((repairCount.Load()-startCount)*backgroundColumnSize) / time.Since(start).Seconds()
+	rate := float64((repairCount.Load()-startCount)*cellSize) / time.Since(start).Seconds()
 	t.Logf("rebuilt %.0f MB/s, %.2f times what one node can receive; the round trips of %d requests have p50 %v and p99 %v",
 		rate/1e6, rate/m.bytesPerSecond, len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100])
 }

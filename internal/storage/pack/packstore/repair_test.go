@@ -108,10 +108,11 @@ func TestDamagedFragmentOfALostPackMovesWithItsIntactBlocks(t *testing.T) {
 }
 
 func TestRepairReadsEachSourceOnce(t *testing.T) {
+	const columnCount = 2
 	for _, nodeCount := range []int{10, 11} { // Without a spare node, the pack is encoded anew.
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, nodeCount, nodeCount)
-			layout := c.writePack(newData(1<<20), pack.FullStrength)
+			layout := c.writePack(newData(7*columnCount*backgroundColumnSize), pack.FullStrength)
 			lost := c.getHolder(layout, 0)
 			if lost == c.nodes[0] {
 				lost = c.getHolder(layout, 1)
@@ -126,8 +127,8 @@ func TestRepairReadsEachSourceOnce(t *testing.T) {
 			}
 			countReads()
 			c.repairPack(layout, (*View).PlanRepair)
-			if count := countReads(); count != int64(layout.DataCount) {
-				t.Errorf("the repair on %d nodes took %d reads, expected %d", nodeCount, count, layout.DataCount)
+			if count := countReads(); count != columnCount*int64(layout.DataCount) {
+				t.Errorf("the repair on %d nodes took %d reads, expected %d", nodeCount, count, columnCount*layout.DataCount)
 			}
 		})
 	}

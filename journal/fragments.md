@@ -60,3 +60,40 @@ compared afterwards.
 | A disk is destroyed | 3.5 s | 1.434 |
 | A node is destroyed | 11.2 s | 1.51 |
 | A domain is destroyed | 10.2 s | 1.66 |
+
+## Making repair faster
+
+On 40 machines a node was rebuilt at 150 MB/s, 0.6 times what one can receive. Reading the code gave five causes. The first four were not measured apart.
+
+| Cause | Change |
+|---|---|
+| A budget of 96 MiB admitted one whole pack a node, which was read, written and committed in turn | Four at once |
+| Every scan, about once a second, waited for all running repairs | They continue across scans |
+| The leader received all seven sources. Leaders are uneven after a loss, and those in the lost node's domain also receive every new fragment | A random holder in another domain decodes |
+| Re-encoding read six cells, and then seven more to decode the lost one | It reads each column once |
+| The network's window was fixed | It follows the round trip |
+
+Decoding on the node that receives the new fragment looked best, because it saves the last transfer. In five domains, 7 + 3 leaves only the lost node's seven
+neighbours as targets, so the rate would be that of one interface.
+
+The model of 40 nodes (docs/performance-storage.md) gave these multiples of one interface of 240 MB/s. It has even leaders and small packs, so it omits the first two causes,
+and it rates the old build four times as high as the machines did.
+
+| Decoder | Column | Window | With users | Request p99 | No users |
+|---|---|---|---|---|---|
+| Leader | 64 KiB | 192 KiB | 2.4 | 4.4 ms | 4.1 |
+| Holder | 256 KiB | 192 KiB | 1.9 | 5.9 ms | 4.6 |
+| Holder | 256 KiB | 384 KiB | 3.1 | 7.6 ms | |
+| Holder | 256 KiB | 768 KiB | 3.9 | 14.7 ms | |
+| Holder | 256 KiB | Adaptive | 3.0 | 9.0 ms | 4.7 |
+| Holder | 128 KiB (kept) | Adaptive | 3.7 | 10.9 ms | 4.95 |
+| Holder | 64 KiB | Adaptive | 3.7 | 9.4 ms | 4.75 |
+
+Columns of 256 KiB were a wrong guess: they save requests, but made a paced repair slower than before.
+
+Decoding now runs in scheduler slices. On cores with a load average above 100, a disk's repair then took 16.0 s instead of 10.9, and write p99 rose 1.7 times instead of 2.3 (one run each).
+
+## A damaged fragment of a lost pack
+
+Such a fragment could be neither rebuilt nor copied, so its node could never leave. Giving it up would discard intact blocks that may be the only copy of an unshipped body.
+It is now copied block by block, and each unreadable block gets a wrong checksum.

@@ -30,3 +30,6 @@ Two things failed:
 
 - A wider read fails if more than m fragments are damaged anywhere in its range, which an existing test caught. It is now repeated in columns of 64 KiB.
 - A merge released each reply twice, so two transfers shared a buffer. Reads failed on the body's CRC, which is the check that had looked redundant.
+
+A later profile of one node in five (3 s, on a saturated machine) showed no single cause left. A 64 MiB GET spent 45% in system calls, 15% in TLS, 6% in decrypting
+the body and 11% in six different copies. A PUT spent 26% in system calls, 24% in MD5 and 18% in nine copies.

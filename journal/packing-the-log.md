@@ -40,10 +40,20 @@ and packs had 8 MiB and `pack_age_seconds` was 2. Overwrites chose keys uniforml
 | After `compact` | 1.44 | 0 | 1.45 |
 
 Packs stayed at about 1.72 to 1.79 bytes per referenced byte. The rest does not grow with the stored data: three or four segments of log per node, and
-the minute for which a replaced video is kept for its readers. So the total should fall below 2.0 on a larger store, which was not run, and the
-20% limit on dead bytes was left alone. A first run with packs of 1 MiB reached 2.39 for packs alone, probably because small packs get narrow codes.
+the minute for which a replaced video is kept for its readers. A first run with packs of 1 MiB reached 2.39 for packs alone, probably because small packs get narrow codes.
 
 At the lower rate each uploaded byte wrote about 2.5 bytes to logs and 2.8 to pack disks.
 At the higher rate each uploaded byte wrote 2.4 bytes to logs and 2.3 to pack disks, including 0.6 rewritten bytes with their parity. The index's writes were not counted.
 
+Nothing bounded the dead bytes at the higher rate, because reclaiming ran in the lowest class. The target is now 15% instead of 20%, and five points above it
+reclaiming keeps up with users. Together they gave 1.81 to 1.84 in all files and 3.2 bytes written to pack disks, for 2.4 GB of photos without videos.
+
 300,000 uploads of 4 KiB to 20,000 keys, at 2,700 a second, kept the ten logs between 279 and 343 MB, and none failed.
+
+## Packing during an outage
+
+Packing used to wait until a body had been offered, and while any epoch was undrained, so an outage filled half of the log's disk. The fear was a slow drain
+out of packs. One run each of 150,000 changes of 4 KiB on overloaded cores drained in 5.8 s from packs and 9.6 s from the log, which shows only that there is no collapse.
+
+The first replacement multiplied the pack age by four during a drain. Everything postponed would then start when the drain ends. An elastic class for that
+work could starve while the log grows, so the postponement shrinks gradually instead.

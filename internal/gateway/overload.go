@@ -15,6 +15,8 @@ const (
 	// maxListingDelay replaces maxQueueDelay for listings. They wait for the slowest node, and
 	// must not fill the queue for which other requests are refused.
 	maxListingDelay = 250 * time.Millisecond
+	// maxPendingListings bounds a burst, so that it ends before its listings time out.
+	maxPendingListings = 1024
 	// burstTimeout is how long such a limit may be exceeded. It lets a node absorb
 	// an election or a switchover, and then work off the queue.
 	burstTimeout = 1500 * time.Millisecond
@@ -91,7 +93,8 @@ type listingQueue struct {
 // beginListing admits one listing, which endListing ends. It refuses before any node is asked.
 func (a *admission) beginListing() error {
 	queue := &a.listings
-	if length := queue.pendingCount.Load(); length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
+	length := queue.pendingCount.Load()
+	if length >= maxPendingListings || length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
 		return a.refuseRequest()
 	}
 	queue.pendingCount.Add(1)

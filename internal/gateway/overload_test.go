@@ -183,12 +183,15 @@ func TestExcessListingsAreRefusedWithoutOtherRequests(t *testing.T) {
 			for range 2 { // Twice the rate at which they complete.
 				if g.AdmitRequest() == nil && a.beginListing() == nil {
 					require.NoError(t, a.beginRequest())
-				} else if time.Since(start) < burstTimeout {
-					t.Fatalf("a listing was refused after %v, expected none within %v", time.Since(start), burstTimeout)
+				} else if time.Since(start) < time.Second {
+					t.Fatalf("a listing was refused after %v, expected none within 1 s", time.Since(start))
 				}
 			}
+			require.NoError(t, g.AdmitRequest())
+			if pendingCount := a.listings.pendingCount.Load(); pendingCount > maxPendingListings {
+				t.Fatalf("%d listings are pending, expected at most %d", pendingCount, maxPendingListings)
+			}
 			if time.Since(start) > 4*time.Second {
-				require.NoError(t, g.AdmitRequest())
 				if pendingCount := a.listings.pendingCount.Load(); pendingCount != minSustainedRequests {
 					t.Fatalf("%d listings are pending after %v, expected %d", pendingCount, time.Since(start), minSustainedRequests)
 				}

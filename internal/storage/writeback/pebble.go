@@ -18,7 +18,7 @@ import (
 
 const (
 	// level0CompactionThreshold counts half-sublevels, and each flush adds one sublevel.
-	level0CompactionThreshold = 32
+	level0CompactionThreshold = 64
 	// At maxSublevelCount, flushes wait for compactions. Pebble itself delays no ingestion.
 	maxSublevelCount = 200
 	// sstableSize is the same on every level, which keeps each compaction and each Bloom filter small.
@@ -29,8 +29,8 @@ const (
 	manifestCategory   vfs.DiskWriteCategory = "pebble-manifest"
 )
 
-// makePebbleOptions favors cheap compactions, because few reads get as far as Pebble;
-// journal/row-store.md has the measurements.
+// makePebbleOptions favors cheap compactions, because a sublevel costs a read only one probe of a filter;
+// journal/index-lookups.md has the measurements.
 func (s *Store) makePebbleOptions(onError func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    &pebbleFS{FS: s.getWaitingFS(), createCompactionFile: s.createCompactionFile, onDamage: onError},

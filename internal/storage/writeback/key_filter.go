@@ -35,7 +35,7 @@ const (
 // It is stored in Pebble, so that a start need not scan the keys: an image in pages,
 // and then one delta per flush, which lists the hashes that were added.
 type keyFilter struct {
-	words    []atomic.Uint64
+	words    []uint64 // Accessed atomically, except by loadKeyFilter, whose cache misses can then overlap.
 	keyCount atomic.Int64
 
 	// Store.flushLock guards the rest.
@@ -48,7 +48,7 @@ type keyFilter struct {
 func newKeyFilter(keyCount int64) *keyFilter {
 	smallWordCount := min(keyCount*smallFilterGrowthFactor/filterKeysPerWord, smallFilterWordCount)
 	wordCount := min(keyCount*filterGrowthFactor/filterKeysPerWord, maxFilterWordCount)
-	return &keyFilter{words: make([]atomic.Uint64, max(wordCount, smallWordCount, minFilterWordCount))}
+	return &keyFilter{words: make([]uint64, max(wordCount, smallWordCount, minFilterWordCount))}
 }
 
 // locateFilterBits returns the bits of hash in a Bloom filter of wordCount words.
@@ -56,23 +56,23 @@ func locateFilterBits(hash uint64, wordCount int) (index, mask uint64) {
 	return hash >> 32 * uint64(wordCount) >> 32, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
-func (f *keyFilter) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
+func (f *keyFilter) locateBits(hash uint64) (word *uint64, mask uint64) {
 	index, mask := locateFilterBits(hash, len(f.words))
 	return &f.words[index], mask
 }
 
 func (f *keyFilter) mayContain(hash uint64) bool {
 	word, mask := f.locateBits(hash)
-	return word.Load()&mask == mask
+	return atomic.LoadUint64(word)&mask == mask
 }
 
 // addHash reports whether it changed the filter.
 func (f *keyFilter) addHash(hash uint64) bool {
 	word, mask := f.locateBits(hash)
-	if word.Load()&mask == mask {
+	if atomic.LoadUint64(word)&mask == mask {
 		return false
 	}
-	word.Or(mask)
+	atomic.OrUint64(word, mask)
 	f.keyCount.Add(1)
 	return true
 }
@@ -95,7 +95,7 @@ func (f *keyFilter) save(writer *sstable.Writer, g generation, delta []byte) err
 	f.hasImage, f.deltaCount, f.deltaBytes = true, 0, 0
 	page := make([]byte, 0, 8*min(len(f.words), filterPageWordCount))
 	for index := range f.words {
-		if page = binary.LittleEndian.AppendUint64(page, f.words[index].Load()); len(page) == cap(page) || index == len(f.words)-1 {
+		if page = binary.LittleEndian.AppendUint64(page, atomic.LoadUint64(&f.words[index])); len(page) == cap(page) || index == len(f.words)-1 {
 			if err := writer.Set(g.makeNumberedKey(kindFilterPage, index/filterPageWordCount), page); err != nil {
 				return err
 			}
@@ -111,12 +111,12 @@ func (f *keyFilter) getInfo() filterInfo {
 
 // loadKeyFilter reads the filter that save wrote.
 func (s *Store) loadKeyFilter(g generation, info filterInfo) (*keyFilter, error) {
-	f := &keyFilter{words: make([]atomic.Uint64, info.WordCount), deletionCount: info.DeletionCount, hasImage: true, deltaCount: info.DeltaCount}
+	f := &keyFilter{words: make([]uint64, info.WordCount), deletionCount: info.DeletionCount, hasImage: true, deltaCount: info.DeltaCount}
 	f.keyCount.Store(info.KeyCount)
 	words := f.words
 	pageError := s.readNumberedRows(g, kindFilterPage, (info.WordCount+filterPageWordCount-1)/filterPageWordCount, func(page []byte) {
 		for word := range slices.Chunk(page, 8) {
-			words[0].Store(binary.LittleEndian.Uint64(word))
+			words[0] = binary.LittleEndian.Uint64(word)
 			words = words[1:]
 		}
 	})
@@ -124,7 +124,7 @@ func (s *Store) loadKeyFilter(g generation, info filterInfo) (*keyFilter, error)
 		f.deltaBytes += len(delta)
 		for hash := range slices.Chunk(delta, 8) {
 			word, mask := f.locateBits(binary.LittleEndian.Uint64(hash))
-			word.Or(mask)
+			*word |= mask
 		}
 	})
 	return f, errors.Join(pageError, deltaError)

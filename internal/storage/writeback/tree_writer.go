@@ -3,6 +3,7 @@ package writeback
 import (
 	"encoding/binary"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -47,7 +48,7 @@ func (w *treeWriter) prefetchEntries(hashes []uint64) {
 	var sum uint64
 	for _, hash := range hashes {
 		word, _ := w.filter.locateBits(hash)
-		sum += word.Load() + w.store.rowCache.getBucket(w.generation.mixHash(hash))[0]
+		sum += atomic.LoadUint64(word) + w.store.rowCache.getBucket(w.generation.mixHash(hash))[0]
 	}
 	runtime.KeepAlive(byte(sum))
 }

@@ -33,8 +33,39 @@ A seek read one block from every sublevel of the index, although almost none hol
 | With it, two runs | 82, 62 µs | 46, 36 µs | 129, 83 µs |
 | With it, and the page cache evicted | 253 µs | 192 µs | 568 µs |
 
-An empty range now reads no block, but is not free: Pebble still builds an iterator and looks up each sstable. Adding the directories to the per-shard key filter
-would avoid that, but would not help the shards that have a photo, and needs a rebuild of every stored filter. Pebble's own prefix filters need another comparer, which old stores lack.
+Pebble's own prefix filters need another comparer, which old stores lack.
+
+At 30,000 listings a second, each of 40 nodes opens 60,000 cursors, of which 28,000 find a photo. The floor is one block read for each of those, about 10 µs or 0.3 cores.
+Read leases already spare every confirmation. A cursor cost five times its floor, because Pebble opened every sublevel and allocated a cached block.
+
+| `BenchmarkListAlbum`, 750,000 records, without cgo as released | CPU per shard | Allocated |
+|---|---|---|
+| Pebble's iterator with the filter | 24.5 µs | 10.2 KB |
+| A filter of directories per shard, built in memory once the shard is listed (commit d755c80) | 21.9 µs | 10.1 KB |
+| Instead, cursors on only the sstables that pass their filters, with reused buffers (chosen) | 16.4, 13.2 µs | 2.1 KB |
+| That with blocks of 4 KiB instead of 16 (not kept) | 13.8 µs, beside the 13.2 | 1.9 KB |
+
+All rows but the first also skip memtables that lack the directory, and give flushed sstables a filter four times as large. Those two were not measured alone.
+The filter per shard made an empty cursor three times as fast, but the others cost most, and it needed a scan and memory. A range that more than eight sstables
+may hold still uses Pebble's iterator. The chosen design was not measured at 60 million records.
+
+## Overload
+
+Offered 30,000 listings a second, 2 x 40 machines answered 5,900. The likely cause is that a node refused batches once 1,024 were queued, after the other 39 had done their part.
+Now the gateway limits its listings before it asks any node, and the nodes queue four times as many. Slow replies lengthen the interval between batches, which fills them.
+A batch also sends its requests from one goroutine instead of 40. These changes were measured only together, and with the cursors above.
+
+| 40 nodes on one machine, load average 90 to 140 | Before | After |
+|---|---|---|
+| Answered of 1,500 a second | 1,160, 842 | All, in four runs |
+| CPU per answer, ms | 2.8, 1.8 | 1.6, 1.4, 1.3, 1.1 |
+| Answered of 16,000 a second | 111, 0 | 2,805, 7,194, 3,779 |
+| CPU per answer, ms | 42, 37 | 0.68, 0.64, 0.81 |
+
+Fuller batches halve the cost, so messages and wake-ups now cost more than the index, which is a quarter of the profile. Asking a third of the nodes, which
+hold a replica of every shard, would not save them: a follower needs a read index from the leader.
+
+At first, listings also counted toward the limit on all requests. That limit then refused writes too, and hid the overload from the listings' own limit.
 
 ## A slow node
 

@@ -28,6 +28,7 @@ func (w *worker) receiveOffers(ctx context.Context, received *header, payload []
 	if err != nil {
 		return nil, err
 	}
+	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
 	settle := w.trackOffers(received, merge.Offers)
 	outcomes, err := w.mergeOffers(ctx, received, merge, data)
 	settle(outcomes)

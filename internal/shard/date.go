@@ -51,14 +51,14 @@ func cutClockPrefix(data []byte) (reading object.ClockReading, command []byte) {
 	return object.ClockReading{Time: int64(binary.BigEndian.Uint64(data[1:])), ClockID: binary.BigEndian.Uint64(data[9:])}, data[clockPrefixSize:]
 }
 
-// maxWriteDelay bounds, in milliseconds, how far a write's time is after the gateway's.
-// The gateway held a lease, whereas the shard may receive the write long after the epoch has ended.
-const maxWriteDelay = 60_000
+// maxGatewayOffset bounds, in milliseconds, how far a write's time is from the gateway's. The gateway held a lease and checked its clock
+// against the request's signature, whereas the leader may have any clock, and may receive the write long after the epoch has ended.
+const maxGatewayOffset = 60_000
 
 // setDate dates record, whose headers w has replaced. previous is the record that reads have returned so far.
 func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err error) {
 	clock, dates, version := w.leaderClock, &tx.state.Dates, tx.state.Version
-	if clock.Time == 0 || clock.Time > w.Time+maxWriteDelay {
+	if clock.Time == 0 || max(clock.Time-w.Time, w.Time-clock.Time) > maxGatewayOffset {
 		clock = object.ClockReading{Time: w.Time}
 	}
 	if clock.ClockID == 0 || clock.ClockID != dates.ClockID || dates.ClockSince.Epoch != version.Epoch {
@@ -118,17 +118,21 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 // mergeDates dates merged, the result of offer in row. It reports whether the date needs a log write, and whether the peer needs the result.
 //
 // A conflict leaves the object without a date that validates. The shard that holds the epoch issues a new one.
-// The other returns a conflict to its sender, which may have gained the epoch since its own merge.
+// The other returns a conflict to its sender, which may have gained the epoch since its own merge. A conflict beyond
+// object.MaxDateLead stays. Returning it too would give the standby a backlog for as long as users write the key.
 func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offered, merged *object.Record) (isChanged, mustShip bool) {
 	local := &row.Record
 	merged.MergeDates(local, offered)
-	date := merged.GetDate()
+	date, now := merged.GetDate(), m.Time
+	if date.Epoch == max(source.Version.Epoch, m.Epoch) { // date.Time is within the epoch, so a late drain need not reset the object's age.
+		now = min(now, date.Time)
+	}
 	switch {
 	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.
 		return date.GetLatest() != 0 && date != local.GetDate() && (row.exists || local.Content.Version.After(source.Stable)), false
-	case date.Conflict == 0:
-	case holdsEpoch && object.GetNextSecond(date.Conflict) <= m.Time+object.MaxDateLead:
-		merged.IssueDate(source.Version.Epoch, m.Time, date.Conflict)
+	case date.Conflict == 0, object.GetNextSecond(date.Conflict) > now+object.MaxDateLead:
+	case holdsEpoch:
+		merged.IssueDate(source.Version.Epoch, now, date.Conflict)
 		return true, true
 	case !holdsEpoch && offered.GetDate().Conflict != 0:
 		return true, true

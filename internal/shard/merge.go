@@ -21,7 +21,7 @@ type Merge struct {
 	RestoreMissing bool
 	Offers         []Offer
 	IsLegacy       bool  // See commandDecoder.getTarget.
-	Time           int64 // The sender's wall clock in Unix milliseconds, read before Epoch.
+	Time           int64 // The sender's wall clock in Unix milliseconds, read before Epoch, or the receiver's if that is earlier.
 }
 
 // Offer is the whole record of one object.

@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+const (
+	millisecondsPerHour = 3600 * 1000
+	millisecondsPerYear = 365 * 24 * millisecondsPerHour
+)
+
+// Lifecycle rules would expire an object at once if it had the date of a clock that is far behind.
+func TestWrongClockOfALeaderDatesNoWrite(t *testing.T) {
+	const now = 50 * millisecondsPerYear
+	for _, offset := range []int64{-millisecondsPerYear, -millisecondsPerHour, millisecondsPerHour, millisecondsPerYear} {
+		a := newTestLink(t).a
+		a.write(&Write{Epoch: 1, Operation: OperationPut, Record: new(object.Record), Time: now, leaderClock: object.ClockReading{Time: now + offset, ClockID: 1}})
+		if record, _ := a.read(testKey); record.GetLastModified() != now {
+			t.Errorf("with a clock offset of %d ms the date is %d, expected the gateway's %d", offset, record.GetLastModified(), now)
+		}
+	}
+}
+
+// newSupersededKey uploads on a, whose clocks are ahead by offset, and fails over to b before that has shipped.
+func newSupersededKey(t *testing.T, offset int64) *testDatedKey {
+	k := newTestDatedKey(t, 0, VersioningOff)
+	k.offsets = []int64{offset, offset, offset, offset}
+	k.sendWrite(Write{Operation: OperationPut})()
+	clear(k.offsets)
+	k.failOver()
+	k.sendWrite(Write{Operation: OperationPut})()
+	return k
+}
+
+func TestLateDrainKeepsTheAgeOfTheWinningContent(t *testing.T) {
+	const offset = 30_000
+	k := newSupersededKey(t, offset)
+	writtenAt := k.now
+	k.now += 72 * millisecondsPerHour
+	k.checkRevalidation()
+	if date := k.readRecord(k.getPrimary()).GetLastModified(); date > writtenAt+offset {
+		t.Errorf("the drain moved the date %d ms past the write, expected at most %d", date-writtenAt, offset)
+	}
+}
+
+func TestDateFarAheadDoesNotProlongTheDrain(t *testing.T) {
+	for _, offset := range []int64{millisecondsPerHour, millisecondsPerYear} {
+		k := newSupersededKey(t, offset)
+		k.drainBacklogs()
+		k.now += 1000
+		k.sendWrite(Write{Operation: OperationPut})()
+		k.shipRecord(k.getPrimary())
+		if status := k.a.getStatus(); status.BacklogObjects > 0 || status.Shipped.GetLastEndedEpoch() == 0 {
+			t.Errorf("with a date %d ms ahead, an overwrite gave the standby %d dirty entries and the shipped version %v", offset, status.BacklogObjects, status.Shipped)
+		}
+	}
+}

@@ -49,8 +49,17 @@ design, the last only after 15,000 histories had passed:
 
 It rarely reaches a collection followed by a slow clock, so that case has a scripted test.
 
+## What a review found
+
+| Fault | Change |
+|---|---|
+| A leader whose clock was a year behind dated objects so that lifecycle rules expired them at once | The leader's time counts only within a minute of the gateway's, which the request's signature bounds |
+| The standby returned every offer with a conflict. One too far ahead to replace thus kept its backlog from emptying while users wrote the key | It returns only a conflict that the sender can replace |
+| A replaced date was the sender's clock at the drain, which reset the age of an object that had not changed | A date of the current epoch moves only to the second after the conflict. Any other uses the earlier of the two leaders' clocks |
+| A key that is written every second gains a second per change of leader, and could exceed the margin of two minutes | The margin always includes the maximum lead. A lower cap on the lead would make dates go backward much sooner |
+| A rebuilt cluster lacks the collected dates | The dates of the first minute of its epochs do not validate. Shipping the bound would need a log entry even for an empty shard |
+
 ## Limits
 
 Versions are separate records, and no merge compares their dates. So a read of the current version is never validated by a date near an
-unplanned failover. A rebuilt cluster lacks the collected dates, which matters only if it is promoted within 30 s of a collection. A key
-that is overwritten in every second gains up to a second per change of leader, and 30 of those within one backlog would exceed the margin.
+unplanned failover. A key that once had a date over 15 minutes ahead is not validated by date until it is written after the clock has come that close.

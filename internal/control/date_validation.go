@@ -14,8 +14,8 @@ import (
 const (
 	// clockOffsetMargin is twice the tolerated offset between any two wall clocks.
 	clockOffsetMargin = time.Minute
-	// lateDateMargin bounds how far an epoch's dates are after its end. It adds the delay of a write to the clock offset.
-	lateDateMargin = 2 * time.Minute
+	// lateDateMargin bounds how far an epoch's dates are after its end. It covers the clock offset, the delay of a write and the lead of a key.
+	lateDateMargin = 2*time.Minute + object.MaxDateLead*time.Millisecond
 )
 
 // DateValidator decides whether a client's date can only have been given for the content that a read returned.
@@ -40,16 +40,15 @@ func (v *DateValidator) IdentifiesContent(record *object.Record, seconds int64) 
 	if seconds < issued.Time/1000 || seconds <= issued.Conflict/1000 || v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact) {
 		return false
 	}
-	endMargin := lateDateMargin
-	if record.ExplicitDate != nil { // The key's dates may be ahead of the clocks.
-		endMargin += object.MaxDateLead * time.Millisecond
+	if c.mayLackCollectedDate(issued.Epoch, date) {
+		return false
 	}
 	// The issuer of a date has seen its own cluster's earlier ones.
 	isFromPeer := isExact && topology.GetOwner(issued.Epoch) != v.Cluster
 	for index, epoch := range c.Epochs {
 		isLost := epoch.State == EpochAbandoned && (!isExact || epoch.Epoch != issued.Epoch)
 		isUnseen := epoch.State != EpochDrained && topology.GetOwner(epoch.Epoch) != v.Cluster && !isFromPeer
-		if (isLost || isUnseen) && c.mayHaveIssued(index, date, endMargin) {
+		if (isLost || isUnseen) && c.mayHaveIssued(index, date) {
 			return isExact && epoch.State == EpochActive && haveSameContentAndDate(record, v.ReadPrimary())
 		}
 	}
@@ -61,7 +60,7 @@ func (v *DateValidator) mayBelongToUnknownEpoch(date time.Time) bool {
 }
 
 // mayHaveIssued reports whether date is within the period of Epochs[index]. A skipped epoch lies anywhere between its neighbors.
-func (c *Configuration) mayHaveIssued(index int, date time.Time, endMargin time.Duration) bool {
+func (c *Configuration) mayHaveIssued(index int, date time.Time) bool {
 	first, next := index, index+1
 	if c.Epochs[first].Reason == ReasonSkipped {
 		first--
@@ -69,8 +68,17 @@ func (c *Configuration) mayHaveIssued(index int, date time.Time, endMargin time.
 	if next < len(c.Epochs) && c.Epochs[next].Reason == ReasonSkipped {
 		next++
 	}
-	hadEnded := next < len(c.Epochs) && date.After(c.Epochs[next].ActivatedAt.Add(endMargin))
+	hadEnded := next < len(c.Epochs) && date.After(c.Epochs[next].ActivatedAt.Add(lateDateMargin))
 	return !hadEnded && !date.Before(c.Epochs[first].ActivatedAt.Add(-clockOffsetMargin))
+}
+
+// mayLackCollectedDate reports whether the owner of epoch may not know that a deleted object had date.
+// A cluster or shard that was copied from the peer lacks the dates of the tombstones that the peer had collected.
+func (c *Configuration) mayLackCollectedDate(epoch object.Epoch, date time.Time) bool {
+	owner := c.Clusters[topology.GetOwner(epoch)]
+	return owner != nil && (owner.Incarnation > 1 || len(owner.Restores) > 0) && slices.ContainsFunc(c.Epochs, func(record EpochRecord) bool {
+		return record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin))
+	})
 }
 
 func haveSameContentAndDate(record, other *object.Record) bool {

@@ -39,7 +39,8 @@ func TestDateIdentifiesContentUnlessThePeerMayHaveGivenIt(t *testing.T) {
 		"undrained primary, later date":        {primary, EpochUndrained, 1, 5000, 6000, false},
 		"undrained primary, old primary's own": {primary, EpochUndrained, 1, failoverAt - 5, failoverAt - 5, true},
 		"undrained primary, near failover":     {primary, EpochUndrained, 2, failoverAt + 29, failoverAt + 29, false},
-		"undrained primary, long after":        {primary, EpochUndrained, 2, failoverAt + 121, failoverAt + 121, true},
+		"undrained primary, a hot key's lead":  {primary, EpochUndrained, 2, failoverAt + 1020, failoverAt + 1020, false},
+		"undrained primary, long after":        {primary, EpochUndrained, 2, failoverAt + 1021, failoverAt + 1021, true},
 		"lost cluster, later date":             {primary, EpochAbandoned, 1, 5000, 6000, false},
 		"lost cluster, its own date":           {primary, EpochAbandoned, 1, 5000, 5000, true},
 		"lost cluster, near failover":          {standby, EpochAbandoned, 2, failoverAt + 5, failoverAt + 5, false},
@@ -54,12 +55,31 @@ func TestDateIdentifiesContentUnlessThePeerMayHaveGivenIt(t *testing.T) {
 	}
 }
 
+func TestDateThatACopyMayLackDoesNotValidate(t *testing.T) {
+	for name, test := range map[string]struct {
+		primary  Cluster
+		date     int64
+		expected bool
+	}{
+		"original cluster":            {Cluster{Incarnation: 1}, failoverAt + 29, true},
+		"rebuilt cluster":             {Cluster{Incarnation: 2}, failoverAt + 29, false},
+		"restored shard":              {Cluster{Incarnation: 1, Restores: map[topology.ShardID]ShardRestore{0: {}}}, failoverAt + 29, false},
+		"rebuilt cluster, later date": {Cluster{Incarnation: 2}, failoverAt + 61, true},
+	} {
+		validator := newDateValidator(topology.ClusterB, EpochDrained)
+		validator.Configuration.Clusters = map[topology.Site]*Cluster{topology.ClusterB: &test.primary}
+		if actual := validator.IdentifiesContent(newDatedRecord(2, test.date), test.date); actual != test.expected {
+			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
 func TestDateNearAForcedFailoverDoesNotValidate(t *testing.T) {
 	validator := newDateValidator(topology.ClusterB, EpochUndrained)
 	validator.Configuration = &Configuration{Epoch: 1002, Epochs: []EpochRecord{
 		{Epoch: 1, State: EpochUndrained}, {Epoch: 2, State: EpochUndrained, Reason: ReasonSkipped}, {Epoch: 1002, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
 	}}
-	for seconds, expected := range map[int64]bool{failoverAt + 5: false, failoverAt + 500: true} {
+	for seconds, expected := range map[int64]bool{failoverAt + 5: false, failoverAt + 1021: true} {
 		if actual := validator.IdentifiesContent(newDatedRecord(1002, seconds), seconds); actual != expected {
 			t.Errorf("IdentifiesContent(%d) = %t, expected %t", seconds, actual, expected)
 		}
@@ -76,7 +96,8 @@ func TestDateOfOtherVersionDoesNotValidateTheCurrentOne(t *testing.T) {
 		"drained version with the same date": {failoverAt + 1, failoverAt + 1, false},
 		"drained version with a later date":  {failoverAt + 1, failoverAt + 25, false},
 		"deleted version":                    {failoverAt + 100, failoverAt + 1000, false},
-		"own date long after the failover":   {failoverAt + 121, failoverAt + 121, true},
+		"own date within a hot key's lead":   {failoverAt + 1020, failoverAt + 1020, false},
+		"own date long after the failover":   {failoverAt + 1021, failoverAt + 1021, true},
 		"date in the future":                 {failoverAt + 1, failoverAt + 3600, true},
 	} {
 		if actual := validator.IdentifiesContent(newDatedRecord(2, test.modifiedAt), test.date); actual != test.expected {

@@ -18,7 +18,7 @@ func (c *keyChecker) checkDates() {
 		if read.LastModified == 0 {
 			continue
 		}
-		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start && isDateKnownToWriter(earlier, read) {
+		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start && isDateKnownToIssuer(earlier, read) {
 			c.checkDateOrder(earlier, read)
 		}
 		if previous[read.Cluster] = read; !read.IsFinal {
@@ -30,10 +30,13 @@ func (c *keyChecker) checkDates() {
 	}
 }
 
-// isDateKnownToWriter reports whether the cluster that wrote the content of later has seen the date of
+// isDateKnownToIssuer reports whether the cluster that dated later had seen the date of
 // earlier. Otherwise later may have a date that never validates, until the primary replaces it.
-func isDateKnownToWriter(earlier, later *Operation) bool {
-	return later.Versions[ContentIndex].GetEpoch() == later.Epoch && (later.IsPrimary || earlier.Versions[ContentIndex].GetEpoch() == later.Epoch)
+func isDateKnownToIssuer(earlier, later *Operation) bool {
+	writerEpoch := later.Versions[ContentIndex].GetEpoch()
+	// A shard that has written in the primary's epoch replaces the date of drained content in the merge itself.
+	isDatedByPrimary := later.IsPrimary && max(writerEpoch, slices.Max(earlier.Versions[:]).GetEpoch()) == later.Epoch
+	return isDatedByPrimary || earlier.Versions[ContentIndex].GetEpoch() == writerEpoch && (earlier.Epoch == writerEpoch || later.Epoch == writerEpoch)
 }
 
 // checkDateOrder checks that newer content has a later date, or the same if one epoch gave both within a second.

@@ -22,3 +22,26 @@ func TestCheckFindsARepeatedDate(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFindsAnEarlierDateOfDrainedContent(t *testing.T) {
+	shipped, drained, tags := makeWrite(Put, 1, 1, 1), makeWrite(Put, 2, 1, 2), makeWrite(PutTags, 3, 2, 1)
+	standbyRead := makeRead(clusterB, shipped)
+	standbyRead.Epoch = 1
+	for name, operations := range map[string][]Operation{
+		"read before the failover":  {shipped, standbyRead, drained, makePrimaryRead(2, false, drained)},
+		"edited after the failover": {shipped, drained, tags, makePrimaryRead(2, false, shipped, tags), makePrimaryRead(2, false, drained, tags)},
+	} {
+		for date, expectsViolation := range map[uint32]bool{999: true, 1001: false} {
+			for index := range operations {
+				if read := &operations[index]; read.Kind == Get {
+					read.LastModified = 1000
+				}
+			}
+			operations[len(operations)-1].LastModified = date
+			report := checkSequence(Options{CheckDates: true}, operations)
+			if err := report.GetError(); (err != nil) != expectsViolation {
+				t.Errorf("%s, with the date %d after 1000: the error is %v", name, date, err)
+			}
+		}
+	}
+}

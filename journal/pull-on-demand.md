@@ -58,6 +58,9 @@ of the machine, which gave 70 stale reads and a window of 4.3 s. The other cause
 Copying the filter to followers was rejected without being built. It triples the memory, the settled keys would have to follow, and a restarted
 replica would still have none. Raising the timeout alone would hold requests for a second whenever the link fails.
 
+Probes alone were not enough: a peer with hung disks answers them, and every request for a stale key then waited 950 ms for as long as that lasted.
+Requests now stop waiting once one has timed out while no other pull succeeded. Their pulls still run, so a stall costs one more round trip of stale reads.
+
 In virtual time on a 40 ms link, where a commit takes no time, 100 concurrent pulls take exactly one round trip. Two queues that only show under load were
 removed without a separate measurement: the sender read a packed body as background work, behind credits and the drain's connection, and the merge yielded its processor.
 

@@ -42,6 +42,10 @@ type puller struct {
 
 	mutex    sync.Mutex
 	inFlight map[object.Key]*pull
+	// isStalled means that no pull has succeeded within maxPullWait since the start of a wait that timed out.
+	// A peer with a hung disk still answers probes.
+	isStalled        bool
+	lastTimelyPullAt time.Time
 }
 
 // pull is the transfer of one object, which all requests for it share.
@@ -124,7 +128,8 @@ func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	current := p.inFlight[key]
+	// During a stall the pulls run in the background, and so detect its end. With none in flight, it may have ended long ago.
+	current, mustWait := p.inFlight[key], !p.isStalled || len(p.inFlight) == 0
 	if current == nil {
 		current = &pull{done: make(chan struct{})}
 		if !p.keys.contains(key) || !p.worker.startGoroutine(func() { p.runPull(current, query) }) {
@@ -132,12 +137,17 @@ func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc
 		}
 		p.inFlight[key] = current
 	}
+	if !mustWait {
+		return nil
+	}
 	return func() shardrpc.PullResult { return p.waitForPull(current) }
 }
 
 // waitForPull waits while the peer's shard is available, for at most maxPullWait.
 func (p *puller) waitForPull(awaited *pull) shardrpc.PullResult {
-	for start := time.Now(); time.Since(start) < maxPullWait && p.worker.isPeerAvailable(); {
+	start := time.Now()
+	defer p.detectStall(start)
+	for time.Since(start) < maxPullWait && p.worker.isPeerAvailable() {
 		select {
 		case <-awaited.done:
 			return awaited.result
@@ -147,7 +157,17 @@ func (p *puller) waitForPull(awaited *pull) shardrpc.PullResult {
 	return shardrpc.PullIncomplete
 }
 
+// detectStall runs at the end of a wait that began at start.
+func (p *puller) detectStall(start time.Time) {
+	if time.Since(start) >= maxPullWait {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isStalled = p.lastTimelyPullAt.Before(start)
+	}
+}
+
 func (p *puller) runPull(started *pull, query *pullRequest) {
+	start := time.Now()
 	isMerged, err := p.pullObject(query)
 	if err != nil && p.worker.context.Err() == nil {
 		p.worker.LogFailure("pull an object", err)
@@ -157,6 +177,9 @@ func (p *puller) runPull(started *pull, query *pullRequest) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if err == nil && time.Since(start) < maxPullWait {
+		p.isStalled, p.lastTimelyPullAt = false, time.Now()
+	}
 	delete(p.inFlight, query.Key)
 	close(started.done)
 }

@@ -144,7 +144,17 @@ func (r *replica) tickLeadership() {
 		r.convergeMembership()
 		r.convergeLeadership()
 	}
-	r.publishStatus()
+	if published := r.group.status.Load(); published.followerShortage != leader.followerShortage || !slices.Equal(published.TargetVoters, r.getTargetVoters()) {
+		r.publishStatus()
+	}
+}
+
+// getTargetVoters returns Status.TargetVoters of a leader.
+func (r *replica) getTargetVoters() []topology.NodeID {
+	if applied := r.applied.entry; applied.Term != r.leader.term || applied.Index < r.leader.lastChangeIndex {
+		return nil
+	}
+	return r.desiredVoters
 }
 
 func (r *replica) isActive(node topology.NodeID) bool {

@@ -260,10 +260,7 @@ func (r *replica) publishStatus() {
 		IsCatchingUp: r.isCatchingUp(),
 	}
 	if r.leader != nil {
-		status.followerShortage = r.leader.followerShortage
-		if applied := r.applied.entry; applied.Term == r.leader.term && applied.Index >= r.leader.lastChangeIndex {
-			status.TargetVoters = r.desiredVoters
-		}
+		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

@@ -99,3 +99,6 @@ A change of leader then turned a short lag into a snapshot. Four tests reproduce
 
 The first version still failed the last case: a new leader starts with match indexes of zero, took the follower for absent, and truncated before its first answer.
 It now keeps its predecessor's value for 5 s.
+
+Two cases were still unbounded. A follower with a hung disk answers heartbeats, so it counted as streaming and pinned the log of both other nodes; only
+acknowledgements count now. And each restart of a follower began the 8 checkpoints anew, so the leader stops reporting a match index that is below its own log.

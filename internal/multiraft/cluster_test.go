@@ -44,6 +44,7 @@ var (
 type testNode struct {
 	disk           *vfs.MemFS
 	isApplyStalled atomic.Bool
+	isSyncStalled  atomic.Bool          // Of the log.
 	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
 	host           atomic.Pointer[Host] // Nil while the node is down.
 	watermarks     Watermarks           // What the control group would hold.
@@ -103,6 +104,9 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		logDisk := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
 				time.Sleep(time.Duration(node.readDelay.Load()))
+			}
+			for (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && node.isSyncStalled.Load() {
+				time.Sleep(tickInterval)
 			}
 			return nil
 		}))

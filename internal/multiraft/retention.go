@@ -4,16 +4,14 @@ import (
 	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	// A replica keeps entries for an absent peer for this many checkpoints.
 	retainedCheckpoints = 8
-	// streamingTicks is how long a follower counts as receiving entries after it has acknowledged one.
-	// An overloaded follower misses heartbeats, and its congested connection makes Raft probe it.
+	// streamingTicks is how long a follower counts as receiving entries after it has acknowledged one, or lacked none.
+	// Heartbeats do not show that: an overloaded follower misses them, and one with a hung disk answers them.
 	streamingTicks = 50
 	// Limits on the applied entries that one replica indexes, at 56 bytes each.
 	maxRetainedEntries        = 32 << 10
@@ -23,7 +21,8 @@ const (
 // groupProgress tells which entries the replicas of a group still need. The leader sends it with
 // each heartbeat, because any follower may lead next and must then supply those entries.
 type groupProgress struct {
-	// matchIndex is the last entry that every replica is known to store.
+	// matchIndex is the last entry that every replica is known to store. It is zero if one needs a
+	// snapshot. Otherwise each restart of a follower would extend its replay by retainedCheckpoints.
 	matchIndex uint64
 	// streamingIndex is the same for the replicas that are receiving entries.
 	streamingIndex uint64
@@ -37,12 +36,14 @@ func (r *replica) updateGroupProgress() {
 	for _, node := range slices.Concat(r.applied.membership.voters, r.applied.membership.learners) {
 		peer := r.leader.getFollower(node)
 		match := peer.progress.Match
-		if match > peer.lastMatch {
+		if match > peer.lastMatch || r.isActive(node) && match == r.log.getLastIndex() {
 			peer.lastMatch, peer.streamingEndTick = match, r.loop.tick+streamingTicks
 		}
-		current.matchIndex = min(current.matchIndex, match)
+		if current.matchIndex = min(current.matchIndex, match); match < r.log.base.Index {
+			current.matchIndex = 0
+		}
 		switch {
-		case r.loop.tick < peer.streamingEndTick || r.isActive(node) && peer.progress.State == tracker.StateReplicate:
+		case r.loop.tick < peer.streamingEndTick:
 			current.streamingIndex = min(current.streamingIndex, match)
 		case match == 0 && r.loop.tick < r.leader.startTick+streamingTicks: // The previous leader's value holds until the peer answers.
 			current.streamingIndex = min(current.streamingIndex, r.heartbeat.progress.streamingIndex)

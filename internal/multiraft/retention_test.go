@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func (c *testCluster) requireNoSnapshotOnNode2() {
@@ -79,5 +81,51 @@ func TestPreferredLeaderWaitsUntilItCanSupplyFollowers(t *testing.T) {
 		c.restartWithDisk(node0, vfs.NewCrashableMem())
 		c.waitForLeader(node0)
 		c.requireNoSnapshotOnNode2()
+	})
+}
+
+// requireBoundedLog checks how many segments node retains, and how many a restart would replay.
+func (c *testCluster) requireBoundedLog(node topology.NodeID, maxCheckpointCount uint32) {
+	c.t.Helper()
+	const segmentsPerCheckpoint = 3 // The log grows while a checkpoint runs.
+	host := c.getHost(node)
+	first, err := loadReplayStart(host.options.Log, host.options.Store)
+	c.check(err)
+	c.check(host.runOnLoop(func() {
+		if entries := host.loop.replicas[0].log.entries; len(entries) > 0 {
+			first = min(first, entries[0].location.Segment)
+		}
+	}))
+	if count := host.options.Log.GetActiveSegment() - first; count > maxCheckpointCount*segmentsPerCheckpoint {
+		c.t.Errorf("%v needs %d segments, expected at most %d", node, count, maxCheckpointCount*segmentsPerCheckpoint)
+	}
+}
+
+func TestLogStaysBoundedWhileFollowerWithHungDiskAnswersHeartbeats(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(1)
+		c.nodes[node2].isSyncStalled.Store(true)
+		for range 10 {
+			c.writeCheckpoints(retainedCheckpoints)
+			time.Sleep(2 * time.Second)
+		}
+		c.requireBoundedLog(node0, retainedCheckpoints)
+		c.requireBoundedLog(node1, retainedCheckpoints)
+		c.nodes[node2].isSyncStalled.Store(false)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestRestartsDoNotExtendTheLogForAbsentFollower(t *testing.T) {
+	runCluster(t, 0, allNodes, func(c *testCluster) {
+		c.writeCheckpoints(4)
+		c.crash(node2)
+		for range 16 {
+			c.writeCheckpoints(retainedCheckpoints / 2)
+			c.crashWhenIdle(node1)
+			c.start(node1)
+			time.Sleep(time.Second)
+		}
+		c.requireBoundedLog(node1, 2*retainedCheckpoints)
 	})
 }

@@ -64,11 +64,10 @@ func postObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition))
+	result, err := r.storeObject(body, metadata, condition)
 	if err != nil {
 		return err
 	}
-	r.addPutHeaders(result)
 	return r.sendFormResult(form, quoteETag(result.ETag))
 }
 

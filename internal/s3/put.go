@@ -14,12 +14,17 @@ func putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	_, err = r.storeObject(body, metadata, condition)
+	return err
+}
+
+// storeObject writes the object of a PUT or a POST, and sets the response's headers.
+func (r *request) storeObject(body gateway.Body, metadata gateway.Metadata, condition gateway.Condition) (gateway.WriteResult, error) {
 	result, err := r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, condition))
-	if err != nil {
-		return err
+	if err == nil {
+		r.addPutHeaders(result)
 	}
-	r.addPutHeaders(result)
-	return nil
+	return result, err
 }
 
 // preparePut validates the headers of PutObject without reading the body.

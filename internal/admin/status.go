@@ -209,8 +209,7 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 
 // countCopies returns the number of complete replicas of a shard that answered. A departing one still counts.
 func (s *snapshot) countCopies(site topology.Site, id topology.ShardID) (copyCount int) {
-	cluster := s.deployment.Clusters[site]
-	for _, node := range slices.Concat(cluster.Placement[id], cluster.Departing[id]) {
+	for _, node := range s.deployment.Clusters[site].ListPossibleReplicas(id) {
 		if s.hasCompleteReplica(node, id) {
 			copyCount++
 		}

@@ -85,10 +85,9 @@ func (s *Service) runPeerMonitor() {
 // connections of pullLane open, so a pull needs no handshake after a change of leader in either cluster.
 func (s *Service) sendProbes(configuration *control.Configuration) {
 	var nodes []topology.NodeID
-	peer := configuration.Clusters[s.cluster.GetPeer()]
 	for _, group := range s.options.Host.ListGroups() {
 		if id := group.GetID(); !id.IsControl() {
-			nodes = append(append(nodes, peer.Placement[id]...), peer.Departing[topology.ShardID(id)]...)
+			nodes = append(nodes, configuration.ListPossibleReplicas(s.cluster.GetPeer(), topology.ShardID(id))...)
 		}
 	}
 	slices.Sort(nodes)

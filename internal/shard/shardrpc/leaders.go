@@ -29,7 +29,7 @@ func newRoutes(cluster topology.Site, shardCount int) []route {
 func (r *Router) getRoute(address Address) *route { return &r.routes[address.Cluster][address.Shard] }
 
 func (r *Router) getReference(address Address) shardReference {
-	return shardReference{ID: address.Shard, Incarnation: r.getConfiguration().Clusters[address.Cluster].Restores[address.Shard].Incarnation}
+	return shardReference{ID: address.Shard, Incarnation: r.getConfiguration().GetRestoreIncarnation(address.Cluster, address.Shard)}
 }
 
 func (r *Router) getHeader(route *route) []byte {
@@ -51,8 +51,7 @@ func (r *Router) getLeader(route *route) topology.NodeID {
 
 // listReplicas returns every node that may lead the shard, preferred leader first.
 func (r *Router) listReplicas(address Address) []topology.NodeID {
-	cluster := r.getConfiguration().Clusters[address.Cluster]
-	return slices.Concat(cluster.Placement[address.Shard], cluster.Departing[address.Shard])
+	return r.getConfiguration().ListPossibleReplicas(address.Cluster, address.Shard)
 }
 
 // replaceLeader records that failed does not serve the shard. Without a hint,

@@ -56,6 +56,7 @@ It rarely reaches a collection followed by a slow clock, so that case has a scri
 | A leader whose clock was a year behind dated objects so that lifecycle rules expired them at once | The leader's time counts only within a minute of the gateway's, which the request's signature bounds |
 | The standby returned every offer with a conflict. One too far ahead to replace thus kept its backlog from emptying while users wrote the key | It returns only a conflict that the sender can replace |
 | A replaced date was the sender's clock at the drain, which reset the age of an object that had not changed | A date of the current epoch moves only to the second after the conflict. Any other uses the earlier of the two leaders' clocks |
+| Each expiry, and each write through a gateway with a wrong clock, changed the shard's clock ID, and so moved every hot key a second further ahead | Such a write marks only its own record as one that shares no second |
 | A key that is written every second gains a second per change of leader, and could exceed the margin of two minutes | The margin always includes the maximum lead. A lower cap on the lead would make dates go backward much sooner |
 | A rebuilt cluster lacks the collected dates | The dates of the first minute of its epochs do not validate. Shipping the bound would need a log entry even for an empty shard |
 

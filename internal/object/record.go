@@ -84,8 +84,8 @@ type Checksum struct {
 // Headers holds the stored HTTP headers, with lower-case names.
 type Headers struct {
 	Version Version
-	// ModifiedAt is the shard leader's wall clock in Unix milliseconds. It orders
-	// nothing. Clients see Record.GetLastModified.
+	// ModifiedAt is the shard leader's wall clock in Unix milliseconds, or zero if another
+	// clock timed the write. It orders nothing. Clients see Record.GetLastModified.
 	ModifiedAt int64
 	Values     []Pair
 }

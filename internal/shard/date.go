@@ -61,7 +61,9 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 	if clock.Time == 0 || max(clock.Time-w.Time, w.Time-clock.Time) > maxGatewayOffset {
 		clock = object.ClockReading{Time: w.Time}
 	}
-	if clock.ClockID == 0 || clock.ClockID != dates.ClockID || dates.ClockSince.Epoch != version.Epoch {
+	if record.Headers.ModifiedAt = clock.Time; clock.ClockID == 0 {
+		record.Headers.ModifiedAt = 0 // No write shares its second. Resetting ClockSince instead would move every hot key's date ahead.
+	} else if clock.ClockID != dates.ClockID || dates.ClockSince.Epoch != version.Epoch {
 		dates.ClockID, dates.ClockSince = clock.ClockID, version
 	}
 	if w.Versioning == VersioningEnabled || w.Versioning == VersioningSuspended {
@@ -69,7 +71,6 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 			return err
 		}
 	}
-	record.Headers.ModifiedAt = clock.Time
 	if dates.ClockSince.After(previous.Headers.Version) || !record.ShareDate(previous) {
 		record.IssueDate(version.Epoch, clock.Time, max(previous.GetDate().GetLatest(), dates.getCollected(clock.Time)))
 	}

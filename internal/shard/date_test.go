@@ -25,6 +25,8 @@ type testDatedKey struct {
 	delayed    []func() // Writes that a gateway has sent.
 	versions   []object.Key
 	given      map[testDate][]int64 // The true times at which each date was issued. A self-copy can issue it again.
+
+	untimedPercent int // Of the writes, which then lack the leader's clock.
 }
 
 type testDatedCluster struct {
@@ -64,6 +66,9 @@ func (k *testDatedKey) sendWrite(write Write) (deliver func()) {
 	}
 	return func() {
 		write.leaderClock = object.ClockReading{Time: k.now + k.offsets[primary.leader], ClockID: uint64(1 + primary.leader)}
+		if k.random.IntN(100) < k.untimedPercent {
+			write.leaderClock = object.ClockReading{}
+		}
 		result := primary.write(&write)
 		if record := k.readRecord(primary); record != nil && record.Headers.Version == result.Version {
 			k.given[makeTestDate(record)] = append(k.given[makeTestDate(record)], k.now)
@@ -235,6 +240,7 @@ func TestDateOfOtherContentNeverValidates(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		versioning := rapid.SampledFrom([]Versioning{VersioningOff, VersioningOff, VersioningEnabled, VersioningSuspended}).Draw(t, "versioning")
 		key := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), versioning)
+		key.untimedPercent = rapid.SampledFrom([]int{0, 20}).Draw(t, "untimed percent")
 		for range 500 {
 			key.runRandomStep()
 			key.checkDates()

@@ -57,3 +57,22 @@ func TestDateFarAheadDoesNotProlongTheDrain(t *testing.T) {
 		}
 	}
 }
+
+// An expiry has no reading of the leader's clock, and neither has a write from a gateway whose clock is wrong.
+func TestWritesWithoutTheLeaderClockGiveNoOtherKeyALead(t *testing.T) {
+	const start = 50 * millisecondsPerYear
+	a := newTestLink(t).a
+	putObject := func(key object.Key, now int64, clock object.ClockReading) (date int64) {
+		return now + a.write(&Write{Epoch: 1, Key: key, Operation: OperationPut, Record: new(object.Record), Time: now, leaderClock: clock}).DateOffset
+	}
+	for now := int64(start); now < start+500; now += 10 {
+		putObject(makeNamedKey("other"), now, object.ClockReading{})
+		if date := putObject(testKey, now, object.ClockReading{Time: now, ClockID: 1}); date != now {
+			t.Fatalf("the hot key's date is %d ms ahead, expected 0", date-now)
+		}
+	}
+	const later = start + 5000
+	if first, second := putObject(testKey, later, object.ClockReading{}), putObject(testKey, later, object.ClockReading{Time: later, ClockID: 1}); first/1000 == second/1000 {
+		t.Errorf("two clocks gave the dates %d and %d, expected different seconds", first, second)
+	}
+}

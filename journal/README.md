@@ -58,6 +58,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [write-back](write-back.md) | A write-back cache in front of Pebble |
 | [row-store](row-store.md) | The first index, which that cache replaced |
 | [large-index](large-index.md) | An index of 60 million records |
+| [index-lookups](index-lookups.md) | Lookups that bypass Pebble's iterators |
 | [fragments](fragments.md) | Placing, repairing and collecting fragments |
 | [packing-the-log](packing-the-log.md) | Finding the bodies to pack, and space under churn |
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |

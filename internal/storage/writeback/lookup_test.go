@@ -3,6 +3,7 @@ package writeback
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -133,6 +134,39 @@ func TestLookupReportsCorruptBlockAsDamage(t *testing.T) {
 		}
 		if err := <-fatalErrors; !errors.Is(err, ErrDamaged) {
 			t.Errorf("OnFatal(%v), expected ErrDamaged", err)
+		}
+	})
+}
+
+func TestLookupFindsRowsInEverySSTableOfALevel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount = 24
+		store, rows := openStore(t, vfs.NewMem()), map[string]string{}
+		defer store.Close()
+		random, value := rand.NewChaCha8([32]byte{}), make([]byte, sstableSize/2/rowCount)
+		for number := range rowCount {
+			_, _ = random.Read(value)
+			rows[fmt.Sprint(number)] = string(value)
+		}
+		for id := range TreeID(3) {
+			batch := store.OpenTree(id).NewBatch()
+			for key, value := range rows {
+				batch.Set([]byte(key), []byte(value))
+			}
+			require.NoError(t, batch.Commit())
+		}
+		require.NoError(t, store.Compact(t.Context()))
+		if levels := require.Value(store.database.SSTables()); len(levels[len(levels)-1]) < 2 {
+			t.Fatalf("the last level has %d sstables, expected several", len(levels[len(levels)-1]))
+		}
+		for range 2 { // The second time, a range deletion lies between the two trees.
+			for key := range rows {
+				requireRow(t, store.OpenTree(0).Get, key, rows)
+				requireRow(t, store.OpenTree(2).Get, key, rows)
+			}
+			store.DropTree(1)
+			require.NoError(t, store.Flush())
+			time.Sleep(time.Minute)
 		}
 	})
 }

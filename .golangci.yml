@@ -33,6 +33,10 @@ linters:
           files: ["**/internal/**", "!**/internal/tools/**", "!$test"]
           deny:
             - {pkg: github.com/epochstore/epochstore/internal/tools, desc: a node must not depend on the tools that test it}
+        shard:
+          files: ["**/internal/shard/**", "!$test"]
+          deny:
+            - {pkg: github.com/epochstore/epochstore/internal/control, desc: control is above shard in the order of packages}
         state-machine:
           files: ["**/internal/shard/*.go", "**/internal/object/*.go", "!$test"]
           deny:

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
@@ -23,7 +24,7 @@ func TestFirstRequestAfterConnectToStandbyTakesOneRoundTrip(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		router, address := newTestRouter(network.StartTransport(forwarder)), Address{Cluster: topology.ClusterA}
-		router.getConfiguration().Epoch = 2
+		router.getConfiguration().(*control.Configuration).Epoch = 2
 		router.getRoute(address).leader.Store(uint32(replicas[2])) // A follower.
 		operator, err := transport.New(network.NewOptions(transport.Operator))
 		require.NoError(t, err)

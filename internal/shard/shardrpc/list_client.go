@@ -104,13 +104,8 @@ func (r *Router) collectLocalRounds(ctx context.Context, queries []ListQuery) ([
 	return r.collectRounds(ctx, r.transport.GetSelf().GetSite(), queries, true)
 }
 
-func (r *Router) countLocalNodes() (count int) {
-	for _, node := range r.getConfiguration().Nodes {
-		if node.ID.GetSite() == r.transport.GetSelf().GetSite() {
-			count++
-		}
-	}
-	return count
+func (r *Router) countLocalNodes() int {
+	return r.getConfiguration().CountNodes(r.transport.GetSelf().GetSite())
 }
 
 // collectRounds returns one round for each of queries.

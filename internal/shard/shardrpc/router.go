@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -35,10 +34,19 @@ const (
 
 var errLeaderChanged = errors.New("another replica became the leader")
 
+// Configuration is the part of the control group's configuration by which a Router finds shards.
+type Configuration interface {
+	GetPrimary() topology.Site
+	GetShardCount() int
+	CountNodes(topology.Site) int
+	ListPossibleReplicas(topology.Site, topology.ShardID) []topology.NodeID
+	GetRestoreIncarnation(topology.Site, topology.ShardID) uint32
+}
+
 // Router sends requests to shard leaders. It is safe for concurrent use.
 type Router struct {
 	transport        *transport.Transport
-	getConfiguration func() *control.Configuration
+	getConfiguration func() Configuration
 	routes           [topology.Witness + 1][]route // By cluster and shard.
 	ticker           sharedTicker
 	waiters          sync.Pool // Of *waiter.
@@ -47,12 +55,12 @@ type Router struct {
 }
 
 // NewRouter returns the Router of a node. A transport can have only one.
-func NewRouter(t *transport.Transport, getConfiguration func() *control.Configuration) *Router {
-	r := &Router{transport: t, getConfiguration: getConfiguration}
+func NewRouter[C Configuration](t *transport.Transport, getConfiguration func() C) *Router {
+	r := &Router{transport: t, getConfiguration: func() Configuration { return getConfiguration() }}
 	r.listBatcher = listBatcher{countNodes: r.countLocalNodes, collectRounds: r.collectLocalRounds}
 	r.waiters.New = func() any { return newWaiter() }
 	for _, cluster := range topology.Clusters {
-		r.routes[cluster] = newRoutes(cluster, getConfiguration().ShardCount)
+		r.routes[cluster] = newRoutes(cluster, getConfiguration().GetShardCount())
 	}
 	t.Handle(methodAnnounceLeader, r.handleAnnouncement)
 	transport.HandleJSON(t, methodConnectToStandby, transport.AccessOperator, r.handleConnectToStandby)

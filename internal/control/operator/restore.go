@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -66,8 +67,16 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 		}
 		command.Plans = append(command.Plans, plan)
 	}
-	_, err = o.Submit(ctx, command)
+	if _, err = o.Submit(ctx, command); errors.Is(err, control.ErrConflict) && o.hasEpochBegunSince(ctx, configuration) {
+		// The loss of these shards starts an automatic failover at about the same time.
+		return o.RestoreShards(ctx, cluster, lost, writeOff)
+	}
 	return lost, err
+}
+
+func (o *Operator) hasEpochBegunSince(ctx context.Context, previous *control.Configuration) bool {
+	current, err := o.Refresh(ctx)
+	return err == nil && (current.Pending != nil || current.Epoch > previous.Epoch)
 }
 
 // WaitUntilRestored returns when every restored shard of cluster serves. It fails if one has no leader, and none

@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -218,6 +219,9 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 		})
 	}
 
+	if r.transport.GetSelf() == transport.Operator {
+		attempts.Go(func() { r.followVoters(ctx) })
+	}
 	search := time.NewTimer(0)
 	defer search.Stop()
 	leader := topology.NodeID(r.leader.Load())
@@ -252,6 +256,14 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 			}
 			return leaderResponse[Response]{err: failure}
 		}
+	}
+}
+
+// followVoters periodically asks the known voters for a newer Configuration, because the
+// leader may no longer be one of them. A node does so when it cannot renew its lease.
+func (r *Remote) followVoters(ctx context.Context) {
+	for wait.Sleep(ctx, exchangeTimeout) == nil {
+		r.Exchange(ctx, r.GetConfiguration().ListPossibleVoters(), nil)
 	}
 }
 

@@ -24,11 +24,10 @@ const (
 	// maxUnsyncedBytes bounds the log's buffer when followers outrun the leader's disk.
 	maxUnsyncedBytes = 128 << 20
 
-	// pipelineBytes is the size at which queued proposals no longer wait for the
-	// previous entry to commit.
+	// pipelineBytes is the size at which queued proposals start an entry at once.
 	pipelineBytes = 512 << 10
-	// maxUserEntriesInFlight lets most commands enter the log at once. Each further entry costs messages and a sync.
-	maxUserEntriesInFlight = 2
+	// maxEntriesInFlight applies to users' entries and to background entries. It is one more than the entryPacer aims at.
+	maxEntriesInFlight = 3
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
 	backgroundSliceBytes = 6 << 10
 	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
@@ -71,8 +70,8 @@ type Group struct {
 	background   scheduler.Queue[proposal]
 	lastUserTick int
 	reads        []func(error)
-	// While an entry or a read index is in flight, its completion starts the next
-	// one, so new requests need not wake the Raft loop.
+	// At the limit of entries or read indexes in flight, a completion starts the
+	// next one, so new requests need not wake the Raft loop.
 	inFlight       entryCounts
 	isReadInFlight bool
 }
@@ -127,27 +126,30 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 
 func (g *Group) submitProposal(next proposal) {
 	next.stageStart = g.host.getUptime()
-	shouldWake, err := g.enqueueProposal(next)
+	isFull, isWaiting, err := g.enqueueProposal(next)
 	if err != nil {
 		next.done(nil, err)
-	} else if shouldWake {
+	} else if isFull {
 		g.host.loop.inbox.wake()
+	} else if isWaiting {
+		g.host.loop.entryPacer.wakeLoopWhenDue()
 	}
 }
 
-func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
+// enqueueProposal reports whether the queue fills an entry, and the result of isWaitingLocked.
+func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err error) {
 	if len(next.data) > MaxCommandBytes {
-		return false, fmt.Errorf("multiraft: command of %d bytes exceeds the limit of %d", len(next.data), MaxCommandBytes)
+		return false, false, fmt.Errorf("multiraft: command of %d bytes exceeds the limit of %d", len(next.data), MaxCommandBytes)
 	}
 	if validate := g.host.options.ValidateCommand; validate != nil {
 		if err := validate(g.id, next.data); err != nil {
-			return false, err
+			return false, false, err
 		}
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {
-		return false, ErrNotLeader
+		return false, false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)
 	if next.class != scheduler.ClassUser {
@@ -155,24 +157,30 @@ func (g *Group) enqueueProposal(next proposal) (shouldWake bool, err error) {
 	}
 	if g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
 		g.host.counters.overloadRefusals.Add(1)
-		return false, ErrOverloaded
+		return false, false, ErrOverloaded
 	}
 	g.outstandingBytes.Add(int64(len(next.data)))
 	g.outstandingProposals.Add(1)
 	if next.class != scheduler.ClassUser {
 		g.background.Push(next.class, next)
-		return g.inFlight == entryCounts{}, nil
+	} else {
+		g.proposals, g.queuedBytes = append(g.proposals, next), g.queuedBytes+len(next.data)
 	}
-	g.proposals = append(g.proposals, next)
-	g.queuedBytes += len(next.data)
-	return g.admitsUserEntryLocked(g.inFlight), nil
+	return g.queuedBytes >= pipelineBytes, g.isWaitingLocked(), nil
 }
 
-// admitsUserEntryLocked reports whether the queued proposals of users may follow the entries in flight.
-// A node that is short of processor time keeps only one in flight.
-func (g *Group) admitsUserEntryLocked(inFlight entryCounts) bool {
-	return inFlight.user == 0 || g.queuedBytes >= pipelineBytes ||
-		inFlight.user < maxUserEntriesInFlight && !g.host.options.Scheduler.IsContended()
+// isWaitingLocked reports whether queued proposals wait for nothing but the entryPacer.
+func (g *Group) isWaitingLocked() bool {
+	return g.admitsUserEntryLocked() || g.admitsBackgroundEntryLocked()
+}
+
+func (g *Group) admitsUserEntryLocked() bool {
+	return len(g.proposals) > 0 && g.inFlight.user < maxEntriesInFlight
+}
+
+// admitsBackgroundEntryLocked lets no background command overtake a user's.
+func (g *Group) admitsBackgroundEntryLocked() bool {
+	return g.background.Len() > 0 && g.inFlight.background < maxEntriesInFlight && len(g.proposals) == 0
 }
 
 // ReadIndex calls done with nil once the state machine reflects every command
@@ -208,24 +216,19 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 	return !g.isReadInFlight, nil
 }
 
-// takeProposals returns the queued proposals of users, unless they should wait for the entries in
-// flight, and a slice of the others. That slice shares the messages and the sync of the users' entry.
-func (g *Group) takeProposals(inFlight entryCounts, tick int) (users, background []proposal) {
+// takeProposals returns the queued proposals of users and a slice of the others, unless they should wait. That
+// slice shares the messages and the sync of the users' entry. isWaiting is the result of isWaitingLocked afterwards.
+func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users, background []proposal, isWaiting bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.proposals) > 0 && g.admitsUserEntryLocked(inFlight) {
+	if g.inFlight = inFlight; isDue && g.admitsUserEntryLocked() || g.queuedBytes >= pipelineBytes {
 		users, g.lastUserTick = g.proposals, tick
 		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
-		inFlight.user++
 	}
-	if inFlight.background == 0 && (inFlight.user == 0 || users != nil) && g.background.Len() > 0 {
+	if isDue && g.admitsBackgroundEntryLocked() {
 		background = g.takeBackgroundSliceLocked(tick)
-		inFlight.background++
 	}
-	if !g.id.IsControl() {
-		g.inFlight = inFlight
-	}
-	return users, background
+	return users, background, g.isWaitingLocked()
 }
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {

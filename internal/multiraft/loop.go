@@ -72,6 +72,7 @@ type loop struct {
 	records      recordWriter
 	backfiller   backfiller
 	checkpointer checkpointer
+	entryPacer   entryPacer
 
 	replicas     []*replica
 	replicasByID map[GroupID]*replica
@@ -96,7 +97,7 @@ type loop struct {
 }
 
 func newLoop(host *Host, replayStart uint32) *loop {
-	return &loop{
+	l := &loop{
 		host:         host,
 		inbox:        inbox{signal: make(chan struct{}, 1)},
 		outbox:       outbox{host: host, frames: map[destination]*partWriter{}},
@@ -107,6 +108,8 @@ func newLoop(host *Host, replayStart uint32) *loop {
 		stages:       stage.NewHistograms(),
 		latencies:    newLatencyMeter(),
 	}
+	l.entryPacer.getUptime, l.entryPacer.wakeLoop = host.getUptime, l.inbox.wake
+	return l
 }
 
 func (l *loop) run() {
@@ -142,6 +145,7 @@ func (l *loop) runRound(isTick bool) {
 	for _, replica := range l.replicas {
 		replica.runRound(completedSyncs)
 	}
+	l.startEntries(completedSyncs)
 	// The frames leave first, so that a leader's sync overlaps its followers'.
 	l.outbox.flushFrames()
 	if l.needsSync {
@@ -150,6 +154,30 @@ func (l *loop) runRound(isTick bool) {
 	l.wakeNextFollower()
 	l.reportRefusedFrames()
 	l.startCheckpointIfDue()
+}
+
+// startEntries turns the queued proposals of every leader into entries, or arranges a round for when they are due.
+func (l *loop) startEntries(completedSyncs uint64) {
+	isDue, hasStarted, hasWaiting := l.entryPacer.getDelay() <= 0, false, false
+	for _, replica := range l.replicas {
+		if !replica.canPropose() {
+			continue
+		}
+		isControl := replica.group.id.IsControl()
+		users, background, isWaiting := replica.group.takeProposals(replica.countEntriesInFlight(), isDue || isControl, l.tick)
+		if hasWaiting = hasWaiting || isWaiting; users != nil || background != nil {
+			hasStarted = hasStarted || !isControl
+			replica.proposeCommands(users)
+			replica.proposeCommands(background)
+			replica.runRound(completedSyncs)
+		}
+	}
+	if isDue && hasStarted {
+		l.entryPacer.beginInterval()
+	}
+	if hasWaiting {
+		l.entryPacer.wakeLoopWhenDue()
+	}
 }
 
 func (l *loop) startSync() {

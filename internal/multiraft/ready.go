@@ -23,7 +23,7 @@ func (r *replica) runRound(completedSyncs uint64) {
 		r.unsynced = r.unsynced[1:]
 	}
 	for !r.snapshot.isInstalling {
-		r.submitRequests()
+		r.submitReads()
 		if !r.node.HasReady() {
 			if !r.offerSnapshot() {
 				return
@@ -84,6 +84,9 @@ func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
 		// A crash can keep this record and lose the next, so it covers no later entry.
 		r.hardState.Commit = min(commitIndex, entry.Index)
 		r.log.appendEntry(newLogEntry(entry, r.loop.records.writeEntry(r, entry)))
+	}
+	if r.leader != nil {
+		r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
 	}
 	r.lastSync = r.loop.requestSync()
 }

@@ -24,8 +24,8 @@ func TestConcurrentProposalsShareEntries(t *testing.T) {
 		for _, outcome := range outcomes {
 			c.check(<-outcome)
 		}
-		if count := c.getHost(node0).GetStatistics().ProposedEntries; count != 3 {
-			t.Errorf("200 proposals made %d entries, expected 2 in flight and 1 for all others", count)
+		if count := c.getHost(node0).GetStatistics().ProposedEntries; count > 3 {
+			t.Errorf("200 proposals made %d entries, expected at most 3", count)
 		}
 		c.check(c.read(c.getGroup(node0)))
 		c.verify(threeNodes...)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -16,7 +17,8 @@ const maxEntryBytes = 1 << 20
 type proposedEntry struct {
 	id        EntryID
 	proposals []proposal
-	tick      int // When it was proposed, or when its leadership ended.
+	tick      int           // When it was proposed, or when its leadership ended.
+	uptime    time.Duration // When it was proposed.
 }
 
 // readBatch holds the reads that share one read index.
@@ -26,27 +28,17 @@ type readBatch struct {
 	reads    []func(error)
 }
 
-// submitRequests passes queued proposals and reads to Raft.
-//
-// A shard keeps a few small entries in flight. Whatever arrives meanwhile forms the
-// next entry, whose message also carries the new commit index. The batch size
-// thus follows the load, without a timer. Control groups cross slow links and
-// have little traffic, so they do not wait.
-func (r *replica) submitRequests() {
-	if r.leader == nil {
-		return
-	}
-	status := r.node.BasicStatus()
-	if status.RaftState != raft.StateLeader || status.Term != r.leader.term {
+// canPropose reports whether the replica leads and is not transferring its leadership.
+func (r *replica) canPropose() bool {
+	return !r.snapshot.isInstalling && r.isLeading() && r.node.BasicStatus().LeadTransferee == raft.None
+}
+
+// submitReads passes the queued reads to Raft.
+func (r *replica) submitReads() {
+	if !r.isLeading() {
 		return
 	}
 	isControl := r.group.id.IsControl()
-	r.leader.lastIndex = max(r.leader.lastIndex, r.log.getLastIndex())
-	if status.LeadTransferee == raft.None {
-		users, background := r.group.takeProposals(r.countEntriesInFlight(status.Commit), r.loop.tick)
-		r.proposeCommands(users)
-		r.proposeCommands(background)
-	}
 	batches := r.leader.readBatches
 	if reads := r.group.takeReads(!isControl && len(batches) > 0 && batches[len(batches)-1].index == 0); reads != nil {
 		r.leader.readSequence++
@@ -59,8 +51,10 @@ func (r *replica) submitRequests() {
 // entryCounts counts the entries of users' commands and of background commands.
 type entryCounts struct{ user, background int }
 
-// countEntriesInFlight counts the proposed entries that further ones should wait for.
-func (r *replica) countEntriesInFlight(commitIndex uint64) (counts entryCounts) {
+// countEntriesInFlight counts the proposed entries that further ones should wait for. Control
+// groups cross slow links and have little traffic, so they wait for none.
+func (r *replica) countEntriesInFlight() (counts entryCounts) {
+	commitIndex := r.node.BasicStatus().Commit
 	for _, proposed := range r.proposed {
 		switch {
 		case r.group.id.IsControl() || proposed.id.Term != r.leader.term || proposed.id.Index <= commitIndex:
@@ -88,7 +82,7 @@ func (r *replica) proposeCommands(proposals []proposal) {
 		}
 		r.leader.lastIndex++
 		id := EntryID{Term: r.leader.term, Index: r.leader.lastIndex}
-		r.proposed = append(r.proposed, proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick})
+		r.proposed = append(r.proposed, proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick, uptime: host.getUptime()})
 		r.group.endStage(proposals[:count], stage.Queue)
 		proposals = proposals[count:]
 		host.counters.proposedEntries.Add(1)
@@ -121,10 +115,11 @@ func encodeCommands(proposals []proposal) (data []byte, count int) {
 // those whose entry another leader replaced.
 func (r *replica) takeProposals(id EntryID) []proposal {
 	var taken []proposal
+	var proposedAt time.Duration
 	r.proposed = slices.DeleteFunc(r.proposed, func(proposed proposedEntry) bool {
 		switch {
 		case proposed.id == id:
-			taken = proposed.proposals
+			taken, proposedAt = proposed.proposals, proposed.uptime
 		case proposed.id.Index == id.Index || proposed.id.Index > id.Index && proposed.id.Term < id.Term:
 			// No log can hold both entries, and id is committed.
 			r.group.failProposals(proposed.proposals, ErrNotLeader)
@@ -133,6 +128,9 @@ func (r *replica) takeProposals(id EntryID) []proposal {
 		}
 		return true
 	})
+	if taken != nil && !r.group.id.IsControl() {
+		r.loop.entryPacer.observeReplication(r.group.host.getUptime() - proposedAt)
+	}
 	r.group.endStage(taken, stage.Replication)
 	return taken
 }

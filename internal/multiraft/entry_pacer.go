@@ -1,0 +1,44 @@
+package multiraft
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// maxEntryInterval bounds the wait of a command behind a slow disk or large entries.
+const maxEntryInterval = 10 * time.Millisecond
+
+// entryPacer makes all the shards that a node leads start their entries together, twice per replication
+// time. They then share messages and syncs. A command that follows a completed one never waits.
+type entryPacer struct {
+	getUptime func() time.Duration
+	wakeLoop  func()
+
+	replicationTime time.Duration // Only the Raft loop uses it.
+	dueAt           atomic.Int64  // The uptime from which the next entries may start.
+	hasTimer        atomic.Bool
+}
+
+func (p *entryPacer) getDelay() time.Duration { return time.Duration(p.dueAt.Load()) - p.getUptime() }
+
+// observeReplication follows a shorter time at once and a longer one slowly, so that one stall does not cause a second wait.
+func (p *entryPacer) observeReplication(duration time.Duration) {
+	p.replicationTime = min(duration, p.replicationTime+(duration-p.replicationTime)/8)
+}
+
+// beginInterval follows a round that has started entries.
+func (p *entryPacer) beginInterval() {
+	p.dueAt.Store(int64(p.getUptime() + min(p.replicationTime/2, maxEntryInterval)))
+}
+
+// wakeLoopWhenDue may be called from any goroutine.
+func (p *entryPacer) wakeLoopWhenDue() {
+	if delay := p.getDelay(); delay <= 0 {
+		p.wakeLoop()
+	} else if !p.hasTimer.Swap(true) {
+		time.AfterFunc(delay, func() {
+			p.hasTimer.Store(false)
+			p.wakeLoop()
+		})
+	}
+}

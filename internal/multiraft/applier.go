@@ -195,7 +195,10 @@ func (a *applier) applyBatch(task applyTask) error {
 		return err
 	}
 	if last := task.entries[len(task.entries)-1].proposals; last != nil && !isUserEntry(last) {
-		a.replica.group.backgroundApplyTime.Store(int64(time.Since(start)))
+		group, duration := a.replica.group, time.Since(start)
+		group.backgroundApplyTime.Store(int64(duration))
+		// Each node follows as many shards as its own have followers.
+		group.host.options.Scheduler.ObserveCommandCost(last[len(last)-1].class, duration*time.Duration(len(a.applied.membership.voters))/time.Duration(len(a.commands)))
 	}
 	a.reportProgress(task, changes)
 	a.completeProposals(task.entries)

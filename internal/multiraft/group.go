@@ -104,6 +104,9 @@ const AnyTerm = 0
 // ErrNotLeader unless the replica leads in term. If ctx ends first, data may still be
 // applied, and must stay unmodified.
 func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, error) {
+	if err := g.host.options.Scheduler.AdmitCommand(ctx); err != nil {
+		return nil, err
+	}
 	type completion struct {
 		result any
 		err    error

@@ -13,8 +13,8 @@ const (
 	// One sample moves the mean by less than uncontendedDelay, so a single stall is not contention.
 	maxDelaySample, delaySampleCount = 2 * SliceDuration, 32
 
-	// A contended node waits this many passes through its run queue between two group commits, and between two elastic slices.
-	passesPerCommit, passesPerSlice = 64, 128
+	// A contended node waits this many passes through its run queue between two group commits.
+	passesPerCommit = 64
 	// Larger batches lengthen the run queue themselves, so a long interval would sustain its own cause.
 	maxCommitInterval = 3 * SliceDuration
 )

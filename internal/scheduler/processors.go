@@ -3,16 +3,25 @@ package scheduler
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
-const elasticShare = 1.0 / 8
+const (
+	elasticShare = 1.0 / 4
+	// maxSliceCost bounds the effect of a slice that was stalled rather than busy.
+	maxSliceCost = 25 * SliceDuration
+	// commandCostSampleCount is about the number of commands whose cost is averaged.
+	commandCostSampleCount = 8
+)
 
-// processors runs the slices of elastic work, on at most elasticShare of the node's processors. The Go
-// runtime has no priorities, so this is what leaves a processor free when a user's request arrives.
+// processors spaces the slices of elastic work, so that they take at most elasticShare of the node's processors. The
+// Go runtime has no priorities, so this is what leaves a processor free when a user's request arrives.
+// A slice is charged its wall time, so it costs more when something else takes the processors.
 type processors struct {
 	dispatcher
 	runningCount int
+	commandCost  atomic.Int64 // A mean time.Duration.
 	runQueue     runQueueMeter
 }
 
@@ -42,25 +51,37 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
 			return err
 		}
-		defer s.processors.endSlice(time.Now())
+		start := time.Now()
+		defer func() { s.processors.endSlice(time.Since(start)) }()
 	}
 	defer s.processors.runQueue.yieldProcessor()
 	return work()
 }
 
-// endSlice charges the wall time of a slice, and a pause that grows with the contention for the
-// processors. Most of a slice's cost comes later and elsewhere: in messages, syncs and applying.
-func (p *processors) endSlice(start time.Time) {
+// AdmitCommand waits until a command in the class of ctx may enter a shard's log. Applying it
+// cannot wait, because users' commands follow it, so it is charged now with the cost of recent ones.
+func (s *Scheduler) AdmitCommand(ctx context.Context) error {
+	if !s.mustYield(GetClass(ctx)) {
+		return nil
+	}
+	err := s.processors.waitForStart(ctx, &operation{})
+	if err == nil {
+		s.processors.endSlice(time.Duration(s.processors.commandCost.Load()))
+	}
+	return err
+}
+
+// ObserveCommandCost reports the time that applying a command of class takes on all replicas together.
+func (s *Scheduler) ObserveCommandCost(class Class, cost time.Duration) {
+	if mean := &s.processors.commandCost; s.mustYield(class) {
+		mean.Add((int64(min(cost, maxSliceCost)) - mean.Load()) / commandCostSampleCount)
+	}
+}
+
+func (p *processors) endSlice(cost time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.runningCount--
-	pause := passesPerSlice * p.runQueue.getContention()
-	if count := getElasticProcessorCount(); count < 1 {
-		pause += time.Duration(float64(time.Since(start)) * (1/count - 1))
-	}
-	p.postponeLocked(min(pause, maxSlicePause))
+	p.postponeLocked(time.Duration(float64(min(cost, maxSliceCost)) / getElasticProcessorCount()))
 	p.dispatchLocked()
 }
-
-// maxSlicePause bounds the effect of a slice that was stalled rather than busy.
-const maxSlicePause = 100 * SliceDuration

@@ -21,9 +21,9 @@ const (
 )
 
 // limitRuntimeMemory keeps the garbage collector from doubling a large heap. It
-// sets the runtime's soft memory limit now and after every collection, unless the
-// operator has set GOMEMLIMIT.
-func limitRuntimeMemory(isDraining func() bool) {
+// sets the collector's goal and the soft memory limit now and after every collection,
+// unless the operator has set GOMEMLIMIT.
+func limitRuntimeMemory() {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -41,11 +41,9 @@ func limitRuntimeMemory(isDraining func() bool) {
 		overheadBytes -= heapClass.Value.Uint64()
 	}
 	garbageBytes := max(minGarbageBytes, garbagePerScannedByte*samples[2].Value.Uint64())
-	targetBytes := min(targetRuntimeMemory, overheadBytes+liveBytes+garbageBytes)
-	if isDraining() { // Otherwise a drain's allocations would triple the collections that users wait for.
-		targetBytes = targetRuntimeMemory
-	}
-	debug.SetMemoryLimit(int64(max(targetBytes, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
+	// A lower memory limit would have the same effect, but the next allocation would wait until the excess is unmapped.
+	debug.SetGCPercent(int(min(100, 1+100*garbageBytes/max(liveBytes, 1))))
+	debug.SetMemoryLimit(int64(max(targetRuntimeMemory, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))
 	// The next collection frees this object. It holds a pointer, so it shares no allocation.
-	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory(isDraining) }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { limitRuntimeMemory() }, struct{}{})
 }

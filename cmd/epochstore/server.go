@@ -55,7 +55,7 @@ func runNode(ctx context.Context, options node.Options) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
 	options.Scheduler = scheduler.New()
-	limitRuntimeMemory(options.Scheduler.IsDraining)
+	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	options.OnFatal = func(err error) {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/node"
-	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,7 +53,6 @@ func runNode(ctx context.Context, options node.Options) error {
 	// A closed terminal or log pipe must not stop a node, and nothing needs a signal to be reloaded.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	options.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.ID)
-	options.Scheduler = scheduler.New()
 	limitRuntimeMemory()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -8,6 +8,9 @@ import (
 // maxEntryInterval bounds the wait of a command behind a slow disk or large entries.
 const maxEntryInterval = 10 * time.Millisecond
 
+// replicationSampleCount is about the number of entries after which a longer replication time counts.
+const replicationSampleCount = 8
+
 // entryPacer makes all the shards that a node leads start their entries together, twice per replication
 // time. They then share messages and syncs. A command that follows a completed one never waits.
 type entryPacer struct {
@@ -19,16 +22,21 @@ type entryPacer struct {
 	hasTimer        atomic.Bool
 }
 
+func (p *entryPacer) getInterval() time.Duration { return min(p.replicationTime/2, maxEntryInterval) }
+
 func (p *entryPacer) getDelay() time.Duration { return time.Duration(p.dueAt.Load()) - p.getUptime() }
 
 // observeReplication follows a shorter time at once and a longer one slowly, so that one stall does not cause a second wait.
 func (p *entryPacer) observeReplication(duration time.Duration) {
-	p.replicationTime = min(duration, p.replicationTime+(duration-p.replicationTime)/8)
+	p.replicationTime = min(duration, p.replicationTime+(duration-p.replicationTime)/replicationSampleCount)
 }
+
+// handleTick lets the estimate expire on a node that starts no entries.
+func (p *entryPacer) handleTick() { p.replicationTime -= p.replicationTime / replicationSampleCount }
 
 // beginInterval follows a round that has started entries.
 func (p *entryPacer) beginInterval() {
-	p.dueAt.Store(int64(p.getUptime() + min(p.replicationTime/2, maxEntryInterval)))
+	p.dueAt.Store(int64(p.getUptime() + p.getInterval()))
 }
 
 // wakeLoopWhenDue may be called from any goroutine.

@@ -185,6 +185,8 @@ func (l *loop) startSync() {
 	l.requestedSyncs++
 	start := l.host.getUptime()
 	l.latencies.beginSync(start)
+	// Several leaders send entries, each at its own time.
+	l.host.options.Log.SetCommitInterval(l.entryPacer.getInterval() / 2)
 	l.host.options.Log.Sync(func() {
 		l.completedSyncs.Add(1)
 		l.inbox.wake()
@@ -240,6 +242,7 @@ func (l *loop) handleFrame(frame receivedFrame) {
 
 func (l *loop) handleTick() {
 	l.tick++
+	l.entryPacer.handleTick()
 	l.latencies.endTick(l.host.getUptime(), l.host.options.Transport.GetStatistics())
 	watermarks := Watermarks{}
 	for _, replica := range l.replicas {

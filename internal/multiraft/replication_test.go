@@ -24,11 +24,39 @@ func TestConcurrentProposalsShareEntries(t *testing.T) {
 		for _, outcome := range outcomes {
 			c.check(<-outcome)
 		}
-		if count := c.getHost(node0).GetStatistics().ProposedEntries; count > 3 {
-			t.Errorf("200 proposals made %d entries, expected at most 3", count)
+		if count := c.getHost(node0).GetStatistics().ProposedEntries; count != maxEntriesInFlight+1 {
+			t.Errorf("200 proposals made %d entries, expected %d in flight and 1 for all others", count, maxEntriesInFlight)
 		}
 		c.check(c.read(c.getGroup(node0)))
 		c.verify(threeNodes...)
+	})
+}
+
+func TestEntriesStartTwicePerReplicationTime(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		const roundTrip, roundTripCount, proposalsPerRoundTrip = 4 * time.Millisecond, 50, 20
+		c.SetDelay(node0, node1, roundTrip)
+		c.SetDelay(node0, node2, roundTrip)
+		for range roundTripCount {
+			start := time.Now()
+			if c.check(<-c.proposeAsync(c.getGroup(node0), 100)); time.Since(start) != roundTrip {
+				t.Fatalf("a proposal that followed a completed one took %v, expected %v", time.Since(start), roundTrip)
+			}
+		}
+		initialCount := c.getHost(node0).GetStatistics().ProposedEntries
+		var outcomes []<-chan error
+		for range roundTripCount * proposalsPerRoundTrip {
+			outcomes = append(outcomes, c.proposeAsync(c.getGroup(node0), 100))
+			time.Sleep(roundTrip / proposalsPerRoundTrip)
+		}
+		end := time.Now()
+		for _, outcome := range outcomes {
+			c.check(<-outcome)
+		}
+		entriesPerRoundTrip := float64(c.getHost(node0).GetStatistics().ProposedEntries-initialCount) / roundTripCount
+		if latency := time.Since(end); entriesPerRoundTrip < 2 || entriesPerRoundTrip > 2.2 || latency > 3*roundTrip/2 {
+			t.Errorf("%.2f entries started per round trip and the last proposal took %v, expected 2 and at most %v", entriesPerRoundTrip, latency, 3*roundTrip/2)
+		}
 	})
 }
 

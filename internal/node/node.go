@@ -2,7 +2,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -80,7 +79,7 @@ func Start(options Options) (*Node, error) {
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
-	n := &Node{options: options, self: self, scheduler: cmp.Or(options.Scheduler, scheduler.New()), directory: options.Config.GetDataDirectory(options.ID)}
+	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
 	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.startErasure, n.joinPeers, n.serveS3, n.serveAdmin}
@@ -113,8 +112,6 @@ func (n *Node) openStorage() error {
 		OnFatal:      options.OnFatal,
 		SegmentSize:  options.SegmentSize,
 		ReserveBytes: options.Config.ReserveBytes,
-
-		MeasureCommitInterval: n.scheduler.MeasureCommitInterval,
 	})
 	if err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -27,9 +26,8 @@ type Options struct {
 	ID     topology.NodeID
 	// OnFatal is called when the node can no longer give right answers, as after a failed fsync.
 	// It must stop the node.
-	OnFatal   func(error)
-	Logger    *slog.Logger
-	Scheduler *scheduler.Scheduler // Defaults to a new one.
+	OnFatal func(error)
+	Logger  *slog.Logger
 
 	FS           vfs.FS
 	TLS          *tls.Config     // Defaults to the node's files in certificate_directory.

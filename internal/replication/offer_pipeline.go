@@ -21,8 +21,6 @@ const (
 	// batchLength and maxBatchBodySize keep the reading or merging of one batch to about one scheduler slice.
 	batchLength      = 128
 	maxBatchBodySize = 192 << 10
-	// maxBatchesInFlight lets the receiver fill one pack, write another and merge a third.
-	maxBatchesInFlight = 3 * packSize / maxBatchBodySize
 	// maxBatchesLoading overlaps the reads of bodies, which may be in packs on other nodes.
 	maxBatchesLoading = 8
 	// maxSteadyRoundLength is the number of entries above which a round follows an outage.
@@ -51,14 +49,14 @@ type offerBatch struct {
 }
 
 func (w *worker) runOfferPipeline(ctx context.Context) {
-	for w.waitForPeer(ctx) == nil {
+	for window := newBatchWindow(); w.waitForPeer(ctx) == nil; {
 		start := time.Now()
-		isCopying, err := w.runRound(ctx)
+		isCopying, err := w.runRound(ctx, window)
 		delay := roundInterval - time.Since(start)
 		switch {
 		case err != nil && ctx.Err() == nil:
 			w.LogFailure("ship offers", err)
-			delay = retryDelay
+			delay, window = retryDelay, newBatchWindow()
 		case isCopying:
 			delay = 0
 		case w.options.IsShippingUrgent():
@@ -72,7 +70,7 @@ func (w *worker) runOfferPipeline(ctx context.Context) {
 
 // runRound ships every claimed entry. Its last acknowledgement claims the
 // entries of the next round.
-func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
+func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying bool, err error) {
 	copyCommand, err := w.Shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
 	if copyCommand != nil && err == nil {
 		isCopying, err = true, w.Commit(ctx, copyCommand)
@@ -89,20 +87,23 @@ func (w *worker) runRound(ctx context.Context) (isCopying bool, err error) {
 	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	batches := make(chan *offerBatch, maxBatchesInFlight-1)
-	tasks.Go(func() error { return w.acknowledgeBatches(ctx, head, claimed, batches) })
+	batches := make(chan *offerBatch, maxBatchesInFlight)
+	tasks.Go(func() error { return w.acknowledgeBatches(ctx, head, claimed, window, batches) })
 	tasks.Go(func() error {
 		defer close(batches)
-		return w.sendBatches(ctx, head, claimed, tasks, batches)
+		return w.sendBatches(ctx, head, claimed, window, tasks, batches)
 	})
 	return isCopying, tasks.Wait()
 }
 
 // sendBatches reads the entries in [from, to) in order, and sends them without
 // waiting for earlier answers.
-func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgroup.Group, batches chan<- *offerBatch) error {
+func (w *worker) sendBatches(ctx context.Context, from, to uint64, window *batchWindow, tasks *errgroup.Group, batches chan<- *offerBatch) error {
 	initialLength, loadSlots := to-from, make(chan struct{}, maxBatchesLoading)
 	for readEpoch, reader := w.Shard.GetEpoch(), w.Shard.NewDirtyReader(from, to, isBodyAttached); from < to; {
+		if err := wait.AcquireSlot(ctx, window.slots); err != nil {
+			return err
+		}
 		if epoch := w.Shard.GetEpoch(); epoch != readEpoch { // What was read ahead may lack the ended epoch's last changes.
 			readEpoch, reader = epoch, w.Shard.NewDirtyReader(from, to, isBodyAttached)
 		}
@@ -118,11 +119,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, tasks *errgro
 		}
 		from = objects[len(objects)-1].Entry.Position + 1
 		batch := &offerBatch{end: from, readEpoch: readEpoch, answered: make(chan struct{})}
-		select {
-		case batches <- batch:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		batches <- batch
 		if err := wait.AcquireSlot(ctx, loadSlots); err != nil {
 			return err
 		}
@@ -189,7 +186,7 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.
-func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batches <-chan *offerBatch) error {
+func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, window *batchWindow, batches <-chan *offerBatch) error {
 	command, lastCommit := &shard.Acknowledge{From: from}, time.Now()
 	for batch := range batches {
 		select {
@@ -197,6 +194,7 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, batche
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		window.releaseSlot()
 		w.addBatch(command, batch)
 		if batch.end < to && time.Since(lastCommit) < acknowledgeInterval {
 			continue

@@ -21,6 +21,7 @@ type dispatcher struct {
 
 type operation struct {
 	byteCount int64
+	isCommand bool // For the processors: it runs later, outside a slice.
 	started   chan struct{}
 }
 
@@ -53,7 +54,7 @@ func (d *dispatcher) dispatchLocked() {
 			return
 		}
 		next := d.waiting.Pop()
-		d.postponeLocked(d.begin(next))
+		d.postponeLocked(d.begin(next), 0)
 		close(next.started)
 	}
 }
@@ -65,9 +66,10 @@ func (d *dispatcher) handleTimer() {
 	d.dispatchLocked()
 }
 
-// postponeLocked delays the next start by interval. A timer that fires up to a slice late costs no throughput.
-func (d *dispatcher) postponeLocked(interval time.Duration) {
-	if earliest := time.Now().Add(-SliceDuration); d.nextStart.Before(earliest) {
+// postponeLocked delays the next start by interval, which may have begun elapsed ago.
+// A timer that fires up to a slice late costs no throughput.
+func (d *dispatcher) postponeLocked(interval, elapsed time.Duration) {
+	if earliest := time.Now().Add(-elapsed - SliceDuration); d.nextStart.Before(earliest) {
 		d.nextStart = earliest
 	}
 	d.nextStart = d.nextStart.Add(interval)

@@ -3,12 +3,11 @@ package scheduler
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
 const (
-	elasticShare = 1.0 / 4
+	elasticShare = 1.0 / 8
 	// maxSliceCost bounds the effect of a slice that was stalled rather than busy.
 	maxSliceCost = 25 * SliceDuration
 	// commandCostSampleCount is about the number of commands whose cost is averaged.
@@ -17,18 +16,20 @@ const (
 
 // processors spaces the slices of elastic work, so that they take at most elasticShare of the node's processors. The
 // Go runtime has no priorities, so this is what leaves a processor free when a user's request arrives.
-// A slice is charged its wall time, so it costs more when something else takes the processors.
+// A slice is charged its wall time, so it costs more while something else takes the processors.
 type processors struct {
 	dispatcher
 	runningCount int
-	commandCost  atomic.Int64 // A mean time.Duration.
-	runQueue     runQueueMeter
+	commandCost  time.Duration
 }
 
 func newProcessors() *processors {
 	p := &processors{}
 	p.hasCapacity = func() bool { return float64(p.runningCount) < getElasticProcessorCount() }
-	p.begin = func(*operation) time.Duration {
+	p.begin = func(started *operation) time.Duration {
+		if started.isCommand {
+			return getSliceInterval(p.commandCost)
+		}
 		p.runningCount++
 		return 0
 	}
@@ -36,6 +37,11 @@ func newProcessors() *processors {
 }
 
 func getElasticProcessorCount() float64 { return elasticShare * float64(runtime.GOMAXPROCS(0)) }
+
+// getSliceInterval returns the time in which the elastic share of the processors does work of the given cost.
+func getSliceInterval(cost time.Duration) time.Duration {
+	return time.Duration(float64(cost) / getElasticProcessorCount())
+}
 
 // RunSlice runs work, which should compute for about SliceDuration, at the priority of the class of ctx.
 // work may read the index, but must not wait for the network, the log or another slice.
@@ -51,11 +57,19 @@ func (s *Scheduler) RunSlice(ctx context.Context, work func() error) error {
 		if err := s.processors.waitForStart(ctx, &operation{}); err != nil {
 			return err
 		}
-		start := time.Now()
-		defer func() { s.processors.endSlice(time.Since(start)) }()
+		defer s.processors.endSlice(time.Now())
 	}
-	defer s.processors.runQueue.yieldProcessor()
+	defer runtime.Gosched()
 	return work()
+}
+
+func (p *processors) endSlice(start time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningCount--
+	cost := min(time.Since(start), maxSliceCost)
+	p.postponeLocked(getSliceInterval(cost), cost)
+	p.dispatchLocked()
 }
 
 // AdmitCommand waits until a command in the class of ctx may enter a shard's log. Applying it
@@ -64,24 +78,14 @@ func (s *Scheduler) AdmitCommand(ctx context.Context) error {
 	if !s.mustYield(GetClass(ctx)) {
 		return nil
 	}
-	err := s.processors.waitForStart(ctx, &operation{})
-	if err == nil {
-		s.processors.endSlice(time.Duration(s.processors.commandCost.Load()))
-	}
-	return err
+	return s.processors.waitForStart(ctx, &operation{isCommand: true})
 }
 
 // ObserveCommandCost reports the time that applying a command of class takes on all replicas together.
 func (s *Scheduler) ObserveCommandCost(class Class, cost time.Duration) {
-	if mean := &s.processors.commandCost; s.mustYield(class) {
-		mean.Add((int64(min(cost, maxSliceCost)) - mean.Load()) / commandCostSampleCount)
+	if p := s.processors; s.mustYield(class) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.commandCost += (min(cost, maxSliceCost) - p.commandCost) / commandCostSampleCount
 	}
-}
-
-func (p *processors) endSlice(cost time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.runningCount--
-	p.postponeLocked(time.Duration(float64(min(cost, maxSliceCost)) / getElasticProcessorCount()))
-	p.dispatchLocked()
 }

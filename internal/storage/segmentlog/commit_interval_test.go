@@ -11,9 +11,8 @@ import (
 func TestRecordsWithinCommitIntervalShareOneSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const interval, recordCount = 3 * time.Millisecond, 5
-		options := makeOptions(t, vfs.NewMem())
-		options.MeasureCommitInterval = func() time.Duration { return interval }
-		log := openLog(t, options)
+		log := openLog(t, makeOptions(t, vfs.NewMem()))
+		log.SetCommitInterval(interval)
 		time.Sleep(interval)
 		start, delays := time.Now(), make(chan time.Duration, recordCount)
 		for range recordCount {

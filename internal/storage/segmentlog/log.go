@@ -52,9 +52,6 @@ type Options struct {
 	CacheBytes int
 	// ReserveBytes is the free space below which IsFull reports true. GetReserveBytes has the default.
 	ReserveBytes uint64
-	// MeasureCommitInterval runs before each group commit, and returns the shortest time since
-	// the start of the previous one. By default, commits run back to back.
-	MeasureCommitInterval func() time.Duration
 }
 
 // Statistics holds a log's counters, cumulative since Open, and its gauges.
@@ -85,6 +82,7 @@ type Log struct {
 	writerError   error // Set before writerStopped is closed.
 
 	durablePosition atomic.Uint64
+	commitInterval  atomic.Int64 // A time.Duration.
 	pendingBytes    atomic.Int64
 	writtenBytes    atomic.Uint64
 	syncCount       atomic.Uint64

@@ -32,6 +32,9 @@ type writer struct {
 	callbacks []func()
 }
 
+// SetCommitInterval sets the shortest time between the starts of two group commits, which is zero at first.
+func (l *Log) SetCommitInterval(interval time.Duration) { l.commitInterval.Store(int64(interval)) }
+
 func (w *writer) run() {
 	err := errors.Join(w.commitUntilClosed(), w.closeFile())
 	w.log.writerError = err
@@ -54,9 +57,7 @@ func (w *writer) commitUntilClosed() error {
 				idleTimer.Reset(confirmationDelay)
 				isTimerRunning = true
 			}
-			if measureInterval := l.options.MeasureCommitInterval; measureInterval != nil {
-				time.Sleep(time.Until(w.lastCommit.Add(measureInterval())))
-			}
+			time.Sleep(time.Until(w.lastCommit.Add(time.Duration(l.commitInterval.Load()))))
 		case <-idleTimer.C:
 			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
 				idleTimer.Reset(remaining)

@@ -55,9 +55,10 @@ func (r *Router) listReplicas(address Address) []topology.NodeID {
 }
 
 // replaceLeader records that failed does not serve the shard. Without a hint,
-// the next replica in placement order is tried.
+// the next replica in placement order is tried. A node that names itself stays
+// the leader, because a change would abort the shard's other calls to it.
 func (r *Router) replaceLeader(route *route, failed, hint topology.NodeID) {
-	if hint == 0 || hint == failed {
+	if hint == 0 {
 		replicas := r.listReplicas(route.address)
 		hint = replicas[(slices.Index(replicas, failed)+1)%len(replicas)]
 	}

@@ -174,7 +174,7 @@ func (r *Router) awaitPages(ctx context.Context, call listCall) (reply listReply
 	node, routes := call.node, call.routes
 	encoded, err := r.awaitAttempt(ctx, call.attempt, routes, call.waiter)
 	if err != nil {
-		if failure := classifyFailure(err); failure.isRefusal {
+		if failure := classifyFailure(node, err); failure.isRefusal {
 			return reply, nil, failure.refusal
 		}
 		for _, target := range routes {

@@ -34,7 +34,10 @@ func (s *Server) handleList(call *transport.Request) {
 	for _, reference := range listing.request.Shards {
 		id := reference.ID
 		group, leader := s.findLedGroup(id)
-		if group == nil || !isServing(group, reference.Incarnation) {
+		if group != nil && !isServing(group, reference.Incarnation) {
+			group, leader = nil, s.findRestoringLeader(group, reference.Incarnation)
+		}
+		if group == nil {
 			listing.resolveShard(Request{ID: id}, leader)
 			continue
 		}

@@ -106,7 +106,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 		if err == nil {
 			return reply, nil
 		}
-		failure := classifyFailure(err)
+		failure := classifyFailure(call.node, err)
 		mayHaveEffect = mayHaveEffect || failure.mayHaveEffect
 		switch {
 		case errors.Is(ctx.Err(), context.Canceled): // Replacing the leader would abort the shard's other calls.
@@ -148,18 +148,20 @@ func (r *Router) waitBeforeRetry(ctx context.Context, attemptCount int, deadline
 // failure describes a failed attempt.
 type failure struct {
 	mayHaveEffect bool
-	leader        topology.NodeID // As named by a replica that does not lead.
+	leader        topology.NodeID // Zero if the attempt did not reveal it.
 	isRefusal     bool            // The leader refused the request; another replica would not help.
 	refusal       error
 }
 
-func classifyFailure(err error) failure {
+func classifyFailure(node topology.NodeID, err error) failure {
 	var remote *transport.Error
 	switch {
 	case errors.Is(err, transport.ErrQueueFull):
 		return failure{isRefusal: true, refusal: ErrOverloaded}
-	case errors.Is(err, transport.ErrNotSent), errors.Is(err, ErrUnavailable):
+	case errors.Is(err, transport.ErrNotSent):
 		return failure{}
+	case errors.Is(err, ErrUnavailable): // The node leads, but cannot serve this request yet.
+		return failure{leader: node}
 	case errors.Is(err, ErrOutcomeUnknown), !errors.As(err, &remote):
 		return failure{mayHaveEffect: true}
 	case remote.Code == codeNotLeader:

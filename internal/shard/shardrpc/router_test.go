@@ -109,6 +109,31 @@ func TestCanceledCallDoesNotDisturbAnother(t *testing.T) {
 	})
 }
 
+// A restored shard refuses users' requests and pulls while it receives the copy that they wait for.
+func TestRequestThatLeaderCannotServeYetDoesNotDisturbAnother(t *testing.T) {
+	for _, refusal := range []error{ErrUnavailable, newNotLeaderError(replicas[0])} {
+		synctest.Test(t, func(t *testing.T) {
+			var isBusy atomic.Bool
+			shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {
+				if isBusy.Swap(true) {
+					request.ReplyError(refusal)
+				} else {
+					time.AfterFunc(3*time.Second, func() { request.Reply() })
+				}
+			})
+			refused := make(chan error)
+			time.AfterFunc(time.Second, func() {
+				_, err := shard.call(t)
+				refused <- err
+			})
+			_, err := shard.call(t)
+			if otherError := <-refused; err != nil || !errors.Is(otherError, ErrUnavailable) {
+				t.Errorf("with the refusal %q the calls returned %v and %v, expected a success and ErrUnavailable", refusal, err, otherError)
+			}
+		})
+	}
+}
+
 func TestRouterDoesNotProbeDuringShortQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {

@@ -212,7 +212,7 @@ func (s *Server) handleIfServing(method transport.Method, handler func(Request))
 			s.scheduler.ObserveUserRequest()
 		}
 		if !isServing(request.Group, request.incarnation) {
-			request.ReplyError(ErrUnavailable)
+			request.ReplyError(newNotLeaderError(s.findRestoringLeader(request.Group, request.incarnation)))
 			return
 		}
 		handler(request)
@@ -221,6 +221,15 @@ func (s *Server) handleIfServing(method transport.Method, handler func(Request))
 
 func isServing(group *multiraft.Group, incarnation uint32) bool {
 	return getShard(group).IsReconciled(max(incarnation, group.GetStatus().GetIncarnation()))
+}
+
+// findRestoringLeader returns the node to ask again for a led group that is not serving:
+// this one, or zero if incarnation has replaced the group.
+func (s *Server) findRestoringLeader(group *multiraft.Group, incarnation uint32) topology.NodeID {
+	if group.GetStatus().GetIncarnation() < incarnation {
+		return 0
+	}
+	return s.transport.GetSelf()
 }
 
 // HandleRead is handleIfServing for a short linearizable read. The handler runs on a

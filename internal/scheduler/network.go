@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"context"
 	"time"
 )
 
@@ -31,14 +30,8 @@ func newNetwork(s *Scheduler) *network {
 	return n
 }
 
-func (n *network) paceTransfer(ctx context.Context, byteCount int64) error {
-	if !n.scheduler.mustYield(GetClass(ctx)) {
-		return nil
-	}
-	return n.waitForStart(ctx, &operation{byteCount: byteCount})
-}
-
-func (n *network) observeRoundTrip(roundTrip time.Duration) {
+// observeRoundTrip returns the round trip of a typical peer without a queue.
+func (n *network) observeRoundTrip(roundTrip time.Duration) time.Duration {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.roundTrips.addSample(roundTrip, n.window == minSharedWindow)
@@ -47,4 +40,5 @@ func (n *network) observeRoundTrip(roundTrip time.Duration) {
 	} else if n.waiting.Len() > 0 { // Only a window that is in use may grow.
 		n.window = min(n.window+sharedWindowStep, maxWindow)
 	}
+	return n.roundTrips.base
 }

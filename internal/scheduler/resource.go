@@ -12,6 +12,8 @@ const (
 	minWindow, maxWindow = 64 << 10, 16 << 20
 	// One round trip changes the window by at most these factors.
 	maxGrowth, maxShrink = 1.5, 0.7
+	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
+	baseRiseDivisor = 32
 )
 
 // Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
@@ -24,7 +26,7 @@ type Resource struct {
 	window        float64
 	inFlight      []*operation // Oldest first.
 	inFlightBytes int64
-	roundTrips    roundTripMeter
+	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -32,6 +34,7 @@ type Credit struct {
 	resource  *Resource // Nil for a user's operation.
 	operation *operation
 	start     time.Time
+	isPaced   bool // By the node's network.
 }
 
 // NewResource returns an idle resource, such as a disk.
@@ -51,8 +54,8 @@ func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error)
 	if err := r.waitForStart(ctx, credit.operation); err != nil {
 		return Credit{}, err
 	}
-	if r.network != nil {
-		if err := r.network.paceTransfer(ctx, byteCount); err != nil {
+	if credit.isPaced = r.network != nil && r.network.scheduler.mustYield(GetClass(ctx)); credit.isPaced {
+		if err := r.network.waitForStart(ctx, &operation{byteCount: byteCount}); err != nil {
 			credit.Cancel()
 			return Credit{}, err
 		}
@@ -68,12 +71,10 @@ func (c Credit) Release(err error) {
 		return
 	}
 	roundTrip := time.Since(c.start)
-	if err == nil && r.network != nil {
-		r.network.observeRoundTrip(roundTrip)
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
+		r.updateBaseLocked(roundTrip, c.isPaced)
 		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
 	}
 	index := slices.Index(r.inFlight, c.operation)
@@ -101,16 +102,25 @@ func (r *Resource) hasCreditLocked() bool {
 // beginOperationLocked spreads a window over half a round trip, so that it is no burst.
 func (r *Resource) beginOperationLocked(started *operation) time.Duration {
 	r.inFlight, r.inFlightBytes = append(r.inFlight, started), r.inFlightBytes+started.byteCount
-	return time.Duration(float64(r.roundTrips.base) * min(float64(started.byteCount)/r.window, 1) / 2)
+	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
+}
+
+func (r *Resource) updateBaseLocked(roundTrip time.Duration, isPaced bool) {
+	switch {
+	case isPaced: // A slow peer's own round trip may hold the queue of other senders.
+		r.baseRoundTrip = r.network.observeRoundTrip(roundTrip)
+	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:
+		r.baseRoundTrip = roundTrip
+	case r.window == minWindow: // Sending less would not shorten the round trip.
+		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
+	}
 }
 
 // resizeWindowLocked learns from an operation that had the given share of the bytes in flight.
 func (r *Resource) resizeWindowLocked(roundTrip time.Duration, share float64) {
-	r.roundTrips.addSample(roundTrip, r.window == minWindow)
-	base := float64(r.roundTrips.base)
 	// The operation's own share of the delay is its transmission, not a queue.
-	queueDelay := (1 - share) * max(float64(roundTrip)-base, 0)
-	tolerated := base/2 + float64(SliceDuration)
+	queueDelay := (1 - share) * float64(max(roundTrip-r.baseRoundTrip, 0))
+	base, tolerated := float64(r.baseRoundTrip), float64(r.baseRoundTrip/2+SliceDuration)
 	factor := min(max((base+tolerated)/(base+queueDelay+1), maxShrink), maxGrowth)
 	if factor < 1 || !r.hasCreditLocked() { // Only a window that is in use may grow.
 		r.window = min(max(r.window*math.Pow(factor, share), minWindow), maxWindow)

@@ -21,7 +21,7 @@ type Latencies struct {
 	Sync time.Duration `json:"sync,omitempty"`
 	// ProcessorWait is how late the ticks of the Raft loop began.
 	ProcessorWait time.Duration `json:"processor_wait,omitempty"`
-	// TrafficBytes is the load under which they were measured: the bytes that the node sent to and received from other nodes.
+	// TrafficBytes is the load under which they were measured: the bytes that the node exchanged with other nodes for users.
 	TrafficBytes uint64 `json:"traffic_bytes,omitempty"`
 }
 
@@ -96,7 +96,7 @@ func (m *latencyMeter) endTick(now time.Duration, traffic transport.Statistics) 
 	}
 	latencies := Latencies{RoundTrips: make(map[topology.NodeID]time.Duration, len(m.roundTrips))}
 	copy(m.trafficTotals[1:], m.trafficTotals[:])
-	m.trafficTotals[0] = traffic.BytesSent + traffic.BytesReceived
+	m.trafficTotals[0] = traffic.ForegroundBytes
 	latencies.TrafficBytes = m.trafficTotals[0] - m.trafficTotals[latencyWindowTicks]
 	m.tickDelays.addSample(m.tickDelay)
 	latencies.ProcessorWait, _ = m.tickDelays.endTick()

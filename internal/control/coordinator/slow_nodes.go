@@ -104,7 +104,7 @@ func (v *view) measureSignals(site topology.Site) []signal {
 		}
 	}
 	return []signal{
-		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 20*time.Millisecond, roundTrips),
+		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 12*time.Millisecond, roundTrips),
 		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, processorWaits), // A slow network hides it in the round trips.
 		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs),            // A quorum commits without the slowest disk.
 	}

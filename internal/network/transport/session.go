@@ -98,6 +98,7 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 	if s.peer != node.ID {
 		return nil, fmt.Errorf("address %s presented certificate %q, expected %q", node.PeerAddress, GetCertificateName(s.peer), node.ID)
 	}
+	s.socket.lane = lane
 	preface := []byte{byte(lane)}
 	if err := s.write(preface); err != nil {
 		return nil, err
@@ -138,7 +139,7 @@ func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 	if _, err := io.ReadFull(s.tls, preface); err != nil {
 		return err
 	}
-	if Lane(preface[0]) >= laneCount {
+	if s.socket.lane = Lane(preface[0]); s.socket.lane >= laneCount {
 		return fmt.Errorf("lane %d is unknown", preface[0])
 	}
 	if err := s.write(preface); err != nil {

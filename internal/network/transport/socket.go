@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // maxSocketWriteSize bounds the plaintext that is encrypted for one system
@@ -15,6 +16,7 @@ const maxSocketWriteSize = 256 << 10
 type socket struct {
 	net.Conn
 	owner *connection
+	lane  Lane // Set during the handshake.
 
 	// writeMutex orders the writer goroutine against the reader, which writes
 	// TLS alerts. It is never held while the network blocks.
@@ -35,7 +37,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if size > 0 {
 		s.owner.hasReceived.Store(true)
 		s.owner.isAwaitingBytes.Store(false)
-		s.owner.transport.counters.bytesReceived.Add(uint64(size))
+		s.countBytes(&s.owner.transport.counters.bytesReceived, size)
 	}
 	return size, err
 }
@@ -69,6 +71,13 @@ func (s *socket) uncork() error {
 func (s *socket) writeThrough(data []byte) (int, error) {
 	counters := &s.owner.transport.counters
 	counters.socketWrites.Add(1)
-	counters.bytesSent.Add(uint64(len(data)))
+	s.countBytes(&counters.bytesSent, len(data))
 	return s.Conn.Write(data)
+}
+
+func (s *socket) countBytes(total *atomic.Uint64, size int) {
+	total.Add(uint64(size))
+	if s.lane != LaneReplication && s.lane != LaneBackground {
+		s.owner.transport.counters.foregroundBytes.Add(uint64(size))
+	}
 }

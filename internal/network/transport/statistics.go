@@ -8,6 +8,7 @@ type Statistics struct {
 	FramesReceived     uint64
 	BytesSent          uint64 // Of ciphertext.
 	BytesReceived      uint64
+	ForegroundBytes    uint64 // Sent or received on the lanes that users wait for.
 	SocketWrites       uint64
 	RequestsNotSent    uint64 // Refused at once: the peer is down or the queue is full.
 	RequestsRelayed    uint64 // Sent through a witness.
@@ -15,8 +16,8 @@ type Statistics struct {
 }
 
 type counters struct {
-	framesSent, framesReceived, bytesSent, bytesReceived, socketWrites atomic.Uint64
-	requestsNotSent, requestsRelayed, connectionFailures               atomic.Uint64
+	framesSent, framesReceived, bytesSent, bytesReceived, socketWrites    atomic.Uint64
+	foregroundBytes, requestsNotSent, requestsRelayed, connectionFailures atomic.Uint64
 }
 
 // GetStatistics returns the current counters.
@@ -26,6 +27,7 @@ func (t *Transport) GetStatistics() Statistics {
 		FramesReceived:     t.counters.framesReceived.Load(),
 		BytesSent:          t.counters.bytesSent.Load(),
 		BytesReceived:      t.counters.bytesReceived.Load(),
+		ForegroundBytes:    t.counters.foregroundBytes.Load(),
 		SocketWrites:       t.counters.socketWrites.Load(),
 		RequestsNotSent:    t.counters.requestsNotSent.Load(),
 		RequestsRelayed:    t.counters.requestsRelayed.Load(),

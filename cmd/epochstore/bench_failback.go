@@ -30,6 +30,7 @@ a violation; a missed latency gate is only reported.`,
 	flags.IntVar(&options.BacklogChangeCount, "backlog", bench.ScaleByCores(4_000_000), "changes in the backlog")
 	flags.IntVar(&options.ColdKeyCount, "metadata-backlog", 0, "additional deletes and ACL changes of distinct objects, queued behind --backlog")
 	flags.DurationVar(&options.BaselineDuration, "baseline", 5*time.Second, "duration of the latency baseline")
+	flags.BoolVar(&options.IsReadOnly, "read-only", false, "replace every foreground write by a read")
 	setBenchRunner(command, func(deployment *bench.Deployment) (benchResult, error) {
 		if !flags.Changed("hot-keys") {
 			options.HotKeyCount = max(bench.MinHotKeyCount, options.BacklogChangeCount/backlogChangesPerHotKey)

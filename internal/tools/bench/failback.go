@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -24,6 +26,8 @@ type FailbackOptions struct {
 	Load
 	BacklogChangeCount int           `json:"backlog"`
 	BaselineDuration   time.Duration `json:"-"`
+	// IsReadOnly replaces every write of the foreground load by a read.
+	IsReadOnly bool `json:"read_only"`
 }
 
 // FailbackResult is the result of RunFailback. Times count from the command that restarts the old primary.
@@ -113,8 +117,12 @@ func (f *failback) failOver(ctx context.Context) error {
 		return err
 	}
 	f.result.FailoverSeconds = time.Since(startedAt).Seconds()
-	f.printProgress("%v is the primary. Users send it %s writes a second, on the same hot objects.", newPrimary, formatCount(options.WriteRate))
-	return f.startForeground(ctx, ForegroundRequest{Primary: newPrimary}, options.BaselineDuration)
+	request, load := ForegroundRequest{Primary: newPrimary}, formatCount(options.WriteRate)+" writes"
+	if options.IsReadOnly {
+		request.Selection, load = workload.OnlyReads, formatCount(workload.GetRequestRate(float64(options.WriteRate)))+" reads"
+	}
+	f.printProgress("%v is the primary. Users send it %s a second, on the same hot objects.", newPrimary, load)
+	return f.startForeground(ctx, request, options.BaselineDuration)
 }
 
 func (f *failback) drainBacklog(ctx context.Context) (err error) {
@@ -185,7 +193,7 @@ func (f *failback) evaluateGates(ctx context.Context) (err error) {
 	result.addGate("write p99 against the baseline (ms)", result.Drain.UnpulledWrites.P99, getLimit(result.Baseline.Writes.P99))
 	result.addGate("read p99 against the baseline (ms)", result.Drain.UnpulledReads.P99, getLimit(result.Baseline.Reads.P99))
 	result.addGate("p99 for bodies under 1 MB (ms)", max(result.Drain.SmallWrites.P99, result.Drain.SmallReads.P99), latencyLimitMilliseconds)
-	result.addGate("p99 of pulled requests (ms)", result.Drain.SmallPulled.P99, result.LinkRoundTripMilliseconds+2*result.Baseline.Writes.P99)
+	result.addGate("p99 of pulled requests (ms)", result.Drain.SmallPulled.P99, result.LinkRoundTripMilliseconds+2*cmp.Or(result.Baseline.Writes.P99, result.Baseline.Reads.P99))
 	result.addGate("changes per object in the backlog", float64(result.Backlog.ChangeCount)/float64(result.Backlog.ObjectCount), 2)
 
 	// Even a backlog that does not grow holds the writes in flight, so it may vary by one second of them.

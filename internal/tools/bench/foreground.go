@@ -25,6 +25,7 @@ const (
 // ForegroundRequest is the argument of StartForeground.
 type ForegroundRequest struct {
 	Primary   topology.Site
+	Selection workload.Selection
 	ProbesLag bool
 	// FollowsPrimary moves the load to the other cluster once its health endpoint reports a lease.
 	FollowsPrimary bool
@@ -59,7 +60,7 @@ func (g *Generator) StartForeground(request ForegroundRequest, _ *None) error {
 	g.foreground = f
 	f.goroutines.Go(func() {
 		rate := workload.GetRequestRate(float64(g.assignment.Load.WriteRate))
-		g.driver.RunOpenLoop(ctx, rate, func() (workload.Request, bool) { return g.mix.Draw(true) }, func(request workload.Request) {
+		g.driver.RunOpenLoop(ctx, rate, func() (workload.Request, bool) { return g.mix.Draw(f.Selection) }, func(request workload.Request) {
 			operation := f.executeRequest(request)
 			g.mix.ObserveReply(&operation)
 		})

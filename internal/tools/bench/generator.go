@@ -133,7 +133,7 @@ func (g *Generator) BuildBacklog(backlog BacklogRequest, _ *None) error {
 	}
 	draw := func() (workload.Request, bool) {
 		for remaining.Load() > 0 {
-			if request, isOwned := g.mix.Draw(false); isOwned {
+			if request, isOwned := g.mix.Draw(workload.OnlyWrites); isOwned {
 				return request, true
 			}
 		}

@@ -37,7 +37,8 @@ func ListFaultCommands() []FaultCommand {
 		{"cut-sites", sitePair, "Cut two sites from each other", withSitePair((*Cluster).CutSites)},
 		{"cut-one-way", sitePair, "Discard what the first site sends to the second", withSitePair((*Cluster).CutOneWay)},
 		{"set-link-delay", []string{"DURATION"}, "Set the round-trip time between a and b, such as 40ms", applyLinkDelay},
-		{"set-link-rate", []string{"BYTES_PER_SECOND"}, "Cap each direction between a and b, such as 100MB; 0 removes the cap", applyLinkRate},
+		{"set-link-rate", []string{"BYTES_PER_SECOND"}, "Cap each direction between a and b, such as 100MB; 0 removes the cap", withRate((*Cluster).SetLinkRate)},
+		{"set-disk-rate", []string{"BYTES_PER_SECOND"}, "Cap what each node writes to its disks, such as 100MB; 0 removes the cap", withRate((*Cluster).setDiskRate)},
 		{"stop-cluster", site, "Kill every node of a site with SIGKILL", withSite((*Cluster).StopCluster)},
 		{"start-cluster", site, "Start the stopped nodes of a site on their disks", applyStartCluster},
 		{"kill-node", node, "Kill a node with SIGKILL", withNode(func(c *Cluster, id topology.NodeID) error {
@@ -153,13 +154,15 @@ func applyLinkDelay(_ context.Context, c *Cluster, arguments []string) error {
 	return nil
 }
 
-func applyLinkRate(_ context.Context, c *Cluster, arguments []string) error {
-	rate, err := humanize.ParseBytes(arguments[0])
-	if err != nil || int64(rate) < 0 {
-		return fmt.Errorf("rate is %q, expected bytes per second such as 100MB", arguments[0])
+func withRate(setRate func(*Cluster, int64)) applyFunc {
+	return func(_ context.Context, c *Cluster, arguments []string) error {
+		rate, err := humanize.ParseBytes(arguments[0])
+		if err != nil || int64(rate) < 0 {
+			return fmt.Errorf("rate is %q, expected bytes per second such as 100MB", arguments[0])
+		}
+		setRate(c, int64(rate))
+		return nil
 	}
-	c.SetLinkRate(int64(rate))
-	return nil
 }
 
 func applyClockOffset(ctx context.Context, c *Cluster, arguments []string) error {

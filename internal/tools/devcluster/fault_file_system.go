@@ -11,3 +11,9 @@ import (
 func (c *Cluster) GetFileSystem(id topology.NodeID) *faultinject.Disk {
 	return &faultinject.Disk{FS: vfs.Default, Faults: c.faults.GetDiskFaults(id), Directory: c.GetConfig().GetDataDirectory(id)}
 }
+
+func (c *Cluster) setDiskRate(bytesPerSecond int64) {
+	for _, node := range c.GetConfig().Nodes {
+		c.faults.GetDiskFaults(node.Name).SetWriteRate(bytesPerSecond)
+	}
+}

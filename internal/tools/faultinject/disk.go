@@ -19,6 +19,7 @@ const PageSize = 4 << 10
 type DiskFaults struct {
 	capacityBytes atomic.Int64 // Zero is unlimited.
 	syncDelay     atomic.Int64 // Nanoseconds.
+	writeRate     rateLimit
 
 	unreadableFile atomic.Uint64 // A result of hashFileName.
 	unreadablePage atomic.Int64
@@ -35,6 +36,9 @@ func (d *DiskFaults) SetCapacity(byteCount int64) { d.capacityBytes.Store(byteCo
 
 // SetSyncDelay prolongs each fdatasync by delay.
 func (d *DiskFaults) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
+
+// SetWriteRate makes each sync wait until its bytes, and those of earlier syncs of any file, have passed at bytesPerSecond. Zero removes the cap.
+func (d *DiskFaults) SetWriteRate(bytesPerSecond int64) { d.writeRate.setRate(bytesPerSecond) }
 
 // FailReads makes the page at offset of the file at path fail with EIO. It replaces the previous page; an empty path selects none.
 func (d *DiskFaults) FailReads(path string, offset int64) {
@@ -144,7 +148,9 @@ type diskFile struct {
 	nameHash uint64
 
 	writeOffset          int64
-	dirtyStart, dirtyEnd int64 // The range of WriteAt since the last SyncData.
+	dirtyStart, dirtyEnd int64        // The range of WriteAt since the last SyncData.
+	unqueuedBytes        atomic.Int64 // Written since the last startWriteback.
+	writebackEnd         atomic.Int64 // Unix nanoseconds.
 }
 
 func (f *diskFile) newError(operation string, cause syscall.Errno) error {
@@ -196,6 +202,7 @@ func (f *diskFile) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	f.writeOffset += int64(len(data))
+	f.unqueuedBytes.Add(int64(len(data)))
 	return f.File.Write(data)
 }
 
@@ -211,7 +218,33 @@ func (f *diskFile) WriteAt(data []byte, offset int64) (int, error) {
 		f.dirtyStart = offset
 	}
 	f.dirtyEnd = end
+	f.unqueuedBytes.Add(int64(len(data)))
 	return f.File.WriteAt(data, offset)
+}
+
+// startWriteback queues the file's new bytes for the capped disk.
+func (f *diskFile) startWriteback() {
+	if byteCount := f.unqueuedBytes.Swap(0); byteCount > 0 {
+		f.writebackEnd.Store(f.disk.Faults.writeRate.reserve(int(byteCount), time.Now()).UnixNano())
+	}
+}
+
+func (f *diskFile) waitForWriteback() { time.Sleep(time.Until(time.Unix(0, f.writebackEnd.Load()))) }
+
+// SyncTo waits for the file's earlier writeback and only starts the next, as it does on Linux.
+func (f *diskFile) SyncTo(length int64) (isFullSync bool, err error) {
+	f.waitForWriteback()
+	f.startWriteback()
+	if isFullSync, err = f.File.SyncTo(length); isFullSync {
+		f.waitForWriteback()
+	}
+	return isFullSync, err
+}
+
+func (f *diskFile) Sync() error {
+	f.startWriteback()
+	f.waitForWriteback()
+	return f.File.Sync()
 }
 
 func (f *diskFile) SyncData() error {
@@ -226,6 +259,8 @@ func (f *diskFile) SyncData() error {
 	if cachedStart := faults.cachedStart.Load(); filepath.Ext(f.path) == ".log" && start <= cachedStart && end > cachedStart {
 		faults.cachedStart.Store(end)
 	}
+	f.startWriteback()
+	f.waitForWriteback()
 	time.Sleep(time.Duration(faults.syncDelay.Load()))
 	return f.File.SyncData()
 }

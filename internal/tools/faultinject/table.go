@@ -23,10 +23,9 @@ const (
 
 // link is the state of the traffic in one direction between two sites.
 type link struct {
-	isCut          atomic.Bool
-	delay          atomic.Int64 // Nanoseconds.
-	bytesPerSecond atomic.Int64 // Zero is unlimited.
-	idleAt         atomic.Int64 // Unix nanoseconds at which all reserved bytes have been sent.
+	rateLimit
+	isCut atomic.Bool
+	delay atomic.Int64 // Nanoseconds.
 }
 
 type sharedState struct {
@@ -93,9 +92,7 @@ func (t *Table) getNodeDelay(id topology.NodeID) *atomic.Int64 {
 
 // SetRate caps the total traffic that all nodes of site from send to site to. Zero removes the cap.
 func (t *Table) SetRate(from, to topology.Site, bytesPerSecond int64) {
-	link := &t.state.links[from][to]
-	link.bytesPerSecond.Store(bytesPerSecond)
-	link.idleAt.Store(0)
+	t.state.links[from][to].setRate(bytesPerSecond)
 }
 
 // SetClockOffset shifts the wall clock of site. Monotonic clocks are unaffected.
@@ -111,20 +108,4 @@ func (t *Table) GetTime(site topology.Site) time.Time {
 // GetDiskFaults returns the faults of the file system of node id.
 func (t *Table) GetDiskFaults(id topology.NodeID) *DiskFaults {
 	return &t.state.disks[id.GetSite()][id.GetIndex()]
-}
-
-// reserve queues byteCount bytes on the link and returns the time at which the last one is sent.
-func (l *link) reserve(byteCount int, now time.Time) time.Time {
-	rate := l.bytesPerSecond.Load()
-	if rate == 0 {
-		return now
-	}
-	duration := int64(byteCount) * int64(time.Second) / rate
-	for {
-		idleAt := l.idleAt.Load()
-		sentAt := max(idleAt, now.UnixNano()) + duration
-		if l.idleAt.CompareAndSwap(idleAt, sentAt) {
-			return time.Unix(0, sentAt)
-		}
-	}
 }

@@ -68,19 +68,29 @@ func NewMix(options MixOptions) *Mix {
 	}
 }
 
-// GetRequestRate returns the rate of Draw calls, with reads, that yields writeRate writes over all partitions.
+// GetRequestRate returns the rate of Draw calls, with WritesAndReads, that yields writeRate writes over all partitions.
 func GetRequestRate(writeRate float64) float64 {
 	return writeRate * (writesPerRead + 1) / writesPerRead
 }
 
+// Selection is the part of the traffic that Draw yields.
+type Selection uint8
+
+// The selections.
+const (
+	WritesAndReads Selection = iota
+	OnlyWrites
+	OnlyReads
+)
+
 // Draw returns the next request of the global sequence, without a cluster, and
 // whether it belongs to the partition. It is not safe for concurrent use.
-func (m *Mix) Draw(includeReads bool) (request Request, isOwned bool) {
+func (m *Mix) Draw(selection Selection) (request Request, isOwned bool) {
 	m.slotCount++
 	request.Node = m.random.IntN(1 << 16)
 	percent := m.random.IntN(100)
 	switch {
-	case includeReads && m.slotCount%(writesPerRead+1) == 0:
+	case selection == OnlyReads, selection == WritesAndReads && m.slotCount%(writesPerRead+1) == 0:
 		request.Kind = history.Get
 		request.Key, isOwned = m.drawHotKey(percent >= 10)
 		return request, isOwned

@@ -19,7 +19,7 @@ func TestMixHasTheStatedSharesOverAllPartitions(t *testing.T) {
 		partition := Partition{Index: index, Count: partitionCount}
 		mix := NewMix(MixOptions{Partition: partition, HotKeyCount: hotKeyCount, FirstNewKey: uint32(partition.GetShare(hotKeyCount))})
 		for range drawCount {
-			request, isOwned := mix.Draw(true)
+			request, isOwned := mix.Draw(WritesAndReads)
 			if !isOwned {
 				continue
 			}
@@ -94,4 +94,15 @@ func TestOpenLoopKeepsItsScheduleWhileRequestsStall(t *testing.T) {
 			t.Errorf("%d requests were sent on time, expected 1000", onTimeCount)
 		}
 	})
+}
+
+func TestMixDrawsOnlyTheSelectedRequests(t *testing.T) {
+	mix := NewMix(MixOptions{Partition: Partition{Count: 1}, HotKeyCount: 100, FirstNewKey: 100})
+	for _, selection := range []Selection{OnlyWrites, OnlyReads} {
+		for range 1000 {
+			if request, _ := mix.Draw(selection); request.Kind.IsWrite() != (selection == OnlyWrites) {
+				t.Fatalf("selection %d yielded a request of kind %v", selection, request.Kind)
+			}
+		}
+	}
 }

@@ -52,17 +52,43 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 		if expected := min(PieceSize, size-offset); int64(len(piece)) != expected {
 			return fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
 		}
-		isLast := offset+PieceSize >= size
-		err = d.runOperation(ctx, len(piece), func() error { return d.writeBlocks(file, encoder, offset/blockDataSize, piece, isLast) })
-		if end := offset + PieceSize; err == nil && !isLast && end%writebackSize == 0 {
-			_, err = file.SyncTo(end / blockDataSize * blockSize)
-			err = d.observeError(err)
+		end := offset + int64(len(piece))
+		err = d.observeError(d.writeBlocks(file, encoder, offset/blockDataSize, piece, end == size))
+		isWritebackDue := end%writebackSize == 0
+		if end == size { // The final sync follows, but takes no credit.
+			isWritebackDue = scheduler.GetClass(ctx) != scheduler.ClassUser
+		}
+		if err == nil && isWritebackDue {
+			err = d.writeBack(ctx, file, offset-offset%writebackSize, end)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeBack sends the fragment's bytes from start to end to the device. Background work holds a credit until
+// they are written, because the duration of a write to the page cache says nothing about the device's queue.
+func (d *Disk) writeBack(ctx context.Context, file vfs.File, start, end int64) error {
+	fileEnd := (end + blockDataSize - 1) / blockDataSize * blockSize
+	if scheduler.GetClass(ctx) == scheduler.ClassUser {
+		_, err := file.SyncTo(fileEnd)
+		return d.observeError(err)
+	}
+	credit, err := d.resource.Acquire(ctx, end-start)
+	if err != nil {
+		return err
+	}
+	err = d.measureSync(func() error {
+		isWritten, err := file.SyncTo(fileEnd)
+		if err == nil && !isWritten {
+			_, err = file.SyncTo(fileEnd) // Each call waits for the writeback that the previous one started.
+		}
+		return err
+	})
+	credit.Release(err)
+	return err
 }
 
 func (d *Disk) writeBlocks(file vfs.File, encoder blockEncoder, blockIndex int64, piece []byte, isLast bool) error {

@@ -174,11 +174,11 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 		return nil
 	}
 	// The pipeline carries deletes and revocations, so on the link it precedes all content.
-	credit, err := w.link.Acquire(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
+	transfer, err := w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
 	if <-loadSlots; err != nil {
 		return err
 	}
-	if batch.outcomes, err = w.sendOffers(ctx, request{credit: credit, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
+	if batch.outcomes, err = w.sendOffers(ctx, request{transfer: transfer, readEpoch: batch.readEpoch}, &batch.merge, batch.bodies); err == nil {
 		batch.bodies = nil // The batch may wait for the answers to earlier ones.
 		close(batch.answered)
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/codec"
@@ -33,18 +32,12 @@ type request struct {
 	shipped   object.Version
 	readEpoch object.Epoch   // See header.ReadEpoch.
 	lane      transport.Lane // Zero selects the connection of the offer pipeline.
-	// credit, if not zero, is the share of the link that the request holds until it has arrived.
-	credit scheduler.Credit
+	// transfer, if not nil, holds the request's credits of the link. callPeer closes it.
+	transfer *scheduler.Transfer
 }
 
 // callPeer sends r in the class of ctx, and returns the reply.
 func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err error) {
-	var onReceipt func(error)
-	if r.credit != (scheduler.Credit{}) {
-		var release sync.Once
-		onReceipt = func(err error) { release.Do(func() { r.credit.Release(err) }) }
-		defer func() { onReceipt(err) }()
-	}
 	sent := w.identity
 	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.Shard.GetBacklogBytes() >= minPackedBacklogBytes
 	sent.ReadEpoch = r.readEpoch
@@ -52,7 +45,12 @@ func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err err
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := shardrpc.Address{Cluster: w.cluster.GetPeer(), Shard: w.ID}
-	reply, err = w.options.Router.CallWithReceipt(ctx, address, lane, r.method, onReceipt, append([][]byte{codec.Encode(&sent)}, r.payload...)...)
+	if parts := append([][]byte{codec.Encode(&sent)}, r.payload...); r.transfer == nil {
+		reply, err = w.options.Router.Call(ctx, address, lane, r.method, parts...)
+	} else {
+		reply, err = w.options.Router.CallPaced(ctx, address, lane, r.method, r.transfer, parts...)
+		r.transfer.Close()
+	}
 	if err != nil {
 		if ctx.Err() == nil && (errors.Is(err, shardrpc.ErrUnavailable) || errors.Is(err, shardrpc.ErrOutcomeUnknown)) {
 			w.setPeerDown(true) // A heartbeat finds the next leader at less cost than a batch.

@@ -79,34 +79,37 @@ func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record
 }
 
 // beginContent waits until byteCount bytes of the content of record may be sent, and returns their request.
-// The caller passes it to the peer, and calls end after the reply. If it sends nothing, it cancels the credit.
+// The caller passes it to the peer, and calls end after the reply or a failure.
 // The wait can be long, so it fails with errContentObsolete if the content was superseded or pulled meanwhile.
 func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (r request, end func(), err error) {
 	inFlight := w.contentBytes[s.priority]
 	if err := inFlight.Acquire(ctx, byteCount); err != nil {
 		return request{}, nil, err
 	}
-	credit, err := w.acquireLinkIfNeeded(ctx, s, record, byteCount)
+	transfer, err := w.acquireLinkIfNeeded(ctx, s, record, byteCount)
 	if err != nil {
 		inFlight.Release(byteCount)
 		return request{}, nil, err
 	}
-	return request{lane: transport.LaneBackground, credit: credit}, func() { inFlight.Release(byteCount) }, nil
+	return request{lane: transport.LaneBackground, transfer: transfer}, func() {
+		transfer.Close()
+		inFlight.Release(byteCount)
+	}, nil
 }
 
-func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (scheduler.Credit, error) {
+func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
 	if time.Since(s.answeredAt) > maxAnswerAge {
 		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || outcome != shard.OutcomeNeedContent {
-			return scheduler.Credit{}, cmp.Or(err, errContentObsolete)
+			return nil, cmp.Or(err, errContentObsolete)
 		}
 	}
-	credit, err := w.link.Acquire(ctx, byteCount)
+	transfer, err := w.link.BeginTransfer(ctx, byteCount)
 	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
 	if err == nil && w.isSuperseded(s.key, &record.Content) {
-		credit.Cancel()
-		return scheduler.Credit{}, errContentObsolete
+		transfer.Close()
+		return nil, errContentObsolete
 	}
-	return credit, err
+	return transfer, err
 }
 
 // isSuperseded reports whether a delete or a write of the peer has replaced content. A later upload
@@ -128,7 +131,6 @@ func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *objec
 	defer end()
 	record, body, err := w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
 	if err != nil || record == nil {
-		r.credit.Cancel()
 		return nil, 0, err
 	}
 	outcome, err := w.offerRecord(ctx, r, s, record, body)
@@ -219,7 +221,6 @@ func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChun
 	defer chunkBuffers.Put(buffer)
 	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, buffer[:])
 	if err != nil {
-		r.credit.Cancel()
 		return err
 	}
 	chunk.CRC = crc

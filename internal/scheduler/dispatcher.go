@@ -23,6 +23,10 @@ type operation struct {
 	byteCount int64
 	isCommand bool // For the processors: it runs later, outside a slice.
 	started   chan struct{}
+
+	// For a Transfer. begin reduces byteCount to the first of pieceCount pieces.
+	isDivisible, isContinuation bool
+	pieceCount                  int
 }
 
 // waitForStart returns when queued may start, in the class of ctx.
@@ -30,7 +34,11 @@ func (d *dispatcher) waitForStart(ctx context.Context, queued *operation) error 
 	class := GetClass(ctx)
 	queued.started = make(chan struct{})
 	d.mutex.Lock()
-	d.waiting.Push(class, queued)
+	if queued.isContinuation {
+		d.waiting.PushFront(class, queued)
+	} else {
+		d.waiting.Push(class, queued)
+	}
 	d.dispatchLocked()
 	d.mutex.Unlock()
 	select {

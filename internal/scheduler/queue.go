@@ -24,6 +24,12 @@ func (q *Queue[T]) Push(class Class, item T) {
 	q.length++
 }
 
+// PushFront adds item to the front of its class.
+func (q *Queue[T]) PushFront(class Class, item T) {
+	q.items[class] = slices.Insert(q.items[class], 0, item)
+	q.length++
+}
+
 // Pop removes the next item. The queue must not be empty.
 func (q *Queue[T]) Pop() T {
 	class := q.selectClass()

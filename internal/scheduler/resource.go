@@ -47,15 +47,20 @@ func (s *Scheduler) NewResource() *Resource {
 // Acquire waits for the admission of an operation of byteCount bytes, in the class of ctx. A user's
 // operation never waits. The caller must release the credit when the work is done.
 func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error) {
+	return r.acquireCredit(ctx, operation{byteCount: byteCount})
+}
+
+func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Credit, error) {
 	if GetClass(ctx) == ClassUser {
 		return Credit{}, nil
 	}
-	credit := Credit{resource: r, operation: &operation{byteCount: max(byteCount, 1)}}
+	requested.byteCount = max(requested.byteCount, 1)
+	credit := Credit{resource: r, operation: new(requested)}
 	if err := r.waitForStart(ctx, credit.operation); err != nil {
 		return Credit{}, err
 	}
 	if credit.isPaced = r.network != nil && r.network.scheduler.mustYield(GetClass(ctx)); credit.isPaced {
-		if err := r.network.waitForStart(ctx, &operation{byteCount: byteCount}); err != nil {
+		if err := r.network.waitForStart(ctx, &operation{byteCount: credit.operation.byteCount}); err != nil {
 			credit.Cancel()
 			return Credit{}, err
 		}
@@ -101,6 +106,9 @@ func (r *Resource) hasCreditLocked() bool {
 
 // beginOperationLocked spreads a window over half a round trip, so that it is no burst.
 func (r *Resource) beginOperationLocked(started *operation) time.Duration {
+	if started.isDivisible {
+		r.divideOperationLocked(started)
+	}
 	r.inFlight, r.inFlightBytes = append(r.inFlight, started), r.inFlightBytes+started.byteCount
 	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
 }

@@ -67,11 +67,19 @@ func (t *Transport) submitRequest(to topology.NodeID, lane Lane, method Method, 
 }
 
 func (t *Transport) submitDirect(to topology.NodeID, lane Lane, method Method, call pendingCall, parts [][]byte) (callHandle, error) {
+	c, err := t.getConnection(to, lane)
+	if err != nil {
+		return callHandle{}, err
+	}
+	return c.sendRequest(method, call, parts)
+}
+
+func (t *Transport) getConnection(to topology.NodeID, lane Lane) (*connection, error) {
 	target := (*t.peers.Load())[to]
 	if target == nil {
-		return callHandle{}, fmt.Errorf("%w: node %q has no known address", ErrNotSent, to)
+		return nil, fmt.Errorf("%w: node %q has no known address", ErrNotSent, to)
 	}
-	return target.links[lane].submitRequest(method, call, parts)
+	return target.links[lane].getConnection()
 }
 
 // submitLocal runs the handler on the caller's goroutine.

@@ -31,6 +31,8 @@ type connection struct {
 	isAwaitingBytes atomic.Bool
 	// unsentReplyBytes counts the bytes that an acceptor has queued or is writing.
 	unsentReplyBytes atomic.Int64
+	// receivedPieces holds the incomplete requests of CallPaced by ID. Only the reader uses it.
+	receivedPieces map[string][][]byte
 
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
@@ -46,7 +48,7 @@ type connection struct {
 }
 
 func newConnection(t *Transport, owner *link) *connection {
-	c := &connection{transport: t, link: owner}
+	c := &connection{transport: t, link: owner, receivedPieces: map[string][][]byte{}}
 	c.context, c.cancel = context.WithCancel(t.context)
 	c.queueFilled.L, c.queueDrained.L = &c.mutex, &c.mutex
 	return c

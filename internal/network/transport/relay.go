@@ -14,8 +14,9 @@ import (
 const (
 	methodRelay Method = iota + 1
 	methodRelayed
-	// methodConfirmReceipt has no payload, and is answered at once.
-	methodConfirmReceipt
+	// These two carry the requests of CallPaced.
+	methodPiece
+	methodAssemble
 
 	relayHeaderSize = 6
 	// relayTimeout only frees the witness's state; the origin has its own timeout.
@@ -62,7 +63,6 @@ func (t *Transport) findRelay(to topology.NodeID, lane Lane) *link {
 }
 
 func (t *Transport) registerRelay() {
-	t.Handle(methodConfirmReceipt, confirmReceipt)
 	if t.options.Self.GetSite() == topology.Witness {
 		t.Handle(methodRelay, t.forwardRequest)
 	} else {

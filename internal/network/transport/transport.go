@@ -128,6 +128,8 @@ func New(options Options) (*Transport, error) {
 	t.SetNodes(options.Nodes)
 	t.SetRetiredNodes(nil)
 	t.registerRelay()
+	t.Handle(methodPiece, receivePiece)
+	t.Handle(methodAssemble, t.assembleRequest)
 	t.startGoroutine(t.runMonitor)
 	return t, nil
 }

@@ -80,11 +80,17 @@ func (r *Router) Call(ctx context.Context, address Address, lane transport.Lane,
 	return r.callWithGracePeriod(ctx, address, lane, method, 0, parts...)
 }
 
-// CallWithReceipt is Call that also calls onReceipt when the request has crossed the network. That
-// can be long before its reply. onReceipt must not block. Unless it is nil, the request is sent only
-// once, because a repetition would bypass the caller's flow control.
-func (r *Router) CallWithReceipt(ctx context.Context, address Address, lane transport.Lane, method transport.Method, onReceipt func(error), parts ...[]byte) ([]byte, error) {
-	return r.repeatAttempt(ctx, address, attempt{lane: lane, method: method, onReceipt: onReceipt}, 0, parts)
+// CallPaced is Call in the pieces that pacer admits. The request is sent only once.
+func (r *Router) CallPaced(ctx context.Context, address Address, lane transport.Lane, method transport.Method, pacer transport.Pacer, parts ...[]byte) ([]byte, error) {
+	var sender sync.WaitGroup
+	defer sender.Wait() // It reads parts.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A leader that has hung confirms no piece, so awaitAttempt must run meanwhile.
+	sendPaced := func(call attempt, done func([]byte, error), parts [][]byte) {
+		sender.Go(func() { r.transport.CallPaced(ctx, call.node, lane, method, call.deadline, pacer, done, parts...) })
+	}
+	return r.repeatAttempt(ctx, address, attempt{sendPaced: sendPaced}, 0, parts)
 }
 
 // callWithGracePeriod is Call, but waits gracePeriod longer for the outcome of a
@@ -119,7 +125,7 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 			deadline = call.deadline
 		}
 		// The cause is formatted, not wrapped: it describes only the last attempt.
-		if call.onReceipt != nil || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
+		if call.sendPaced != nil || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			if mayHaveEffect {
 				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
 			}
@@ -177,15 +183,16 @@ type attempt struct {
 	lane      transport.Lane
 	method    transport.Method
 	deadline  time.Time
-	onReceipt func(error) // May be nil.
+	sendPaced func(call attempt, done func([]byte, error), parts [][]byte) // Nil for a request that is sent whole.
 }
 
 // sendAttempt sends a request, and returns the argument of awaitAttempt.
 func (r *Router) sendAttempt(call attempt, parts [][]byte) *waiter {
 	w := r.waiters.Get().(*waiter)
-	r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
-	if call.onReceipt != nil {
-		r.transport.ConfirmReceipt(call.node, call.lane, time.Until(call.deadline), call.onReceipt)
+	if call.sendPaced != nil {
+		call.sendPaced(call, w.complete, append([][]byte(nil), parts...)) // The copy keeps parts on the stack of every other call.
+	} else {
+		r.transport.CallAsync(call.node, call.lane, call.method, max(time.Until(call.deadline), tickInterval), w.complete, parts...)
 	}
 	return w
 }

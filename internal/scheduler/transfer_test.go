@@ -1,0 +1,102 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// duplexLink is a first-in, first-out bottleneck in each direction. A receipt waits behind the other direction's bytes.
+type duplexLink struct {
+	simulatedLink
+	mutex     sync.Mutex
+	idleAt    [2]time.Time
+	sentBytes [2]int
+	maxDelay  time.Duration
+	receipts  sync.WaitGroup
+}
+
+// queueBytes returns the time until byteCount bytes have arrived.
+func (l *duplexLink) queueBytes(direction, byteCount int) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay := max(time.Until(l.idleAt[direction]), 0)
+	l.maxDelay = max(l.maxDelay, delay)
+	l.sentBytes[direction] += byteCount
+	l.idleAt[direction] = time.Now().Add(delay + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second)))
+	return time.Until(l.idleAt[direction]) + l.roundTrip/2
+}
+
+func (l *duplexLink) sendMessage(ctx context.Context, resource *Resource, direction, size int) {
+	transfer, _ := resource.BeginTransfer(ctx, int64(size))
+	for size > 0 {
+		pieceSize, release, _ := transfer.AdmitPiece(ctx, size)
+		size -= pieceSize
+		delay := l.queueBytes(direction, pieceSize)
+		l.receipts.Go(func() {
+			time.Sleep(delay)
+			time.Sleep(l.queueBytes(1-direction, 0))
+			release(nil)
+		})
+	}
+}
+
+func TestTransfersOfMixedSizesFillALinkWithAShortQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 20 * time.Second
+		link := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: 10e6, roundTrip: 40 * time.Millisecond}}
+		var senders sync.WaitGroup
+		for direction, interval := range []time.Duration{0, 15 * time.Millisecond} {
+			senders.Go(func() {
+				resource, random := New().NewResource(), rand.New(rand.NewPCG(1, uint64(direction)))
+				for start := time.Now(); time.Since(start) < duration; time.Sleep(interval) {
+					link.sendMessage(WithClass(t.Context(), ClassDrain), resource, direction, min(int(60_000*math.Exp(1.1*random.NormFloat64())), 1<<20))
+				}
+			})
+		}
+		senders.Wait()
+		link.receipts.Wait()
+		if rate := float64(link.sentBytes[0]) / duration.Seconds(); rate < 0.95*link.bytesPerSecond || link.maxDelay > 3*link.roundTrip/2 {
+			t.Errorf("the link carried %.0f bytes a second with a queue of up to %v, expected 95%% of %.0f and at most 1.5 round trips", rate, link.maxDelay, link.bytesPerSecond)
+		}
+	})
+}
+
+func TestBegunTransferPrecedesThoseThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 100
+		link := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: 1 << 20, roundTrip: time.Millisecond}}
+		resource, start, durations := New().NewResource(), time.Now(), make(chan time.Duration, messageCount)
+		for range messageCount {
+			link.receipts.Go(func() {
+				link.sendMessage(WithClass(t.Context(), ClassDrain), resource, 0, 1<<20)
+				durations <- time.Since(start)
+			})
+		}
+		link.receipts.Wait()
+		if first := <-durations; first > 3*time.Second {
+			t.Errorf("the first of %d messages of one second each was sent after %v, expected at most 3s", messageCount, first)
+		}
+	})
+}
+
+func TestClosingATransferReturnsEachCreditOnce(t *testing.T) {
+	for pieceCount := range 3 {
+		ctx, resource := WithClass(t.Context(), ClassDrain), New().NewResource()
+		transfer, _ := resource.BeginTransfer(ctx, 1<<20)
+		release := func(error) {}
+		for range pieceCount {
+			_, release, _ = transfer.AdmitPiece(ctx, 1<<20)
+		}
+		transfer.Close()
+		transfer.Close()
+		if resource.inFlightBytes != 0 {
+			t.Errorf("%d bytes are in flight after %d pieces and Close, expected 0", resource.inFlightBytes, pieceCount)
+		}
+		release(nil) // A second release of a credit would panic.
+	}
+}

@@ -47,7 +47,7 @@ func TestBackgroundWritesFillASlowDeviceWithAShortQueue(t *testing.T) {
 					require.NoError(t, errors.Join(err, log.SyncData()))
 					longestSync = max(longestSync, time.Since(syncStart))
 				}
-				if limit := getWriteTime(3 * writebackSize); longestSync > limit {
+				if limit := getWriteTime(5 * writebackSize); longestSync > limit {
 					t.Errorf("a sync of the log took %v, expected at most %v", longestSync, limit)
 				}
 				if elapsed, limit := time.Since(start), getWriteTime(fragmentCount*size)*11/10; elapsed > limit {

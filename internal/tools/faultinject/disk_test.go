@@ -23,7 +23,8 @@ func TestSyncOnACappedDiskWaitsForEarlierWriteback(t *testing.T) {
 			return file
 		}
 		start := time.Now()
-		require.NoError(t, errors.Join(writeFile("first", 2000).SyncTo(2000), writeFile("second", 1000).SyncData()))
+		_, err := writeFile("first", 2000).SyncTo(2000)
+		require.NoError(t, errors.Join(err, writeFile("second", 1000).SyncData()))
 		if elapsed := time.Since(start); elapsed != 3*time.Second {
 			t.Errorf("3,000 bytes at 1,000 a second took %v, expected 3s", elapsed)
 		}

@@ -48,7 +48,7 @@ func (r traffic) sendRequests(ctx context.Context, site topology.Site, next func
 func (r traffic) sendMix(ctx context.Context, site topology.Site, requestCount int) error {
 	return r.sendRequests(ctx, site, func() (workload.Request, bool) {
 		requestCount--
-		request, _ := r.mix.Draw(true)
+		request, _ := r.mix.Draw(workload.WritesAndReads)
 		return request, requestCount >= 0
 	})
 }

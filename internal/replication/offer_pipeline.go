@@ -173,8 +173,7 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 		close(batch.answered)
 		return nil
 	}
-	// The pipeline carries deletes and revocations, so on the link it precedes all content.
-	transfer, err := w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
+	transfer, err := w.beginBatchTransfer(ctx, batch)
 	if <-loadSlots; err != nil {
 		return err
 	}
@@ -183,6 +182,14 @@ func (w *worker) sendBatch(ctx context.Context, batch *offerBatch, loadSlots <-c
 		close(batch.answered)
 	}
 	return err
+}
+
+func (w *worker) beginBatchTransfer(ctx context.Context, batch *offerBatch) (*scheduler.Transfer, error) {
+	if _, err := w.options.Scheduler.PaceTransfer(ctx, batch.byteCount); err != nil {
+		return nil, err
+	}
+	// The pipeline carries deletes and revocations, so on the link it precedes all content.
+	return w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.

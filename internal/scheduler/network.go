@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"time"
 )
 
@@ -28,6 +29,15 @@ func newNetwork(s *Scheduler) *network {
 		return time.Duration(float64(n.roundTrips.median) * float64(started.byteCount) / n.window)
 	}
 	return n
+}
+
+// PaceTransfer waits until byteCount bytes may leave the node's interface, in the class of ctx. The
+// Resource of a peer calls it, so only a transfer to the other cluster needs to.
+func (s *Scheduler) PaceTransfer(ctx context.Context, byteCount int64) (isPaced bool, err error) {
+	if !s.mustYield(GetClass(ctx)) {
+		return false, nil
+	}
+	return true, s.network.waitForStart(ctx, &operation{byteCount: byteCount})
 }
 
 // observeRoundTrip returns the round trip of a typical peer without a queue.

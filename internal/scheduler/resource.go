@@ -59,8 +59,9 @@ func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Cred
 	if err := r.waitForStart(ctx, credit.operation); err != nil {
 		return Credit{}, err
 	}
-	if credit.isPaced = r.network != nil && r.network.scheduler.mustYield(GetClass(ctx)); credit.isPaced {
-		if err := r.network.waitForStart(ctx, &operation{byteCount: credit.operation.byteCount}); err != nil {
+	if r.network != nil {
+		var err error
+		if credit.isPaced, err = r.network.scheduler.PaceTransfer(ctx, credit.operation.byteCount); err != nil {
 			credit.Cancel()
 			return Credit{}, err
 		}

@@ -92,6 +92,20 @@ func TestOneWayTrafficKeepsTheConnectionAndIdleSendsNothing(t *testing.T) {
 	})
 }
 
+func TestForegroundBytesOmitBackgroundLanes(t *testing.T) {
+	const size = 1 << 20
+	for lane, expectedCount := range map[transport.Lane]uint64{transport.LaneRaft: 1, transport.LaneReplication: 0, transport.LaneBackground: 0} {
+		runInBubble(t, func(t *testing.T, network *transporttest.Network) {
+			sender, receiver := startNode(network, a0), startNode(network, b0)
+			sender.Send(b0, lane, methodIgnore, make([]byte, size))
+			time.Sleep(time.Second)
+			if sent, received := sender.GetStatistics().ForegroundBytes, receiver.GetStatistics().ForegroundBytes; sent/size != expectedCount || received/size != expectedCount {
+				t.Errorf("lane %d counted %d sent and %d received bytes, expected %d payloads of %d", lane, sent, received, expectedCount, size)
+			}
+		})
+	}
+}
+
 func TestFullLaneRefusesAndDelaysNoOther(t *testing.T) {
 	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
 		caller := startNode(network, a0)

@@ -42,3 +42,31 @@ func TestResultIncludesRegistersThatThePeerOverwroteBeforeTheOffer(t *testing.T)
 		}
 	}
 }
+
+func TestDeferredEntryIsSupersededOnlyIfItsSuccessorWas(t *testing.T) {
+	const all = object.AllRegisters
+	for _, expected := range []EntryResult{{Applied: all}, {Superseded: all}} {
+		link := newTestLink(t)
+		deleteOnPeer := func() { link.b.write(&Write{Epoch: 2, Operation: OperationDelete}) }
+		link.a.put(testKey, "slow")
+		slow := link.a.listBacklog()[0]
+		link.a.put(testKey, "fast")
+		expectedBody := ""
+		if expected.Superseded != 0 {
+			deleteOnPeer()
+			expectedBody = "fast"
+		}
+		successor := link.a.readOffer(testKey)
+		successor.settle.Entries = successor.settle.Entries[1:]
+		successor.deliver()
+		successor.acknowledge()
+		deleteOnPeer()
+		link.b.shipKey(testKey)
+
+		link.a.run(&SettleDeferred{Entries: []SettledEntry{{Priority: PriorityNormal, Position: slow.Position, Result: EntryResult{Superseded: all}}}})
+		link.a.requireRetained(1, expectedBody)
+		if page, err := link.a.ReadDrainLog(1, KeyFilter{}, 0); err != nil || len(page.Keys) != 1 || page.Keys[0].Result != expected {
+			t.Errorf("the drain log has %+v (error %v), expected the result %+v", page.Keys, err, expected)
+		}
+	}
+}

@@ -65,6 +65,15 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 		}
 		tx.batch.Delete(rowKey)
 		tx.state.DeferredCount--
+		if !s.IsLegacy && settled.Result.Superseded.Has(object.ContentRegister) {
+			isOvertaken, err := tx.wasAppliedByLaterEntry(&entry)
+			if err != nil {
+				return nil, err
+			}
+			if isOvertaken {
+				settled.Result = EntryResult{Applied: settled.Result.Applied | settled.Result.Superseded}
+			}
+		}
 		update.addResult(&entry, settled.Result)
 		if s.IsLegacy {
 			if settled.Result.Superseded != 0 {
@@ -82,6 +91,24 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 	tx.updateCounters(&update)
 	tx.logSettled(&update, drained)
 	return nil, nil
+}
+
+// wasAppliedByLaterEntry reports whether a later entry of the same key was cleared while entry was deferred,
+// and left no retained copy. The peer then had the whole record before it replaced the content.
+func (tx *transaction) wasAppliedByLaterEntry(entry *DirtyEntry) (bool, error) {
+	row, err := tx.loadRecord(entry.Key)
+	if err != nil || row.DirtyPosition <= entry.Position || !entry.Key.IsObjectOrVersion() {
+		return false, err
+	}
+	if isPending, err := tx.mayHaveLastEntry(row, entry.GetEpoch()); err != nil || isPending {
+		return false, err
+	}
+	lower, isRetained := append(appendObjectKey(nil, prefixRetained, entry.Key.GetObjectKey()), 0), false
+	err = scanValues(tx.batch, lower, makeUpperBound(lower), func(_ []byte, retained *retainedContent) bool {
+		isRetained = retained.findCopy(entry.GetEpoch()) != nil
+		return !isRetained
+	})
+	return !isRetained, err
 }
 
 // GetDeferredCount returns the number of deferred entries.

@@ -106,11 +106,17 @@ func (tx *transaction) mayBeUnshipped(row *recordRow, version object.Version) (b
 		return isQueued && !state.OldestDirty.Version.After(version), nil
 	case !version.After(state.Stable) || state.FirstDeferred.After(version) || !state.hasBacklog(version.Epoch):
 		return false, nil
-	case isQueued:
+	}
+	return tx.mayHaveLastEntry(row, version.Epoch)
+}
+
+// mayHaveLastEntry reports whether the last dirty entry that epoch added for row may still be queued or deferred.
+func (tx *transaction) mayHaveLastEntry(row *recordRow, epoch object.Epoch) (bool, error) {
+	if row.DirtyPosition >= tx.state.Dirty.Head {
 		return true, nil
 	}
 	for _, other := range row.Record.GetVersions() {
-		if other.Epoch > version.Epoch && topology.GetOwner(other.Epoch) == tx.cluster {
+		if other.Epoch > epoch && topology.GetOwner(other.Epoch) == tx.cluster {
 			return true, nil // DirtyPosition is that of the later epoch's entry.
 		}
 	}

@@ -88,7 +88,7 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 				addViolation(report, ruleRetention, "the drain list of epoch %d lacks %v", epoch, upload)
 			case !slices.Contains(key.Superseded, object.RegisterNames[history.ContentIndex]):
 			case !key.IsRetained:
-				addViolation(report, ruleRetention, "%v was superseded and is not retained", upload)
+				addViolation(report, ruleRetention, "%v was superseded and is not retained (seen unshipped: %t); the drain list has %+v", upload, upload.wasUnshipped, key)
 			case restoreCount < maxRestoreCount:
 				restoreCount++
 				var restored gateway.WriteResult

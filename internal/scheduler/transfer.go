@@ -13,6 +13,7 @@ const piecesPerWindow = 8
 // of the window would be a queue by itself, and its round trip would shrink the window. One goroutine at a time may use it.
 type Transfer struct {
 	resource *Resource
+	class    Class
 	first    Credit
 	releases []func(error) // Of each piece admitted.
 }
@@ -23,16 +24,16 @@ func (r *Resource) BeginTransfer(ctx context.Context, byteCount int64) (*Transfe
 	if err != nil {
 		return nil, err
 	}
-	return &Transfer{resource: r, first: first}, nil
+	return &Transfer{resource: r, class: GetClass(ctx), first: first}, nil
 }
 
-// AdmitPiece waits until the next size of remainingSize bytes may be sent. They precede the messages of
-// their class that have not begun. release is Credit.Release for them, and may be called from any goroutine.
+// AdmitPiece waits until the next size of remainingSize bytes may be sent. They have the class in which the transfer began, and
+// precede its messages that have not begun. release is Credit.Release for them, and may be called from any goroutine.
 func (t *Transfer) AdmitPiece(ctx context.Context, remainingSize int) (size int, release func(error), err error) {
 	credit := t.first
 	if len(t.releases) == 0 {
 		credit.start = time.Now() // The caller has read the message since BeginTransfer.
-	} else if credit, err = t.resource.acquireCredit(ctx, operation{byteCount: int64(remainingSize), isDivisible: true, isContinuation: true}); err != nil {
+	} else if credit, err = t.resource.acquireCredit(WithClass(ctx, t.class), operation{byteCount: int64(remainingSize), isDivisible: true, isContinuation: true}); err != nil {
 		return 0, nil, err
 	}
 	var once sync.Once

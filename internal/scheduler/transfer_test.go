@@ -33,6 +33,10 @@ func (l *duplexLink) queueBytes(direction, byteCount int) time.Duration {
 
 func (l *duplexLink) sendMessage(ctx context.Context, resource *Resource, direction, size int) {
 	transfer, _ := resource.BeginTransfer(ctx, int64(size))
+	l.sendPieces(ctx, transfer, direction, size)
+}
+
+func (l *duplexLink) sendPieces(ctx context.Context, transfer *Transfer, direction, size int) {
 	for size > 0 {
 		pieceSize, release, _ := transfer.AdmitPiece(ctx, size)
 		size -= pieceSize
@@ -99,4 +103,22 @@ func TestClosingATransferReturnsEachCreditOnce(t *testing.T) {
 		}
 		release(nil) // A second release of a credit would panic.
 	}
+}
+
+func TestAllPiecesHaveTheClassInWhichTheirTransferBegan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		link := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: size, roundTrip: time.Millisecond}}
+		resource, start := New().NewResource(), time.Now()
+		for range 20 {
+			link.receipts.Go(func() { link.sendMessage(WithClass(t.Context(), ClassIngest), resource, 0, size) })
+		}
+		synctest.Wait()
+		transfer, _ := resource.BeginTransfer(WithClass(t.Context(), ClassUrgent), size)
+		link.sendPieces(WithClass(t.Context(), ClassDrain), transfer, 0, size)
+		if elapsed, limit := time.Since(start), 1300*time.Millisecond; elapsed > limit {
+			t.Errorf("an urgent message of one second was sent after %v, expected at most %v", elapsed, limit)
+		}
+		link.receipts.Wait()
+	})
 }

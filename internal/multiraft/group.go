@@ -228,7 +228,7 @@ func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users
 		users, g.lastUserTick = g.proposals, tick
 		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
 	}
-	if isDue && g.admitsBackgroundEntryLocked() {
+	if (isDue || users != nil) && g.admitsBackgroundEntryLocked() {
 		background = g.takeBackgroundSliceLocked(tick)
 	}
 	return users, background, g.isWaitingLocked()

@@ -27,6 +27,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | Entry | Subject |
 |---|---|
 | [scheduler](scheduler.md) | One scheduler for all background work |
+| [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |

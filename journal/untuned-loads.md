@@ -15,6 +15,7 @@ The credit now lasts until a writeback of 512 KiB has ended.
 | Their drain | 35.6 MB/s | 33.7 MB/s |
 | 4 KiB on ext4 with no cap: write p99 (with the link's pieces too) | 30 ms | 20 ms |
 | Its drain | 5.7 s | 5.9 s |
+| The same with 16 MiB of index memory: drain, write p99 | 11.6 s, 47 ms | 16.0 s, 30 ms |
 | Longest log sync behind 30 fragments at 10 MB/s, in virtual time | 1,572 ms | 209 ms |
 
 The gate is still missed. Smaller writebacks should shorten the queue, but were not tried: outside ext4 each one is an `fdatasync`, a spinning disk pays a seek for it, and the cap models neither.

@@ -131,7 +131,8 @@ func (r *Resource) resizeWindowLocked(roundTrip time.Duration, share float64) {
 	queueDelay := (1 - share) * float64(max(roundTrip-r.baseRoundTrip, 0))
 	base, tolerated := float64(r.baseRoundTrip), float64(r.baseRoundTrip/2+SliceDuration)
 	factor := min(max((base+tolerated)/(base+queueDelay+1), maxShrink), maxGrowth)
-	if factor < 1 || !r.hasCreditLocked() { // Only a window that is in use may grow.
+	// Only a window that is in use may grow. After a burst of releases it has credit, but operations still wait for their spacing.
+	if factor < 1 || r.waiting.Len() > 0 || !r.hasCreditLocked() {
 		r.window = min(max(r.window*math.Pow(factor, share), minWindow), maxWindow)
 	}
 }

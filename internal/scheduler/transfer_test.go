@@ -122,3 +122,33 @@ func TestAllPiecesHaveTheClassInWhichTheirTransferBegan(t *testing.T) {
 		link.receipts.Wait()
 	})
 }
+
+// A receiver that is short of processor time confirms all waiting pieces at once.
+func TestWindowGrowsWhenReceiptsArriveInBursts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip, meanStall, duration = 100 * time.Millisecond, 60 * time.Millisecond, 20 * time.Second
+		const messageSize, minRate = 512 << 10, 30e6
+		ctx, resource, random := WithClass(t.Context(), ClassIngest), New().NewResource(), rand.New(rand.NewPCG(1, 0))
+		var receipts sync.WaitGroup
+		start, burstAt, sentBytes := time.Now(), time.Now(), 0
+		for ; time.Since(start) < duration; sentBytes += messageSize {
+			transfer, _ := resource.BeginTransfer(ctx, messageSize)
+			for remainingSize := messageSize; remainingSize > 0; {
+				pieceSize, release, _ := transfer.AdmitPiece(ctx, remainingSize)
+				remainingSize -= pieceSize
+				for time.Until(burstAt) < roundTrip {
+					burstAt = burstAt.Add(time.Duration(random.ExpFloat64() * float64(meanStall)))
+				}
+				receipt := time.After(time.Until(burstAt))
+				receipts.Go(func() {
+					<-receipt
+					release(nil)
+				})
+			}
+		}
+		receipts.Wait()
+		if rate := float64(sentBytes) / duration.Seconds(); rate < minRate {
+			t.Errorf("a link without a bottleneck carried %.0f bytes a second, expected at least %.0f", rate, minRate)
+		}
+	})
+}

@@ -130,11 +130,12 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 func (g *Group) submitProposal(next proposal) {
 	next.stageStart = g.host.getUptime()
 	isFull, isWaiting, err := g.enqueueProposal(next)
-	if err != nil {
+	switch {
+	case err != nil:
 		next.done(nil, err)
-	} else if isFull {
+	case isFull:
 		g.host.loop.inbox.wake()
-	} else if isWaiting {
+	case isWaiting:
 		g.host.loop.entryPacer.wakeLoopWhenDue()
 	}
 }

@@ -14,6 +14,8 @@ const (
 	maxGrowth, maxShrink = 1.5, 0.7
 	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
 	baseRiseDivisor = 32
+	// baseSampleCount is the number of pieces at minWindow whose shortest round trip replaces the base.
+	baseSampleCount = 16
 )
 
 // Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
@@ -27,6 +29,8 @@ type Resource struct {
 	inFlight      []*operation // Oldest first.
 	inFlightBytes int64
 	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
+	// baseSamples holds the round trips of pieces at minWindow.
+	baseSamples []time.Duration
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -80,7 +84,7 @@ func (c Credit) Release(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
-		r.updateBaseLocked(roundTrip, c.isPaced)
+		r.updateBaseLocked(roundTrip, c)
 		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
 	}
 	index := slices.Index(r.inFlight, c.operation)
@@ -114,12 +118,17 @@ func (r *Resource) beginOperationLocked(started *operation) time.Duration {
 	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
 }
 
-func (r *Resource) updateBaseLocked(roundTrip time.Duration, isPaced bool) {
+func (r *Resource) updateBaseLocked(roundTrip time.Duration, credit Credit) {
 	switch {
-	case isPaced: // A slow peer's own round trip may hold the queue of other senders.
+	case credit.isPaced: // A slow peer's own round trip may hold the queue of other senders.
 		r.baseRoundTrip = r.network.observeRoundTrip(roundTrip)
 	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:
 		r.baseRoundTrip = roundTrip
+	case r.window == minWindow && credit.operation.isDivisible:
+		// A gradual rise would end when the window leaves its minimum, at about half of a longer route's round trip.
+		if r.baseSamples = append(r.baseSamples, roundTrip); len(r.baseSamples) == baseSampleCount {
+			r.baseRoundTrip, r.baseSamples = slices.Min(r.baseSamples), r.baseSamples[:0]
+		}
 	case r.window == minWindow: // Sending less would not shorten the round trip.
 		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
 	}

@@ -152,3 +152,22 @@ func TestWindowGrowsWhenReceiptsArriveInBursts(t *testing.T) {
 		}
 	})
 }
+
+func TestTransfersFillALinkAfterItsRoundTripHasGrown(t *testing.T) {
+	for _, initialRoundTrip := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = 10 * time.Second
+			link, resource := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: 20e6}}, New().NewResource()
+			for _, roundTrip := range []time.Duration{initialRoundTrip, 100 * time.Millisecond, 100 * time.Millisecond} {
+				link.roundTrip, link.sentBytes[0] = roundTrip, 0
+				for start := time.Now(); time.Since(start) < duration; {
+					link.sendMessage(WithClass(t.Context(), ClassIngest), resource, 0, 1<<20)
+				}
+				link.receipts.Wait()
+			}
+			if rate := float64(link.sentBytes[0]) / duration.Seconds(); rate < 0.95*link.bytesPerSecond {
+				t.Errorf("after a round trip of %v, the link carried %.0f bytes a second, expected 95%% of %.0f", initialRoundTrip, rate, link.bytesPerSecond)
+			}
+		})
+	}
+}

@@ -40,5 +40,6 @@ find. Copying the readable tables to a new database is slower and certain, so it
 
 ## Left as it is
 
-- An entry that reached only one replica, and whose body is damaged there, can still be committed by that replica if it is elected after its restart. Its object is then reported as lost. The write is acknowledged only if its gateway is still retrying.
+- A replica with a damaged body in an entry that may be uncommitted leaves the election to the others for 3 s. If they lack the entry and one of them is down or has
+  restarted too, it must lead, because that replica may have acknowledged the entry. If not, the write commits without an intact copy, and its object is reported as lost.
 - If a segment's first page is lost, so is its salt. Searching for two consecutive records that agree on a salt would accept records that a user had placed in a body.

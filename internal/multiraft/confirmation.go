@@ -84,7 +84,7 @@ func newConfirmation(last EntryID, term uint64) confirmation {
 func (r *replica) isRecovering() bool { return r.state.recoveryTarget != EntryID{} }
 
 func (r *replica) canCampaign() bool {
-	return !r.isRecovering() && !r.log.getLast().isBefore(r.confirmation.voteFloor)
+	return !r.isRecovering() && !r.log.getLast().isBefore(r.confirmation.voteFloor) && !r.defersElection()
 }
 
 // admitMessage reports whether Raft may see message.

@@ -60,3 +60,19 @@ func TestFollowerCatchesUpPastBodyWithoutIntactCopy(t *testing.T) {
 		c.verify(threeNodes...)
 	})
 }
+
+func TestUncommittedEntryWithoutIntactCopyIsDiscarded(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(2)
+		c.isolate(node1)
+		c.isolate(node2)
+		c.proposeAsync(c.getGroup(node0), 100)
+		c.crashWhenIdle(node0)
+		c.ResetHost(node0) // The append must not arrive later.
+		c.corruptItemBody(node0, 3)
+		c.start(node0)
+		c.Heal()
+		c.verify(threeNodes...)
+		c.verifyLocalBodies(node0, 3)
+	})
+}

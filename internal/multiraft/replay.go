@@ -140,6 +140,9 @@ func (p *replayer) VisitEntry(entry segmentlog.Entry) error {
 	stored.hardState = decoded.hardState
 	switch entry.Kind {
 	case recordAppend, recordUnlinkedAppend:
+		if !entry.IsIntact {
+			stored.salvage.lastDamagedIndex = max(stored.salvage.lastDamagedIndex, decoded.entry.Index)
+		}
 		stored.replayEntry(&decoded.entry, decoded.previousTerm, getSuffix(entry.Location, len(decoded.entry.Data)))
 	case recordState:
 		stored.state = decoded.state

@@ -63,6 +63,8 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
+	// lastDamagedIndex is the last replayed entry that has a damaged body, or zero.
+	lastDamagedIndex uint64
 	// isRepairingAppend means that a worker holds an append from the leader.
 	isRepairingAppend bool
 	// isSuperseded means that checkpoints no longer keep the entries, because a leader has every committed one.

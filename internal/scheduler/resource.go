@@ -16,6 +16,8 @@ const (
 	baseRiseDivisor = 32
 	// baseSampleCount is the number of pieces at minWindow whose shortest round trip replaces the base.
 	baseSampleCount = 16
+	// baseLifetime is the time without a round trip near the base after which the link returns to minWindow, in case its route has changed.
+	baseLifetime = time.Minute
 )
 
 // Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
@@ -30,7 +32,8 @@ type Resource struct {
 	inFlightBytes int64
 	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
 	// baseSamples holds the round trips of pieces at minWindow.
-	baseSamples []time.Duration
+	baseSamples     []time.Duration
+	baseConfirmedAt time.Time
 }
 
 // Credit is the permission for one operation on a Resource.
@@ -86,6 +89,9 @@ func (c Credit) Release(err error) {
 	if err == nil {
 		r.updateBaseLocked(roundTrip, c)
 		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
+		if c.operation.isDivisible && time.Since(r.baseConfirmedAt) > baseLifetime {
+			r.window = minWindow
+		}
 	}
 	index := slices.Index(r.inFlight, c.operation)
 	r.inFlight, r.inFlightBytes = slices.Delete(r.inFlight, index, index+1), r.inFlightBytes-c.operation.byteCount
@@ -131,6 +137,9 @@ func (r *Resource) updateBaseLocked(roundTrip time.Duration, credit Credit) {
 		}
 	case r.window == minWindow: // Sending less would not shorten the round trip.
 		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
+	}
+	if roundTrip <= r.baseRoundTrip+r.baseRoundTrip/4 {
+		r.baseConfirmedAt = time.Now()
 	}
 }
 

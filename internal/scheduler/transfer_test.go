@@ -171,3 +171,20 @@ func TestTransfersFillALinkAfterItsRoundTripHasGrown(t *testing.T) {
 		})
 	}
 }
+
+// The longer round trip looks like a queue, but one that is too short to take the window to its minimum.
+func TestTransfersFillALinkAfterItsBaseHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, resource := duplexLink{simulatedLink: simulatedLink{bytesPerSecond: 20e6}}, New().NewResource()
+		for _, roundTrip := range []time.Duration{55 * time.Millisecond, 100 * time.Millisecond, 100 * time.Millisecond} {
+			link.roundTrip, link.sentBytes[0] = roundTrip, 0
+			for start := time.Now(); time.Since(start) < time.Minute; {
+				link.sendMessage(WithClass(t.Context(), ClassIngest), resource, 0, 1<<20)
+			}
+			link.receipts.Wait()
+		}
+		if rate := float64(link.sentBytes[0]) / time.Minute.Seconds(); rate < 0.95*link.bytesPerSecond {
+			t.Errorf("the link carried %.0f bytes a second, expected 95%% of %.0f", rate, link.bytesPerSecond)
+		}
+	})
+}

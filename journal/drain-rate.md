@@ -40,6 +40,15 @@ machines, and protected nobody there. Goroutine dumps showed two more limits: on
 - That machine was marked slow only after 40 s. The probable reasons are that its drain traffic made it look busy, and that 20 ms of excess was too much to require. Both rules changed.
 - **A quarter of the processors for elastic work.** On one machine the drain took 16.8 and 21.9 s, with a write p99 of 655 and 1,802 ms. An eighth gave 453 and 672.
 
+## The last slice
+
+With those fixes (b80bac3) a slice drained in 39.9 s, and write p99 went from 34 to 60 ms. Again one receiver was starved, by 43%. Its median sync and apply took four times those of the others, but its round trips
+only 2 to 3 times, so it was never marked. The others abandoned 97 fragments as late and completed them afterwards. We have no run on five healthy machines. Reading the host's stolen time
+would find such a node directly; that was not built.
+
+Three faults of the windows were found afterwards, in models, and have not been timed on separate machines. Receipts that arrived in bursts kept a window from growing (2 MB/s, then 49).
+A route that became much longer left the link at 2 of 20 MB/s. So did one that became 1.8 times as long, until the base round trip was given a lifetime.
+
 ## One machine
 
 The write p99 there is set in the first two seconds, when 20 restarting nodes take 15 of the cores that serve the users. The queue then needs several seconds to clear. Giving those nodes

@@ -35,7 +35,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
 | [upload-admission](upload-admission.md) | Admitting a few uploads on slow disks |
 | [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
-| [processor-contention](processor-contention.md) | Batching and draining when the processors are short |
+| [processor-contention](processor-contention.md) | The run-queue meter, which entry pacing and charged commands replaced |
 | [peers](peers.md) | Closing the gap to MinIO and SeaweedFS |
 | [separate-machines](separate-machines.md) | Drains on separate machines, and the runs that failed |
 | [pacing](pacing.md) | The pacer, which the scheduler replaced |

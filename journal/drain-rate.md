@@ -52,6 +52,6 @@ A route that became much longer left the link at 2 of 20 MB/s. So did one that b
 ## One machine
 
 The write p99 there is set in the first two seconds, when 20 restarting nodes take 15 of the cores that serve the users. The queue then needs several seconds to clear. Giving those nodes
-the lowest kernel priority left 285 ms. Even after the drain, p99 is 25 ms against 15 before, because replication adds 4 cores to 22. So the gate is out of reach on shared cores.
+the lowest kernel priority left 285 ms. Even after the drain, p99 is 25 ms against 15 before, because replication adds 4 cores to the 19 that serve users. So the gate is out of reach on shared cores.
 
 With two threads a node, the runtime's monitor thread polls after every fsync, which takes 6 to 9% of a node's processor time. With eight it takes under 1%. That is most of what timer slack saved.

@@ -66,13 +66,17 @@ func TestUncommittedEntryWithoutIntactCopyIsDiscarded(t *testing.T) {
 		c.write(2)
 		c.isolate(node1)
 		c.isolate(node2)
-		c.proposeAsync(c.getGroup(node0), 100)
+		for range 3 {
+			c.proposeAsync(c.getGroup(node0), 100)
+			time.Sleep(maxEntryInterval)
+		}
 		c.crashWhenIdle(node0)
 		c.ResetHost(node0) // The append must not arrive later.
-		c.corruptItemBody(node0, 3)
+		c.corruptItemBody(node0, 5)
 		c.start(node0)
 		c.Heal()
 		c.verify(threeNodes...)
+		c.waitForLeader(node0)
 		c.verifyLocalBodies(node0, 3)
 	})
 }

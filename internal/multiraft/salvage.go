@@ -63,7 +63,7 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
-	// lastDamagedIndex is the last replayed entry that has a damaged body, or zero.
+	// lastDamagedIndex bounds the replayed entries in the log that have a damaged body.
 	lastDamagedIndex uint64
 	// isRepairingAppend means that a worker holds an append from the leader.
 	isRepairingAppend bool

@@ -344,8 +344,10 @@ func (l *loop) setStoredWatermarks(watermarks Watermarks) {
 // checkLateWatermark handles a watermark that arrives after the peers alone confirmed the replica.
 func (r *replica) checkLateWatermark(watermark EntryID) {
 	c := &r.confirmation
+	// If the others elected a leader before this confirmation, groupLast has a later term.
+	isIndexReused := getIncarnation(c.groupLast.Term) == getIncarnation(watermark.Term) && c.groupLast.Index < watermark.Index
 	switch {
-	case c.groupLast.isBefore(watermark):
+	case c.groupLast.isBefore(watermark) || isIndexReused:
 		// The group may already have reused the lost indexes, so no disk can repair it.
 		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", watermark)
 		r.state.isStale = true

@@ -133,6 +133,9 @@ func TestGroupRestoredFromOldDisksIsStale(t *testing.T) {
 				}
 				if !isControlReachable {
 					c.waitForLeader(node0)
+					for _, id := range threeNodes { // A quorum elects the leader, possibly before the third replica is confirmed.
+						c.waitUntil(id.String()+" is confirmed", func() bool { return !c.getGroup(id).GetStatus().Recovering })
+					}
 					for _, id := range threeNodes {
 						c.getHost(id).ConfirmWatermarks(c.nodes[id].watermarks)
 					}

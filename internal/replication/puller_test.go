@@ -178,13 +178,20 @@ func TestPulledVideoMovesToTheFront(t *testing.T) {
 		h.network.Heal()
 		h.waitUntilPulling(clusterB)
 		time.Sleep(time.Second) // Every shipment has begun.
-		for _, name := range names[8:] {
+		for range 2 {
+			index := len(names) - 1
+			if h.hasVersion(clusterB, names[index], object.Version{}) { // It is the one video that may ship unpulled.
+				index--
+			}
+			name := names[index]
+			names = slices.Delete(names, index, index+1)
 			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
 			h.requireRead(name, object.Version{}, shardrpc.PullNone, 0)
 			h.waitUntil(name+" has shipped", func() bool { return h.hasVersion(clusterB, name, object.Version{}) })
+			time.Sleep(maxTransferDuration) // An offer that is in flight arrives.
 		}
 		// One video found the link idle, and sent its full chunks before the pulls.
-		others := slices.DeleteFunc(names[:8], func(name string) bool { return !h.hasVersion(clusterB, name, object.Version{}) })
+		others := slices.DeleteFunc(names, func(name string) bool { return !h.hasVersion(clusterB, name, object.Version{}) })
 		if len(others) > 1 {
 			h.t.Errorf("%q have shipped before the pulled videos", others)
 		}

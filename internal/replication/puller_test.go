@@ -172,7 +172,8 @@ func TestOnlyDependentWritesPull(t *testing.T) {
 func TestPulledVideoMovesToTheFront(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.cutLink()
-		names := h.uploadObjects("video", 10, videoSize)
+		const videoCount = 10
+		names := h.uploadObjects("video", videoCount, videoSize)
 		h.failOver()
 		h.linkRate.SetLimit(object.ChunkSize)
 		h.network.Heal()
@@ -195,7 +196,7 @@ func TestPulledVideoMovesToTheFront(t *testing.T) {
 		if len(others) > 1 {
 			h.t.Errorf("%q have shipped before the pulled videos", others)
 		}
-		h.requireLinkBytesBelow(len(names) * videoSize * 3 / 4)
+		h.requireLinkBytesBelow(videoCount * videoSize * 3 / 4)
 		h.finishDrain()
 	})
 }

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +36,7 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	return nil
 }
 
-// formatDrainedKey returns the result, the parts that have it, whether a copy is retained, and the object.
+// formatDrainedKey returns the result, the parts that have it, whether a copy is retained, the object, its version, the change and its time.
 func formatDrainedKey(key admin.DrainedKey) string {
 	parts, retained := key.Applied, "-"
 	switch {
@@ -46,7 +48,12 @@ func formatDrainedKey(key admin.DrainedKey) string {
 	if key.IsRetained {
 		retained = "retained"
 	}
-	return string(key.Result) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + formatObject(key.Bucket, key.Key, key.VersionID) + "\n"
+	changedAt := "-"
+	if !key.ChangedAt.IsZero() {
+		changedAt = key.ChangedAt.Format(time.RFC3339)
+	}
+	columns := []string{string(key.Result), strings.Join(parts, ","), retained, formatObject(key.Bucket, key.Key, cmp.Or(key.VersionID, "-")), key.Change, changedAt}
+	return strings.Join(columns, "\t") + "\n"
 }
 
 // formatObject returns a column for the object, and another for versionID unless that is empty.

@@ -12,9 +12,14 @@ type operatorRunner func(command *cobra.Command, client *operator.Operator, file
 
 // setOperatorRunner adds --config to command, makes it call run with a client, and returns it.
 func setOperatorRunner(command *cobra.Command, run operatorRunner) *cobra.Command {
-	loadConfig := addConfigFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		file, err := loadConfig()
+	addConfigFlag(command)
+	command.RunE = wrapOperatorRunner(run)
+	return command
+}
+
+func wrapOperatorRunner(run operatorRunner) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		file, err := loadConfigFile(command)
 		if err != nil {
 			return err
 		}
@@ -23,7 +28,7 @@ func setOperatorRunner(command *cobra.Command, run operatorRunner) *cobra.Comman
 			return err
 		}
 		defer client.Close()
+		client.CommandLine = formatCommandLine(command)
 		return run(command, client, file, arguments)
 	}
-	return command
 }

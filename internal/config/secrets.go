@@ -46,8 +46,9 @@ func (f *File) LoadSecretsKey() (*pki.SecretsKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate_directory: %w", err)
 	}
-	if key.GetID() != f.SecretsKeyID {
+	named := key.FindKey(f.SecretsKeyID)
+	if named == nil {
 		return nil, fmt.Errorf("%s in %s has the ID %s, but secrets_key_id is %s", pki.SecretsKeyFile, f.GetCertificateDirectory(), key.GetID(), f.SecretsKeyID)
 	}
-	return key, nil
+	return named, nil
 }

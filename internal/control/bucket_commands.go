@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -47,7 +48,10 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
+	return c.putBucket(Bucket{
+		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
+		PredecessorDate: c.RecentDeletions.findLastDate(b.Name, now),
+	})
 }
 
 // SetBucketGrants replaces a bucket's ACL.
@@ -120,7 +124,7 @@ type DeleteBucket struct {
 	Unfenced         topology.Site `json:",omitempty"`
 }
 
-func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
+func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 	bucket, err := c.FindBucket(d.Bucket)
 	if err != nil {
 		return err
@@ -129,6 +133,10 @@ func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
+	c.removeRevived(bucket)
+	if c.ClusterVersion >= release.VersionKeyUnits {
+		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, now)
+	}
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
 		unfenced := &cluster.UnfencedDeletions
 		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)

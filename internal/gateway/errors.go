@@ -5,10 +5,11 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
-	"github.com/epochstore/epochstore/internal/storage/pack"
-	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.
@@ -49,9 +50,10 @@ var ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 
 // causes maps the errors of lower layers to those of this package.
 var causes = [...]struct{ cause, result error }{
-	{shardrpc.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{routing.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
-	{shardrpc.ErrOverloaded, ErrOverloaded},
+	{routing.ErrOverloaded, ErrOverloaded},
+	{shardrpc.ErrUploadLimited, ErrOverloaded},
 	{shardrpc.ErrDiskFull, ErrDiskFull},
 	{packstore.ErrUnavailable, ErrUnavailable},
 	{pack.ErrBodyCorrupt, ErrUnavailable},

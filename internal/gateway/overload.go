@@ -91,7 +91,7 @@ type listingQueue struct {
 }
 
 // beginListing admits one listing, which endListing ends. It refuses before any node is asked.
-func (a *admission) beginListing() error {
+func (a *limiter) beginListing() error {
 	queue := &a.listings
 	length := queue.pendingCount.Load()
 	if length >= maxPendingListings || length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
@@ -102,7 +102,7 @@ func (a *admission) beginListing() error {
 	return nil
 }
 
-func (a *admission) endListing() {
+func (a *limiter) endListing() {
 	a.exemptCount.Add(-1)
 	a.listings.pendingCount.Add(-1)
 	a.listings.completedCount.Add(1)

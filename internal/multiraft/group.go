@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler"
-	"github.com/epochstore/epochstore/internal/scheduler/stage"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/admission/stage"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -30,8 +29,6 @@ const (
 	maxEntriesInFlight = 3
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
 	backgroundSliceBytes = 6 << 10
-	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
-	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
 	userIdleTicks = 10
 )
@@ -39,7 +36,7 @@ const (
 type proposal struct {
 	data       []byte
 	done       func(result any, err error)
-	class      scheduler.Class
+	class      admission.Class
 	term       uint64        // The only term in which it may enter the log, or zero for any.
 	stageStart time.Duration // The host's uptime when its current stage began.
 }
@@ -55,10 +52,6 @@ type Group struct {
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64
 
-	// backgroundApplyTime is how long the latest batch that ended in a background entry of this leader took.
-	backgroundApplyTime atomic.Int64
-	hasUsers            atomic.Bool // As of the latest background entry.
-
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
 
@@ -67,7 +60,7 @@ type Group struct {
 	proposals   []proposal
 	queuedBytes int
 	// background holds the proposals of the classes that yield to users.
-	background   scheduler.Queue[proposal]
+	background   admission.Queue[proposal]
 	lastUserTick int
 	reads        []func(error)
 	// At the limit of entries or read indexes in flight, a completion starts the
@@ -91,9 +84,12 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 //
 // done runs exactly once, possibly before Propose returns, and must not block.
 // The caller must not modify data until then. Commands that are applied keep the
-// order of their Propose calls.
+// order of their Propose calls. The caller must hold no lock, because it may run a round of the Raft loop.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
-	g.submitProposal(proposal{data: data, done: done})
+	if !g.submitProposal(proposal{data: data, done: done}) {
+		return
+	}
+	g.host.loop.causeRound(len(data))
 }
 
 // AnyTerm lets Commit succeed in whichever term the replica leads.
@@ -112,32 +108,30 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 		err    error
 	}
 	completed := make(chan completion, 1)
-	g.submitProposal(proposal{data: data, class: scheduler.GetClass(ctx), term: term, done: func(result any, err error) {
-		completed <- completion{result, err}
-	}})
+	done := func(result any, err error) { completed <- completion{result, err} }
+	if g.submitProposal(proposal{data: data, class: admission.GetClass(ctx), term: term, done: done}) {
+		g.host.loop.inbox.wake()
+	}
 	select {
 	case c := <-completed:
-		if scheduler.GetClass(ctx) == scheduler.ClassMaintenance && g.hasUsers.Load() {
-			// A short command can stand for many lookups, so its cost is the time that it took.
-			_ = wait.Sleep(ctx, min((maintenanceDivisor-1)*time.Duration(g.backgroundApplyTime.Load()), time.Second))
-		}
 		return c.result, c.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-func (g *Group) submitProposal(next proposal) {
+// submitProposal reports whether the caller must cause a round of the Raft loop.
+func (g *Group) submitProposal(next proposal) (needsRound bool) {
 	next.stageStart = g.host.getUptime()
 	isFull, isWaiting, err := g.enqueueProposal(next)
-	switch {
-	case err != nil:
+	if err != nil {
 		next.done(nil, err)
-	case isFull:
-		g.host.loop.inbox.wake()
-	case isWaiting:
-		g.host.loop.entryPacer.wakeLoopWhenDue()
 	}
+	loop := g.host.loop
+	if needsRound = isFull || isWaiting && loop.entryPacer.isDue(); isWaiting && !needsRound {
+		loop.timer.scheduleRound(loop.entryPacer.getDueTime())
+	}
+	return needsRound
 }
 
 // enqueueProposal reports whether the queue fills an entry, and the result of isWaitingLocked.
@@ -150,13 +144,16 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 			return false, false, err
 		}
 	}
+	if !g.id.IsControl() && !g.host.AreWatermarksChecked() {
+		return false, false, ErrNotLeader
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {
 		return false, false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)
-	if next.class != scheduler.ClassUser {
+	if next.class != admission.ClassUser {
 		byteLimit /= 2 // Background commands never cause the refusal of a user's.
 	}
 	if g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
@@ -165,7 +162,7 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	}
 	g.outstandingBytes.Add(int64(len(next.data)))
 	g.outstandingProposals.Add(1)
-	if next.class != scheduler.ClassUser {
+	if next.class != admission.ClassUser {
 		g.background.Push(next.class, next)
 	} else {
 		g.proposals, g.queuedBytes = append(g.proposals, next), g.queuedBytes+len(next.data)
@@ -187,6 +184,13 @@ func (g *Group) admitsBackgroundEntryLocked() bool {
 	return g.background.Len() > 0 && g.inFlight.background < maxEntriesInFlight && len(g.proposals) == 0
 }
 
+// isBackgroundBlocked reports whether a background command would have to wait for an entry in flight.
+func (g *Group) isBackgroundBlocked() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.inFlight.background >= maxEntriesInFlight
+}
+
 // ReadIndex calls done with nil once the state machine reflects every command
 // that any leader had applied before the call. That is at once under a read lease,
 // and otherwise after a quorum has confirmed the leader. It fails with ErrNotLeader
@@ -194,7 +198,7 @@ func (g *Group) admitsBackgroundEntryLocked() bool {
 //
 // done runs exactly once, possibly before ReadIndex returns, and must not block.
 func (g *Group) ReadIndex(done func(error)) {
-	if g.hasReadLease() {
+	if g.HasReadLease() {
 		done(nil)
 		return
 	}
@@ -237,7 +241,7 @@ func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
 	byteLimit := backgroundSliceBytes
-	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
+	if tick-g.lastUserTick > userIdleTicks {
 		byteLimit = maxEntryBytes
 	}
 	for byteCount := 0; g.background.Len() > 0 && byteCount < byteLimit; {
@@ -299,7 +303,7 @@ func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
 
 // isUserEntry reports whether users await the entry of proposals. No entry mixes their commands with others.
 func isUserEntry(proposals []proposal) bool {
-	return len(proposals) > 0 && proposals[0].class == scheduler.ClassUser
+	return len(proposals) > 0 && proposals[0].class == admission.ClassUser
 }
 
 func (g *Group) failProposals(proposals []proposal, err error) {

@@ -39,7 +39,8 @@ type receivedHeartbeat struct {
 // getUptime reads the host's monotonic clock.
 func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 
-func (g *Group) hasReadLease() bool {
+// HasReadLease reports whether the state machine may be read now without ReadIndex.
+func (g *Group) HasReadLease() bool {
 	return g.host.getUptime() < time.Duration(g.readLeaseExpiry.Load())
 }
 

@@ -42,6 +42,8 @@ type replica struct {
 
 	applied       appliedState
 	applyingIndex uint64 // The last entry given to the applier.
+	// applyingBackground holds the indexes of the background entries that this node proposed and the applier has yet to finish.
+	applyingBackground []uint64
 	// evictableIndex is applyingIndex as of the previous tick.
 	evictableIndex uint64
 
@@ -124,6 +126,7 @@ func (r *replica) start() {
 		r.loop.records.writeReset(r)
 	}
 	r.saveState()
+	r.checkBaseline()
 	r.sendProbes()
 }
 
@@ -183,7 +186,11 @@ func (r *replica) handleTick() {
 		r.applier.wakeIfQueued() // Rounds were too rare for wakeNextFollower to reach it.
 	}
 	r.evictableIndex = r.applyingIndex
-	if r.state.isStale || r.snapshot.isInstalling {
+	if r.snapshot.isInstalling {
+		return
+	}
+	if r.state.isStale {
+		r.tickStale()
 		return
 	}
 	r.tickConfirmation()
@@ -260,7 +267,7 @@ func (r *replica) publishStatus() {
 		IsCatchingUp: r.isCatchingUp(),
 	}
 	if r.leader != nil {
-		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()
+		status.followerDiskPressure, status.TargetVoters = r.leader.followerDiskPressure, r.getTargetVoters()
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

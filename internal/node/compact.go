@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/scheduler"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -40,7 +40,10 @@ func (n *Node) startErasure() error {
 }
 
 func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id topology.ShardID) (*operator.ShardCompaction, error) {
-	ctx, group := scheduler.WithClass(ctx, scheduler.ClassMaintenance), n.host.GetGroup(multiraft.GroupID(id))
+	if err := n.control.AuditStep(ctx, "compact"); err != nil {
+		return nil, err
+	}
+	ctx, group := admission.WithClass(ctx, admission.ClassMaintenance), n.host.GetGroup(multiraft.GroupID(id))
 	if group == nil || !group.GetStatus().IsLeader {
 		return nil, nil
 	}
@@ -58,7 +61,7 @@ func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id top
 	if err != nil {
 		return nil, err
 	}
-	totals, err := replica.GetPackTotals()
+	totals, err := replica.GetPackTable().GetTotals()
 	return &operator.ShardCompaction{
 		PackCount: totals.PackCount, BodyBytes: totals.BodyBytes, LiveBytes: totals.LiveBytes,
 		IsShipped: isShipped, ErasureNumber: replica.GetErasure().Number,
@@ -92,7 +95,10 @@ func (n *Node) waitUntilShipped(ctx context.Context, replica *shard.Shard) (bool
 }
 
 func (n *Node) handleCompactNode(ctx context.Context, _ topology.NodeID, erasureNumbers map[topology.ShardID]uint64) (none struct{}, err error) {
-	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	if err := n.control.AuditStep(ctx, "compact"); err != nil {
+		return none, err
+	}
+	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
 	err = errors.Join(n.waitUntilErasuresApplied(ctx, erasureNumbers), n.erasure.EraseNow(ctx))
 	if n.fragments != nil {
 		err = errors.Join(err, n.fragments.CollectNow(ctx))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
-	"github.com/epochstore/epochstore/internal/maintenance/packing"
+	"github.com/epochstore/epochstore/internal/pack/packing"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/replication/healing"
 	"github.com/epochstore/epochstore/internal/replication/restore"
@@ -15,18 +15,20 @@ import (
 
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
-	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now})
+	shardClient := shardrpc.NewClient(n.transport, n.control.GetConfiguration)
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Now: n.options.Now})
 	n.stopLater(server.Close)
-	n.startFragmentMaintenance(router, server)
-	n.startHealing(router)
+	n.uploadLimits = &server.UploadLimits
+	n.startGovernor(shardClient.Router, server)
+	n.startFragmentMaintenance(shardClient.Router, server)
+	n.startHealing(shardClient)
 
 	service := replication.Start(replication.Options{
 		IsShippingUrgent: n.control.IsShippingUrgent,
 		Packs:            n.packs,
 		Scheduler:        n.scheduler,
 		Transport:        n.transport,
-		Router:           router,
+		ShardClient:      shardClient,
 		Server:           server,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
@@ -35,9 +37,10 @@ func (n *Node) startDataPath() error {
 	n.replication.Store(service)
 	n.stopLater(service.Close)
 	n.stopLater(restore.Start(restore.Options{
+		Scheduler:        n.scheduler,
 		Packs:            n.packs,
 		Cluster:          n.options.ID.GetSite(),
-		Router:           router,
+		ShardClient:      shardClient,
 		Server:           server,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
@@ -57,21 +60,22 @@ func (n *Node) startDataPath() error {
 	n.stopLater(n.maintenance.Load().Close)
 
 	n.gateway = gateway.New(gateway.Options{
-		Packs:   n.packs,
-		Node:    n.options.ID,
-		Control: n.control,
-		Router:  router,
-		Server:  server,
-		Now:     n.options.Now,
-		Stages:  n.host.GetStages(),
+		Packs:       n.packs,
+		Node:        n.options.ID,
+		Control:     n.control,
+		ShardClient: shardClient,
+		Server:      server,
+		Now:         n.options.Now,
+		Stages:      n.host.GetStages(),
+		Scheduler:   n.scheduler,
 	})
 	return nil
 }
 
-func (n *Node) startHealing(router *shardrpc.Router) {
+func (n *Node) startHealing(shardClient *shardrpc.Client) {
 	n.stopLater(healing.Start(healing.Options{
 		Cluster:          n.options.ID.GetSite(),
-		Router:           router,
+		ShardClient:      shardClient,
 		Host:             n.host,
 		Rows:             n.store,
 		Packs:            n.packs,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/admission/wait"
 )
 
 const (

@@ -27,9 +27,10 @@ type UserReference struct {
 }
 
 type parser struct {
-	policy       *Policy
-	findUser     func(UserReference) object.UserID
-	hasVariables bool
+	unknownActions Action // They are treated as unsupported.
+	policy         *Policy
+	findUser       func(UserReference) object.UserID
+	hasVariables   bool
 }
 
 // Parse returns the policy that document describes for the named bucket, or an error if any
@@ -92,7 +93,7 @@ func (p *parser) parseStatement(value any) (s statement, err error) {
 	if s.resources, err = p.parseResources(members); err != nil {
 		return s, err
 	}
-	if s.actions, err = parseActionElement(members); err != nil {
+	if s.actions, err = p.parseActionElement(members); err != nil {
 		return s, err
 	}
 	if s.actions &= s.resources.getActions(); s.actions == 0 {
@@ -104,7 +105,7 @@ func (p *parser) parseStatement(value any) (s statement, err error) {
 	return s, err
 }
 
-func parseActionElement(members jsonObject) (Action, error) {
+func (p *parser) parseActionElement(members jsonObject) (Action, error) {
 	value, isNegated, err := members.getNegatable("Action")
 	if err != nil {
 		return 0, err
@@ -113,9 +114,9 @@ func parseActionElement(members jsonObject) (Action, error) {
 	if err != nil {
 		return 0, err
 	}
-	actions, err := parseActions(names)
+	actions, err := p.parseActions(names)
 	if isNegated {
-		actions ^= allActions
+		actions ^= allActions &^ p.unknownActions
 	}
 	return actions, err
 }

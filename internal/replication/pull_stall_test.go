@@ -11,7 +11,7 @@ import (
 
 // stallPulls occupies the primary's pull slots, as a peer does that answers probes but has a hung disk.
 func (h *harness) stallPulls() (resume func()) {
-	slots := h.getWorker(clusterB).puller.Load().slots
+	slots := h.getWorker(clusterB).pull.Puller.Load().Slots
 	for range cap(slots) {
 		slots <- struct{}{}
 	}
@@ -26,13 +26,17 @@ func TestRequestsStopWaitingForPeerThatAnswersOnlyProbes(t *testing.T) {
 	const interval, readCount = 10 * time.Millisecond, 300
 	runHarness(t, func(h *harness) {
 		var names []string
-		h.startSlowDrain(func() { names = h.uploadObjects("photo", 20, deferredBodySize) })
+		h.startStalledDrain(func() { names = h.uploadObjects("photo", 20, deferredBodySize) })
 		resume := h.stallPulls()
 		var reads sync.WaitGroup
 		var delayedCount atomic.Int64
 		for index := range readCount {
 			reads.Go(func() {
-				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Pull != shardrpc.PullNone && time.Duration(index)*interval > time.Second {
+				start := time.Now()
+				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Record == nil && reply.Pull != shardrpc.PullIncomplete {
+					h.t.Errorf("read %d is stale with pull result %d, expected PullIncomplete", index, reply.Pull)
+				}
+				if time.Since(start) > interval && time.Duration(index)*interval > time.Second {
 					delayedCount.Add(1)
 				}
 			})

@@ -37,11 +37,7 @@ func (n *testNode) evictProcessorCache(buffer []byte) time.Duration {
 
 // makeReplicatedWrites returns the merge with which a standby follows the primary's writes.
 func (n *testNode) makeReplicatedWrites(count int) []multiraft.Command {
-	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
-	for index := range merge.Offers {
-		merge.Offers[index] = n.makeOffer(n.drawChange())
-	}
-	return []multiraft.Command{n.encodeCommand(merge, count)}
+	return n.makeOffers(count, n.drawChange)
 }
 
 // applyChanges applies changeCount changes at full speed, which adds sstables to level 0.
@@ -74,7 +70,7 @@ func BenchmarkRestart(b *testing.B) {
 					excludedTime += n.evictProcessorCache(evictionBuffer)
 					start := time.Now()
 					if batch.shard == n.shards[0] || batch.shard == n.shards[1] {
-						n.evaluateOffers(batch)
+						prepareMerge(batch.shard, batch.commands[0].Data)
 					}
 					n.apply(batch)
 					latencies = append(latencies, time.Since(start))
@@ -82,16 +78,6 @@ func BenchmarkRestart(b *testing.B) {
 			}
 			n.reportCost(n.getCPUTime()-excludedTime, b.N*testRoundLength, latencies)
 		})
-	}
-}
-
-func (n *testNode) evaluateOffers(batch testBatch) {
-	var merge Merge
-	_, err := merge.UnmarshalMsg(batch.commands[0].Data[1:])
-	require.NoError(n.b, err)
-	for index := range merge.Offers {
-		_, err := batch.shard.EvaluateOffer(&merge, &merge.Offers[index])
-		require.NoError(n.b, err)
 	}
 }
 

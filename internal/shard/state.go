@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -14,7 +15,7 @@ type state struct {
 	Version  object.Version // The logged epoch and the last sequence issued in it.
 	Revision uint64
 
-	Dirty queue
+	Dirty rowqueue.Range
 	// Claimed divides the dirty list. Invariant: Dirty.Head <= Claimed <=
 	// Dirty.Tail. A worker may have read the record of an entry below Claimed,
 	// so only entries from Claimed on can absorb a new change.
@@ -23,7 +24,7 @@ type state struct {
 	DeferredCount uint64      // Entries that wait for their content to be shipped.
 	Counters      []EpochCounters
 
-	Tombstones queue
+	Tombstones rowqueue.Range
 	Stable     object.Version // No tombstone above it has been collected. It only rises.
 
 	Copy CopyProgress
@@ -43,11 +44,18 @@ type state struct {
 
 	Dates dateState
 
-	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
+	SentinelsEnd uint64 // Once Tombstones.Head has reached it, no object needs settleKey.
+
+	PendingCount int64 // The number of objects with pending offers.
+
+	SummarizedBelow []byte // The row key at which the next SummarizeVersions starts. It is replaced, never modified.
+
+	appliedIndex uint64        `msg:"-"` // Of the last command since Load.
+	prefixes     prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
 func newState() state {
-	empty := queue{Head: 1, Tail: 1}
+	empty := rowqueue.Range{Head: 1, Tail: 1}
 	return state{Dirty: empty, Claimed: 1, Tombstones: empty}
 }
 

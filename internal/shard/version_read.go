@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard/rowcodec"
+	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:ignore VersionCursor versionSource
@@ -11,14 +13,15 @@ import (
 // openSnapshot returns the shard as of one moment. The current version of a key depends on
 // several rows, and reading them at different moments could show one that was never current.
 func (s *Shard) openSnapshot() (source cursorSource, release func(), err error) {
-	source = cursorSource{creationCount: s.emptyRanges.getCommittedCount(), additionCount: s.emptyRanges.getAdditionCount()}
+	source = cursorSource{creationCount: s.emptyRanges.GetCommittedCount(), additionCount: s.emptyRanges.GetAdditionCount()}
+	source.state = new(*s.published.Load())
 	snapshot, err := s.table.Load().NewSnapshot()
 	if err != nil {
 		return source, nil, err
 	}
-	source.view = view{rows: snapshot, state: new(*s.published.Load())}
+	source.rows = snapshot
 	source.state.prefixes = prefixSummary{}
-	if _, err := getValue(snapshot, prefixSummaryKey, &source.state.prefixes); err != nil {
+	if _, err := rowcodec.GetValue(snapshot, rowkey.PurgeSummary, &source.state.prefixes); err != nil {
 		snapshot.Close()
 		return source, nil, err
 	}
@@ -41,23 +44,44 @@ func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
 // loadCurrentVersion loads the current version of an object, which may be a delete marker.
 // If there is none, it loads the row of the null version.
 func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key object.Key) error {
-	var newest object.Version
-	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
-		newest = record.Content.Version
-		return false
-	})
-	if err == nil {
-		err = row.load(source.view, key)
-	}
-	if err != nil || newest == (object.Version{}) || row.Record.IsVisible() && row.Record.Content.Version.After(newest) {
+	if err := s.loadHighestNamedVersion(source, row, key); err != nil {
 		return err
 	}
-	return row.load(source.view, key.MakeVersionKey(object.VersionID(newest)))
+	var null recordRow
+	err := null.load(source.view, key)
+	if !isAbove(&row.Record, &null.Record) {
+		*row = null
+	}
+	return err
+}
+
+// loadHighestNamedVersion leaves row.Record invisible if the object has no visible version except the null version.
+func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key object.Key) error {
+	row.Record.Content.Version = object.Version{}
+	summary, _, err := source.loadSummary(key)
+	if err == nil && summary.IsHeadVisible {
+		err = row.load(source.view, key.MakeVersionKey(summary.getHead()))
+	}
+	if err != nil || row.Record.IsVisible() { // A prefix tombstone may cover the head.
+		return err
+	}
+	var highest object.VersionID
+	err = s.scanNamedVersions(source, key, func(record *object.Record) bool {
+		highest = record.GetPosition()
+		return false
+	})
+	if err != nil || highest == (object.VersionID{}) {
+		return err
+	}
+	return row.load(source.view, key.MakeVersionKey(highest))
 }
 
 // scanNamedVersions visits the versions of an object except the null version, newest first, until visit returns false.
 func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit func(*object.Record) bool) error {
-	first := key.MakeVersionKey(object.VersionID(object.HighestVersion))
+	if summary, isKnown, err := source.loadSummary(key); err != nil || isKnown && !summary.IsHeadVisible && !summary.hasOthers() {
+		return err
+	}
+	first := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion})
 	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
 	if err != nil {
 		return err
@@ -111,7 +135,7 @@ func (s *versionSource) precedes(other *versionSource) bool {
 	case s.Record == nil || other.Record == nil:
 		return s.Record == nil
 	}
-	return s.Record.Content.Version.After(other.Record.Content.Version)
+	return object.CompareVersions(s.Record, other.Record) > 0
 }
 
 // NewVersionCursor returns an unpositioned cursor over the objects of prefix.Bucket whose names start with prefix.Name.
@@ -153,14 +177,14 @@ func (c *VersionCursor) Next() bool {
 }
 
 // NextKey moves past every version of Key.
-func (c *VersionCursor) NextKey() bool { return c.advanceTo(makeFollowingKey(c.Key)) }
+func (c *VersionCursor) NextKey() bool { return c.advanceTo(c.Key.MakeSuccessor()) }
 
-// SkipThrough moves past the versions of Key that are at or above version, which Record must be among.
-func (c *VersionCursor) SkipThrough(version object.Version) bool {
-	if null := &c.null; !null.hasEnded && null.Key == c.Key && !version.After(null.Record.Content.Version) {
+// SkipThrough moves past the versions of Key that are at or above position, which Record must be among.
+func (c *VersionCursor) SkipThrough(position object.VersionID) bool {
+	if null := &c.null; !null.hasEnded && null.Key == c.Key && position.Compare(null.Record.GetPosition()) <= 0 {
 		null.recordMove(null.Next())
 	}
-	c.named.advanceTo(makeFollowingKey(c.Key.MakeVersionKey(object.VersionID(version))))
+	c.named.advanceTo(c.Key.MakeVersionKey(position).MakeSuccessor())
 	return c.selectRecord()
 }
 

@@ -17,12 +17,17 @@ func TestSimulationCatchesFragmentDefects(t *testing.T) {
 			"err := error(nil);",
 		}, "TestAcknowledgedPackSurvivesPowerLoss", failedRequest},
 		"an orphan is collected while its commit is in flight": {patch{
-			"internal/shard/pack_read.go",
+			"internal/shard/packtable/table.go",
 			"&& !isHeld &&",
 			"&& (!isHeld || true) &&",
 		}, "TestFragmentIsNoOrphanWhileItsCommitIsInFlight", failedRequest},
+		"full redundancy is claimed without the disks": {patch{
+			"internal/admin/packs.go",
+			"status.HasFullRedundancy = false",
+			"continue",
+		}, "TestSeededProcedures", "the status claimed full redundancy"},
 		"repair ignores redundancy": {patch{
-			"internal/maintenance/fragments/repair.go",
+			"internal/pack/fragments/repair.go",
 			"cmp.Compare(x.spareCount, y.spareCount)",
 			"cmp.Compare(x.number, y.number)",
 		}, "TestPackWithFewestSpareFragmentsIsRepairedFirst", "without a spare fragment"},

@@ -41,23 +41,23 @@ var nextReleasePatches = map[string][]string{
 		func (z *Content) marshalKnownFields(`,
 	},
 	"internal/shard/command.go": {
-		"func (*Write) getKind()", `func (w *Write) getKind() commandKind {
-			if w.Key.Name > "next/" && w.Key.Name < "next0" {
+		"func getKind(", `func getKind(command Command) commandKind {
+			if w, isWrite := command.(*Write); isWrite && w.Key.Name > "next/" && w.Key.Name < "next0" {
 				return 200
 			}
-			return kindWrite
+			return getKnownKind(command)
 		}
-		func (*Write) getKnownKind()`,
-		"[...]func() Command{", "[...]func() Command{200: func() Command { return new(Write) },",
+		func getKnownKind(`,
+		"[...]reflect.Type{", "[...]reflect.Type{200: reflect.TypeFor[Write](),",
 	},
-	"internal/shard/validate.go": {
-		"func (w *Write) validate(", `func (w *Write) GetClusterVersion() release.ClusterVersion {
-			if w.getKind() != kindWrite {
+	"internal/shard/write_command.go": {
+		"func (w *Write) GetClusterVersion(", `func (w *Write) GetClusterVersion() release.ClusterVersion {
+			if getKind(w) != getKnownKind(w) {
 				return release.MaxClusterVersion
 			}
-			return 0
+			return w.getKnownClusterVersion()
 		}
-		func (w *Write) validate(`,
+		func (w *Write) getKnownClusterVersion(`,
 	},
 }
 
@@ -135,7 +135,7 @@ func TestNodesUpgradeOneAtATimeAndRollBackUntilTheLast(t *testing.T) {
 		}
 	}
 	require.NoError(t, cluster.TerminateNode(cluster.NewContext(), last))
-	time.Sleep(3 * time.Second)
+	time.Sleep(3 * time.Second) // The node's last report expires, and the coordinator plans again.
 	if version := getStatus().ClusterVersion; version != release.MaxClusterVersion {
 		t.Fatalf("the cluster version is %d while node %s is down, expected %d", version, last, release.MaxClusterVersion)
 	}

@@ -13,14 +13,14 @@ import (
 
 // Methods of the control leader.
 const (
-	methodRead transport.Method = 200 + iota
+	methodRead = transport.FirstControlMethod + iota
 	methodSubmit
 	methodFindUser
 )
 
 // Methods of every node.
 const (
-	methodExchange transport.Method = 210 + iota
+	methodExchange = transport.FirstControlExchangeMethod + iota
 	methodSealNode
 	methodReportShards
 	methodGetInventory

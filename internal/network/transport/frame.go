@@ -45,15 +45,11 @@ func checkPayloadSize(size int) error {
 	return nil
 }
 
-func appendFrame(buffer []byte, header frameHeader, parts [][]byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(getPayloadSize(parts)))
+func appendFrameHeader(buffer []byte, header frameHeader, payloadSize int) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(payloadSize))
 	buffer = append(buffer, byte(header.kind))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.method))
-	buffer = binary.LittleEndian.AppendUint64(buffer, header.callID)
-	for _, part := range parts {
-		buffer = append(buffer, part...)
-	}
-	return buffer
+	return binary.LittleEndian.AppendUint64(buffer, header.callID)
 }
 
 type frameReader struct {

@@ -3,17 +3,17 @@ package shardrpc
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -34,25 +34,22 @@ const (
 type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
-	Scheduler *scheduler.Scheduler
 	Now       func() time.Time // The wall clock, for Last-Modified.
 }
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
+	UploadLimits admission.UploadLimits
+
 	transport     *transport.Transport
 	host          *multiraft.Host
 	readWorkers   *workerPool
 	bulkWorkers   *workerPool
 	listWorkers   *workerPool
-	uploads       uploadBacklogs
+	uploads       uploadWindows
 	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
-	scheduler     *scheduler.Scheduler
 	clock         *wallClock
-
-	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
-	isClosed       bool
 }
 
 // NewServer registers the handlers of this package.
@@ -60,14 +57,13 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		transport:   options.Transport,
 		host:        options.Host,
-		scheduler:   options.Scheduler,
 		clock:       newWallClock(options.Now),
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
 		listWorkers: newWorkerPool(listWorkerCount, listQueueSize),
-		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
+		uploads:     uploadWindows{windows: map[topology.ShardID]*admission.UploadWindow{}},
 	}
-	s.Handle(methodFindLeader, s.announceLeader)
+	routing.ServeProbes(s.transport, s.IsLeader)
 	s.handleIfServing(methodPropose, handlePropose)
 	s.writeHandlers = map[transport.Method]func(Request){
 		methodProposeUpload: s.handleProposeUpload,
@@ -91,9 +87,6 @@ func NewServer(options ServerOptions) *Server {
 
 // Close waits for the reads that are running. The store must still be open.
 func (s *Server) Close() {
-	s.localReadMutex.Lock()
-	s.isClosed = true
-	s.localReadMutex.Unlock()
 	s.readWorkers.close()
 	s.bulkWorkers.close()
 	s.listWorkers.close()
@@ -109,13 +102,11 @@ type Request struct {
 
 	call        *transport.Request
 	clock       *wallClock
-	incarnation uint32 // Of the shardReference.
+	incarnation uint32 // Of the routing.Reference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
-	readTerm uint64
-	// areWatermarksChecked is Host.AreWatermarksChecked as of the request's arrival.
-	areWatermarksChecked bool
-	receivedAt           time.Time
-	pull                 PullResult
+	readTerm   uint64
+	receivedAt time.Time
+	pull       PullResult
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -130,12 +121,7 @@ func (r Request) Reply(parts ...[]byte) {
 // ReleasePayload lets the transport reuse the memory of Payload, which nothing may refer to afterwards.
 func (r Request) ReleasePayload() { r.call.ReleasePayload() }
 
-// replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
 func (r Request) replyToWrite(result *shard.WriteResult) {
-	if !r.areWatermarksChecked {
-		r.ReplyError(ErrOutcomeUnknown)
-		return
-	}
 	r.Reply(msgp.AppendUint8(msgp.AppendDuration(codec.Encode(result), time.Since(r.receivedAt)), uint8(r.pull)))
 }
 
@@ -151,7 +137,7 @@ func (r Request) replyWithBody(header, body []byte) error {
 		return multiraft.ErrNotLeader
 	}
 	if !r.call.TryReply(header, body) {
-		return ErrOverloaded
+		return routing.ErrOverloaded
 	}
 	return nil
 }
@@ -162,36 +148,32 @@ func (r Request) replyWithBody(header, body []byte) error {
 func (r Request) ReplyError(err error) {
 	switch {
 	case errors.Is(err, multiraft.ErrNotLeader):
-		err = newNotLeaderError(r.Group.GetStatus().Leader)
+		err = routing.NewNotLeaderError(r.Group.GetStatus().Leader)
 	case errors.Is(err, multiraft.ErrOverloaded):
-		err = ErrOverloaded
+		err = routing.ErrOverloaded
 	case errors.Is(err, multiraft.ErrOutcomeUnknown):
-		err = ErrOutcomeUnknown
+		err = routing.ErrOutcomeUnknown
 	}
 	r.call.ReplyError(err)
-}
-
-func newNotLeaderError(leader topology.NodeID) error {
-	return &transport.Error{Code: codeNotLeader, Message: leader.String()}
 }
 
 // Handle registers the handler of a method of Router.Call. It runs only on a
 // replica that considers itself the leader, and it must not block.
 func (s *Server) Handle(method transport.Method, handler func(Request)) {
 	s.transport.Handle(method, func(call *transport.Request) {
-		reference, payload, err := decodeHeader(call.Payload)
+		reference, payload, err := routing.DecodeHeader(call.Payload)
 		if err != nil {
 			call.ReplyError(fmt.Errorf("method %d: %w", method, err))
 			return
 		}
 		group, leader := s.findLedGroup(reference.ID)
 		if group == nil {
-			call.ReplyError(newNotLeaderError(leader))
+			call.ReplyError(routing.NewNotLeaderError(leader))
 			return
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, clock: s.clock, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
+			call: call, clock: s.clock, incarnation: reference.Incarnation, receivedAt: time.Now(),
 		})
 	})
 }
@@ -200,7 +182,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 func (s *Server) HandleBlocking(method transport.Method, handler func(Request) error) {
 	s.Handle(method, func(request Request) {
 		if !s.bulkWorkers.submitTask(readTask{request: request, handler: handler}) {
-			request.ReplyError(ErrOverloaded)
+			request.ReplyError(routing.ErrOverloaded)
 		}
 	})
 }
@@ -208,11 +190,8 @@ func (s *Server) HandleBlocking(method transport.Method, handler func(Request) e
 // handleIfServing is Handle for users' requests, which a restored shard refuses until it is reconciled.
 func (s *Server) handleIfServing(method transport.Method, handler func(Request)) {
 	s.Handle(method, func(request Request) {
-		if isUserMethod(method) {
-			s.scheduler.ObserveUserRequest()
-		}
 		if !isServing(request.Group, request.incarnation) {
-			request.ReplyError(newNotLeaderError(s.findRestoringLeader(request.Group, request.incarnation)))
+			request.ReplyError(routing.NewNotLeaderError(s.findRestoringLeader(request.Group, request.incarnation)))
 			return
 		}
 		handler(request)
@@ -241,7 +220,10 @@ func (s *Server) HandleRead(method transport.Method, handler func(Request) error
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
 	s.handleIfServing(method, func(request Request) {
 		request.readTerm = request.Group.GetStatus().Term
-		submitRead(request, workers, handler)
+		isLocalLookup := method == methodReadObject && request.From == s.transport.GetSelf()
+		if !isLocalLookup || !request.Group.HasReadLease() || !workers.tryRunInline(readTask{request: request, handler: handler}) {
+			submitRead(request, workers, handler)
+		}
 	})
 }
 
@@ -253,7 +235,7 @@ func submitRead(request Request, workers *workerPool, handler func(Request) erro
 			return
 		}
 		if !workers.submitTask(readTask{request: request, handler: handler}) {
-			request.ReplyError(ErrOverloaded)
+			request.ReplyError(routing.ErrOverloaded)
 		}
 	})
 }
@@ -283,11 +265,3 @@ func (s *Server) findLedGroup(id topology.ShardID) (*multiraft.Group, topology.N
 }
 
 func getShard(group *multiraft.Group) *shard.Shard { return group.GetStateMachine().(*shard.Shard) }
-
-func (s *Server) announceLeader(request Request) {
-	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(shardReference{ID: request.ID}))
-}
-
-func isUserMethod(method transport.Method) bool {
-	return method >= methodPropose && method <= methodList
-}

@@ -10,11 +10,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -46,13 +47,14 @@ type Options struct {
 	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes,
 	// and the part of it that remains even for an Allocation that may use the reserve.
 	GetReserveBytes func(totalBytes uint64) (reserveBytes, floorBytes uint64)
-	Scheduler       *scheduler.Scheduler
+	Scheduler       *admission.Scheduler
 	Logger          *slog.Logger
 }
 
 // Set holds the pack disks of a node. It is safe for concurrent use.
 type Set struct {
-	options Options
+	options     Options
+	retiringIDs atomic.Pointer[[]topology.DiskID]
 
 	mutex    sync.Mutex
 	disks    []*Disk // Copy-on-write.
@@ -95,7 +97,7 @@ func (s *Set) addDisk(directory string) *Disk {
 		return d
 	}
 	d := &Disk{
-		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(),
+		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(), retiringIDs: &s.retiringIDs,
 		requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
 	}
 	if !s.isClosed {
@@ -112,6 +114,9 @@ func (s *Set) addDisk(directory string) *Disk {
 	}
 	return d
 }
+
+// SetRetiring names the disks that refuse new fragments. They need not be mounted yet.
+func (s *Set) SetRetiring(ids []topology.DiskID) { s.retiringIDs.Store(&ids) }
 
 // Remove takes d out of the set and releases its directory, so that it can be unmounted.
 func (s *Set) Remove(d *Disk) {
@@ -206,7 +211,7 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 	}
 	chosen.mutex.Lock()
 	defer chosen.mutex.Unlock()
-	if chosen.health.isRetiring {
+	if chosen.isRetiring() {
 		return nil, nil, ErrNoDisk
 	}
 	if chosen.health.writerCount >= maxOperationCount {

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/scheduler"
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/admission/wait"
 )
 
 const (
@@ -63,7 +63,7 @@ func (s *Scrubber) GetState() State { return s.loadPosition().State }
 
 // Run scrubs until ctx ends.
 func (s *Scrubber) Run(ctx context.Context) {
-	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
 	for minDelay := startDelay; ; {
 		current, err := s.waitUntilDue(ctx, s.loadPosition(), minDelay)
 		if err != nil {

@@ -1,6 +1,3 @@
-// Package segmentlog implements a node's append-only log: checksummed records in
-// numbered segment files, made durable by group commit. Raft entries and the
-// object bodies inside them are written here once and then read in place.
 package segmentlog
 
 import (
@@ -16,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/admission/wait"
 )
 
 const (
@@ -63,7 +60,6 @@ type Statistics struct {
 	DiskReadBytes  uint64
 	SegmentCount   int
 	SizeBytes      uint64
-	PendingBytes   int64
 	AvailableBytes uint64
 	FreeBytes      uint64 // The part of AvailableBytes beyond the reserve.
 	IsFull         bool
@@ -82,7 +78,6 @@ type Log struct {
 	writerError   error // Set before writerStopped is closed.
 
 	durablePosition atomic.Uint64
-	commitInterval  atomic.Int64 // A time.Duration.
 	pendingBytes    atomic.Int64
 	writtenBytes    atomic.Uint64
 	syncCount       atomic.Uint64
@@ -283,8 +278,7 @@ func (l *Log) GetStatistics() Statistics {
 		SyncDuration:  time.Duration(l.syncNanoseconds.Load()),
 		DiskReadCount: l.segments.readCount.Load(),
 		DiskReadBytes: l.segments.readBytes.Load(),
-		PendingBytes:  l.GetPendingBytes(),
-		IsFull:        space.GetShortage() != ShortageNone,
+		IsFull:        space.GetDiskPressure() != PressureNone,
 	}
 	if space.ReserveBytes > 0 { // The file system reports its free space.
 		statistics.AvailableBytes, statistics.FreeBytes = space.AvailableBytes, space.GetFreeBytes()

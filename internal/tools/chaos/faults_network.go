@@ -43,7 +43,7 @@ func (i *injection) healLinks() {
 	i.cluster.HealLink()
 }
 
-func (i *injection) slowLink() {
+func (i *injection) injectSlowLink() {
 	defer i.degradeLink()()
 	i.sleepBetween(2*time.Second, pastLease)
 }

@@ -13,11 +13,12 @@ import (
 
 // Each disk fault first kills the node, and leaves it stopped.
 
-// WipeNode deletes the data directory and the pack disks of node id.
+// WipeNode deletes the data directory and empties the pack disks of node id.
 func (c *Cluster) WipeNode(id topology.NodeID) error {
 	c.KillNode(id)
 	for _, directory := range c.ListPackDirectories(id) {
-		if err := os.RemoveAll(directory); err != nil {
+		// The empty directory stands for a blank disk. An absent one would be a disk that is not mounted.
+		if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o700)); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,29 @@
+package packing
+
+import (
+	"context"
+	"errors"
+
+	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// CompactShard reclaims the dead bytes of a shard's packs, packs every body in its log, whatever
+// its age, and erases the names of deleted objects. It erases them even if an earlier step fails.
+func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
+	w := s.runner.GetWorker(id)
+	if w == nil {
+		return multiraft.ErrNotLeader
+	}
+	if err := w.closeAbandonedPacks(ctx); err != nil {
+		return err
+	}
+	// Reclaiming precedes packing, because it frees space on a full cluster.
+	_, reclaimError := w.reclaimer.runRound(ctx, aggressivePolicy, func() admission.Class { return admission.GetClass(ctx) })
+	if errors.Is(reclaimError, errUnreadableBodies) {
+		reclaimError = nil // Nothing can move them, and the status reports their packs.
+	}
+	packingError := w.packer.runRound(ctx, &packingRound{endPosition: s.options.Log.GetEndPosition()})
+	return errors.Join(reclaimError, packingError, w.eraser.eraseNames(ctx, true))
+}

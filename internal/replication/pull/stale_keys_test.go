@@ -1,0 +1,39 @@
+package pull
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/replication/peer"
+)
+
+func TestFilterHasEveryKeyAndFewOthers(t *testing.T) {
+	const keyCount = 140_000
+	hashIndex := func(index int) peer.KeyHash { return peer.HashKey(makeKey(strconv.Itoa(index))) }
+	filter := peer.NewKeyFilter(keyCount)
+	for index := range keyCount {
+		filter.Add(new(hashIndex(index))[:])
+	}
+	var keys staleKeySet
+	keys.settleKey(hashIndex(0))
+	keys.setFilter(filter)
+	keys.settleKey(hashIndex(1))
+	falsePositiveCount := 0
+	for index := range keyCount {
+		if isStale := keys.contains(makeKey(strconv.Itoa(index))); isStale != (index > 1) {
+			t.Fatalf("contains(key %d) = %t", index, isStale)
+		}
+		if keys.contains(makeKey(strconv.Itoa(keyCount + index))) {
+			falsePositiveCount++
+		}
+	}
+	if falsePositiveCount > keyCount/1000 || keys.needsFilter() {
+		t.Errorf("%d of %d other keys match; needsFilter() = %t", falsePositiveCount, keyCount, keys.needsFilter())
+	}
+	if largest := peer.NewKeyFilter(3e9); largest.Cap() != peer.MaxFilterBits || largest.K() == 0 {
+		t.Errorf("the largest filter has %d bits and %d hash functions", largest.Cap(), largest.K())
+	}
+}
+
+func makeKey(name string) object.Key { return object.Key{Bucket: 1, Name: name} }

@@ -1,0 +1,2 @@
+// Package rowcodec reads and writes rows whose values are MessagePack.
+package rowcodec

@@ -38,7 +38,7 @@ linters:
           deny:
             - {pkg: github.com/epochstore/epochstore/internal/control, desc: control is above shard in the order of packages}
         state-machine:
-          files: ["**/internal/{shard,migrate,object}/**", "!**/internal/shard/{listing,routing,shardrpc}/**", "!$test"]
+          files: ["**/internal/shard/*.go", "**/internal/object/*.go", "!$test"]
           deny:
             - {pkg: os$, desc: the state machine uses only the row store}
             - {pkg: net$, desc: the state machine does no network I/O}
@@ -54,7 +54,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: 'internal/(shard(/(row\w+|\w+table|emptyrange))?|migrate|object)/[^/]+\.go$'
+        path-except: 'internal/(shard|object)/[^/]+\.go$'
       - linters: [forbidigo]
         path: '_test\.go$'
       # The io.Reader contract requires ==: a wrapped io.EOF is a failure, not the end of the data.

@@ -67,29 +67,13 @@ groups:
           summary: 'The view from site {{ $labels.affected_site }} is out of date'
           action: 'Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.'
 
-      - alert: EpochstoreControlStateLost
-        expr: max by (affected_site, affected_node) (epochstore_problem{kind="ControlStateLost"})
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: 'Most control voters have lost their disks'
-          action: 'Start them on their original disks, or run "epochstore control recover". No site needs to stop.'
-
       - alert: EpochstoreControlUnavailable
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ControlUnavailable"})
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: 'The control group has no leader'
-          action: 'Start any control voter that is stopped, and repair the network between the sites. If three voters'' disks are lost, run "epochstore control recover".'
-
-      - alert: EpochstoreDisksOutdated
-        expr: max by (affected_site, affected_node) (epochstore_problem{kind="DisksOutdated"})
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: 'Shards of cluster {{ $labels.affected_site }} have only old or empty disks'
-          action: 'Start the nodes on their current disks. If those are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
+          action: 'Start the stopped control voters, or repair the network between the sites.'
 
       - alert: EpochstoreNoPrimary
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})
@@ -248,7 +232,7 @@ groups:
         for: 3600s
         labels: {severity: warning}
         annotations:
-          summary: 'Packs of cluster {{ $labels.affected_site }} are below full redundancy'
+          summary: 'Packs of cluster {{ $labels.affected_site }} are below full strength'
           action: 'Repair is automatic. If the count does not fall, start the stopped nodes or add disk space.'
 
       - alert: EpochstoreReplicationStalled
@@ -322,11 +306,3 @@ groups:
         annotations:
           summary: 'Nodes at site {{ $labels.affected_site }} may hold deleted data past the erasure deadline'
           action: 'Run "epochstore compact", which erases it or names the obstacle.'
-
-      - alert: EpochstoreBucketRevived
-        expr: max by (affected_site, affected_node) (epochstore_problem{kind="BucketRevived"})
-        for: 0s
-        labels: {severity: warning}
-        annotations:
-          summary: 'Deleted buckets were kept for their new objects'
-          action: 'Have each owner delete the bucket, or accept it by setting or deleting its public access block.'

@@ -11,16 +11,11 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [leases-and-failover](leases-and-failover.md) | How long a lease lasts, and when a failover starts |
 | [switchover](switchover.md) | Moving the primary role without a failed request |
 | [failover-limits](failover-limits.md) | Skipped epochs, and when not to fail over |
-| [control-recovery](control-recovery.md) | Replacing a control group that has lost its disks |
-| [operator-audit](operator-audit.md) | The audit log, revocation and key rotation |
 | [disaster-recovery](disaster-recovery.md) | Forced failover and rebuild |
 | [shard-restore](shard-restore.md) | Restoring a shard that has lost its quorum |
 | [dirty-list](dirty-list.md) | Clearing unshipped changes by cursor |
 | [pull-on-demand](pull-on-demand.md) | Fetching an object ahead of the drain |
-| [saturated-link](saturated-link.md) | A short queue on a full link, and pulls beside it |
-| [key-units](key-units.md) | Shipping and pulling a key's versions together |
 | [edits-during-an-outage](edits-during-an-outage.md) | Edits that rest on stale reads |
-| [grantee-edits](grantee-edits.md) | ACL edits on stale authority |
 | [dates](dates.md) | Why a date of other bytes never gives 304 or 206 |
 | [retention](retention.md) | Keeping superseded changes, and listing a drain |
 | [prefix-deletes](prefix-deletes.md) | Deleting keys that have not drained |
@@ -31,19 +26,16 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 
 | Entry | Subject |
 |---|---|
-| [admission](admission.md) | One governor that follows the tail of users' latency |
 | [scheduler](scheduler.md) | One scheduler for all background work |
 | [untuned-loads](untuned-loads.md) | Credits that cover a disk's writeback, and pieces on the link |
 | [drain-rate](drain-rate.md) | What limited the drain, found by switching settings during a run |
-| [sender-built-packs](sender-built-packs.md) | Which cluster encodes a backlog, and how a capped link stays full |
 | [slow-nodes](slow-nodes.md) | Detecting a slow node, and moving its work |
 | [request-routing](request-routing.md) | Leaving a silent leader without a retry storm |
 | [transport](transport.md) | The cost of a message between nodes |
 | [buffer-reuse](buffer-reuse.md) | Bounding the memory of large buffers |
 | [upload-admission](upload-admission.md) | Admitting a few uploads on slow disks |
-| [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores, and the cost of a restart |
+| [sharing-one-machine](sharing-one-machine.md) | Forty nodes on 32 cores |
 | [processor-contention](processor-contention.md) | The run-queue meter, which entry pacing and charged commands replaced |
-| [write-path](write-path.md) | The CPU of a small write, and its floor |
 | [peers](peers.md) | Closing the gap to MinIO and SeaweedFS |
 | [separate-machines](separate-machines.md) | Drains on separate machines, and the runs that failed |
 | [pacing](pacing.md) | The pacer, which the scheduler replaced |
@@ -69,14 +61,10 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [row-store](row-store.md) | The first index, which that cache replaced |
 | [large-index](large-index.md) | An index of 60 million records |
 | [index-lookups](index-lookups.md) | Lookups that bypass Pebble's iterators |
-| [cheap-records](cheap-records.md) | The cost of a drained record, on a cold index too |
 | [fragments](fragments.md) | Placing, repairing and collecting fragments |
-| [evidence-of-fragments](evidence-of-fragments.md) | When a disk is evacuated, and a pack at full redundancy |
-| [package-tree](package-tree.md) | Where the shard package splits, and where it does not |
 | [packing-the-log](packing-the-log.md) | Finding the bodies to pack, and space under churn |
 | [photos-beside-the-log](photos-beside-the-log.md) | Whether mid-sized bodies should bypass the log |
-| [photo-traffic](photo-traffic.md) | Bytes sent per uploaded byte, and packing that keeps up evenly |
-| [large-reads](large-reads.md) | CPU per byte of large transfers, and the rate of one stream |
+| [large-reads](large-reads.md) | CPU per byte of large reads |
 | [erasure](erasure.md) | Erasing deleted objects within a deadline |
 | [damage](damage.md) | Repairing only what is damaged |
 | [full-disk](full-disk.md) | Staying up on a full disk |
@@ -89,10 +77,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [client-differences](client-differences.md) | Where clients and Amazon's documents differ |
 | [album-listings](album-listings.md) | Listing many small prefixes |
 | [listing-over-tombstones](listing-over-tombstones.md) | Listing over millions of tombstones |
-| [key-edits](key-edits.md) | Deriving the target of an edit, self-copies, and deletes that missed versioning |
-| [hot-keys](hot-keys.md) | Merging a key that has thousands of versions or key edits |
 | [versioning](versioning.md) | Object versions as independent records |
-| [version-summaries](version-summaries.md) | Finding a key's current version without an iterator |
 | [bucket-policies](bucket-policies.md) | Authorization with policies |
 | [lifecycle](lifecycle.md) | Expiry across a failover |
 | [bucket-usage](bucket-usage.md) | Counting each bucket's objects and bytes |
@@ -104,7 +89,6 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [catalog-rows](catalog-rows.md) | Buckets and users as rows |
 | [cluster-version](cluster-version.md) | Upgrading one node at a time |
 | [deployment-files](deployment-files.md) | Generating the load balancer's configuration and the units |
-| [leader-routing](leader-routing.md) | Sending requests to their leader |
 | [graceful-shutdown](graceful-shutdown.md) | Restarting without a failed write |
 | [diagnosis](diagnosis.md) | One diagnosis for the console, `status` and the alerts |
 
@@ -116,17 +100,4 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 | [history-checker](history-checker.md) | Checking a hundred million operations |
 | [chaos-runs](chaos-runs.md) | Making chaos runs able to fail |
 | [simulation](simulation.md) | A deployment in virtual time |
-| [key-search](key-search.md) | Searching the histories of one key |
-| [replay](replay.md) | Making a seed repeat its run |
-| [interrupted-procedures](interrupted-procedures.md) | Interrupting every operator procedure, and what that found |
 | [development-faults](development-faults.md) | Injecting faults into real processes |
-
-## Figures of release 1.1.0
-
-| Entry | Subject |
-|---|---|
-| [one-machine](figures-1.1.0/one-machine.md) | Drains and steady load on one machine |
-| [separate-machines](figures-1.1.0/separate-machines.md) | The same with a machine for each node |
-| [loads](figures-1.1.0/loads.md) | Drains under other loads, hardware and links |
-| [storage](figures-1.1.0/storage.md) | Space and repair |
-| [peers](figures-1.1.0/peers.md) | Beside MinIO and SeaweedFS |

@@ -290,86 +290,3 @@ Four scenarios ran to their end under the race detector, which reported nothing.
 
 A repeat at c4ef147 found one read by a revoked key. A restarted node authenticated it with its stored catalog, held it until its first contact
 with the control group, and then served it. The node now waits before it authenticates.
-
-## The audit of key units, sender-built packs and the rolling upgrade
-
-A new recorder and checker share no code with the product. Each key has one writer and many readers, on both clusters. A read must match a single store
-after one prefix of each epoch's writes, and P4, `x-epochstore-undrained` and `x-epochstore-pulled` bound those prefixes. Six more clients race with `If-Match`.
-Every scenario ends by reading every key and version, destroying two nodes' pack disks in each cluster with the link cut, and reading every body again.
-On 0cf10cc the checker reports published versions, lost revocations, a lost self-copy and an undone delete.
-
-The last full run was on **e8c1c41**: 1,334,000 requests, with 199,000 acknowledged writes, 296,000 anonymous reads, 203 direct packs and 1,562 relayed ones.
-It found no lost write, wrong byte or regressing read. One scripted check fails; see the last row of the findings.
-
-| Scenarios | Faults under load | Requests |
-|---|---|---|
-| Upgrade from 0cf10cc | 19 restarts during drains, with a rollback; random mixes of both releases with wiped, old and corrupt disks | 328,000 |
-| Sender-built packs | Either cluster, a disk and the link fail during the drain; a second failover; clocks 30 s apart | 161,000 |
-| Versions | Eight failovers on slow links, suspended versioning, grantees, a missed "enable versioning" | 243,000 |
-| Interrupted procedures | `node remove`, `disk retire`, `shard restore`, `compact`, `failover --force` | 243,000 |
-| Packing and random faults | Kills, pauses, wiped, old and corrupt disks | 283,000 |
-| HAProxy | SIGTERM, a kill, a pause, a switchover, two failovers | 76,000 |
-
-| Finding | Cause | State |
-|---|---|---|
-| A shard's drain stalled for over 100 s, with no log line | After an unknown outcome, the router repeated a refused pack commit until its two-minute timeout. The pack named a lost disk | Fixed. A directed scenario stalled in 2 of 3 runs before, and in 0 of 6 after |
-| Three hot versioned keys made a drain take 3.5 and 11.1 s, against 2.5 and 2.2 s on 0cf10cc. Under the race detector, two drains exceeded 100 s | Stacks show the reading and evaluation of units | Reduced: see [hot-keys](hot-keys.md). This run was not repeated |
-| `compact` under load took 36 to 68 s, against 39 s in one run of 0cf10cc | Not diagnosed | Open |
-| On a saturated link of 700 kB/s, pulls time out, and a revoked photo stayed public for up to 7 s after the old primary returned | Requests stop waiting, by design. They now say `incomplete`, but in 4 of 5 runs some had no such header, probably because late probes made the old primary count as unreachable | Open |
-
-The checker allows four things, and counted each: a refusal before its body arrives (6), an edit by version ID that precedes a newer version's body (4), a removal
-that uncovers the highest version that has arrived (5), and the effect of key edits made at cluster version 2 (24).
-
-Not exercised: power loss (the data was on tmpfs), peak load, dates, lifecycle rules, policies, `control recover`, `rebuild` and the data of 1.0.0.
-
-## The audit after the speed work
-
-A reader who had written none of the code read the product changes since 560f078 and every changed test, and repeated the previous audit with three more scenarios.
-The same reader wrote the fixes below. A second reader found no defect in the first two, and fixed the self-copy; nobody has reviewed that fix or the last two.
-
-| New scenario | What it checks |
-|---|---|
-| Large bodies | Whole, ranged, slow and cancelled downloads of up to 34 MiB, and aborted uploads, while a node is killed, paused, wiped or slow. No such request to another node may fail |
-| Capped link | The same bodies drain at 1 to 20 MB/s, with a slow sender and killed nodes. Then a node returns without its pack directory, and `disk add` repairs it |
-| Slow log | A primary's backlog ships to a standby whose syncs take 200 ms |
-
-The last full run was on **7d33430**, and all 15 scenarios passed: 1,558,000 requests, with 227,000 acknowledged writes, 333,000 anonymous reads, 290 direct packs
-and 2,317 relayed ones. The upgrade from 0cf10cc and its rollback had 19 restarts during drains. Large downloads added 10 GiB, every byte compared; 646 of them were cancelled.
-The revoked photo on a saturated link is now refused. A full run on 2b964a2 passed too, and so did its capped link under the race detector.
-
-Only the three scenarios with versions and scripted cases were repeated on 5a2f9aa, which changes the merge of key edits. The checker reported one read, wrongly: an unshipped private
-upload had replaced the null version that a grant found, and the checker takes both for one version. The store kept that upload private, as a single store would. The checker is unchanged.
-
-Each finding has a test that failed before its fix.
-
-| Finding | How it showed | Cause and fix |
-|---|---|---|
-| **Replication of a shard stopped, with no log line,** if the peer's log was slower than the link | In the [stalled preload](separate-machines.md), two standby nodes had refused 8,760 and 2,716 commands, and received five and three times the offers of the others | The sender's window exceeds the 24 MiB that the receiver queues. One refusal restarted the round, whose duplicates kept the queue full. Now only the refused batch is repeated |
-| A standby showed a tag edit on a version that had been removed before it | One recorded read | The removal waited for a newer version's body, and only grants waited with it. Tag edits now do too |
-| A self-copy's metadata and tags reached a removed version in the same way | Reading, then a test | Now every key edit that writes more than a revocation waits. If it also revokes, that part applies at once, from the pending offer |
-| That fix lost an unshipped revocation of the copy's source | A second reading; 224 violations in 2,700 targeted histories, and 54 before it | A deferred key edit had no row in which to keep what the copy inherits. Those registers now merge at once, and the histories pass |
-| Queues between nodes were longer than in 1.1.0 | A restored test had higher limits | See below |
-| `certificates renew` exited with an error for expired certificates | Reading | It tried to revoke one through nodes that cannot be reached until they have the new files |
-
-In the slow log scenario, 72 MB had not shipped after 60 s. They now take 8 s, as in 1.1.0. The stall's length had suggested a timer of one minute: the governor's baseline, a flow's debt
-or a worker that blocked its successor. All three guesses were wrong. Comparing each counter across the 40 nodes found it at once.
-
-The restored test of the queues had also lost its users, and without users 1.1.0 misses its own limits. With users and a governor, a real difference remained. These are its model's results:
-
-| Build | p99 without jitter; limit 8 ms | Longest at a slow receiver; limit 40 ms | Utilization at 240 MB/s with jitter |
-|---|---|---|---|
-| 1.1.0 without users, one run | 9.5 | 43 | 0.45 |
-| 1.1.0, one run | 3.0 | 23 | 0.75 |
-| Before the fix; the worst delay and mean utilization of 15 seeds | 8.1 | 42 | 0.50 |
-| Half the tolerated delay | 6.8 | 44 | 0.46 |
-| That, and half of the oldest operation counts against the window | 6.2 | 35 | 0.39 |
-| Half the tolerated delay, and no peer's base far above the median round trip (kept; 45 seeds) | 6.8 | 33 | 0.46 |
-
-The limits are restored, but 1.1.0 is still better in this model. The fix acts only on elastic transfers inside a cluster with users, and was not measured on separate machines.
-
-By reading, a self-copy's metadata can still reach a removed version early in two cases. A self-copy that revokes does not wait for the rest of an
-incomplete unit, which stores no pending offer. And a copy that merges beneath a version whose removal waits brings its key edit along.
-The recorder sends no self-copy to a versioned bucket. `compact` under load took 15 to 39 s.
-The previous audit's allowances and its list of what was not exercised still apply.
-
-All 15 scenarios passed again at 3a4d36a.

@@ -31,27 +31,3 @@ Wildcard matching is at worst the product of the lengths of pattern and text, an
 **Wildcards.** Backtracking to the last `*` took the product of the pattern's and the key's lengths, for each key of a DeleteObjects. Each segment
 between two stars now takes its leftmost match: by substring search, or by shift-and if it has a `?`. In `BenchmarkNearMatch`, a 513-byte segment
 against a 1,024-byte key takes 24 ns as a suffix, 2.3 µs as a literal and 42 µs with 256 question marks, on a busy machine.
-
-## Access that nobody granted
-
-**Problem.** A user who was allowed only `s3:PutObject` owned its upload, so it could tag, publish and read it, even after the policy was deleted.
-
-| Default for a bucket without ownership controls | Verdict |
-|---|---|
-| `BucketOwnerEnforced`, as in Amazon S3 since 2023 | Disables object ACLs, which applications use to share photos |
-| The uploader owns an object only if an ACL allowed the upload | Needs a stored flag, leaves existing objects exposed, and a revoked `WRITE` still leaves control |
-| The bucket's owner owns every object, and ACLs stay enabled | Chosen. It is decided on each request, so it covers existing objects, and `ObjectWriter` restores the old rule |
-
-The other rules follow Amazon's: only the owner manages the policy, tag names in condition keys ignore case, and `If-Match` with an ETag needs
-`s3:GetObject`. Three are stricter. Tags that differ only in case are resolved against the user, since `StringNotEquals` over both values would
-let `Classification=public` mask `classification=secret`. A `Deny` of reads also refuses `If-Match: *`. Others than the owner cannot set
-lifecycle rules over keys that they are denied deleting. `If-None-Match: *` still tells a writer that a key exists, because upload-only clients need it.
-
-Where only the object's ACL or tags permit the read, the node compares the ETag before it takes the body. Otherwise a client could delay its
-body until a private object had replaced the public one.
-
-## Terraform
-
-The AWS provider polls until GetBucketLifecycleConfiguration returns what it sent. Storing the request's XML would do that, but double the
-rules' share of the catalog. `lifecycle.Syntax` stores the five facts that parsing loses instead. Provider 6.46 then applied, planned and destroyed
-11 resources in 110 s on a busy machine.

@@ -38,24 +38,8 @@ find. Copying the readable tables to a new database is slower and certain, so it
 - Damage to the last group commit was still taken for a torn write, and the first tests hid that by waiting for the log's confirmation record. A torn
   write leaves a short file or a sector of zeros, so anything else now counts as damage. A wrong guess in that direction costs only a wait for all peers.
 
-## A damaged body in an uncommitted entry
-
-At first such a replica left the election to the others for 3 s, and then led. After a restart of all three, the vote floor let nobody else win, so
-a write that was never acknowledged replaced intact content.
-
-| Option | Result |
-|---|---|
-| Commit it, and retain the previous content | Rejected on paper. An absent replica may have applied the entry without retaining anything, so the replicas would diverge |
-| Skip only the damaged command | Rejected on paper. Later writes would get other sequence numbers than those that may have shipped |
-| Truncate the log under the Raft library | Not needed |
-| Report a shorter log once both peers lack the entry | Chosen. The peers' vote floor falls, and their leader overwrites the entry. With a peer absent the shard waits, and a restore truncates |
-
-## A damaged manifest
-
-Pebble ends its manifest at the first invalid record. Of the 176 bytes of one manifest, inverting any of 53 opened the index without its last flush and without an error.
-Parsing the manifest cannot tell a damaged length in the last record from a torn write, so the evidence lives outside it: an empty file that names the count of
-flushes. It costs one sync of the directory per flush. The salvage discards such an index, because its rows can refer to deleted segments.
-
 ## Left as it is
 
+- A replica with a damaged body in an entry that may be uncommitted leaves the election to the others for 3 s. If they lack the entry and one of them is down or has
+  restarted too, it must lead, because that replica may have acknowledged the entry. If not, the write commits without an intact copy, and its object is reported as lost.
 - If a segment's first page is lost, so is its salt. Searching for two consecutive records that agree on a salt would accept records that a user had placed in a body.

@@ -60,30 +60,7 @@ It rarely reaches a collection followed by a slow clock, so that case has a scri
 | A key that is written every second gains a second per change of leader, and could exceed the margin of two minutes | The margin always includes the maximum lead. A lower cap on the lead would make dates go backward much sooner |
 | A rebuilt cluster lacks the collected dates | The dates of the first minute of its epochs do not validate. Shipping the bound would need a log entry even for an empty shard |
 
-## A conflict that neither cluster resolved
-
-The interoperability test with a second failover failed once, its message was lost, and 143 reruns passed. A port of its cases to the simulation,
-with a random moment for the second cut, failed in 6 of 400 runs. Each time an object's own date gave 200 in place of 304, on both clusters.
-
-1. In epoch 2, `a` reads an upload for an offer. Then it merges `b`'s header edit of the old content, whose date is later. As the standby, it only records the conflict.
-2. The offer, which has no conflict, arrives after the failover. Now `b` is the standby, and only records the conflict too.
-
-A standby now returns the record whenever a merge replaces its content and leaves a conflict. Of 6,000 shard-level schedules with delayed offers and frequent
-failovers, 31 failed before and none after. The six seeds failed in 7 of 36 reruns before and in none after. The property test had missed it, because
-it checks revalidation only after its last step.
-
-Returning every new conflict was not tried: in step 1 it would add to the old primary's backlog for each header edit during a drain.
-
 ## Limits
 
 Versions are separate records, and no merge compares their dates. So a read of the current version is never validated by a date near an
 unplanned failover. A key that once had a date over 15 minutes ahead is not validated by date until it is written after the clock has come that close.
-
-## A bucket that is created again
-
-A deleted bucket's dates can be ahead of the next primary's clock. Its successor has a new ID, so a key hashes to another shard, which never saw
-the old tombstone. Changed bytes then got 304.
-
-Refusing the first 17 minutes of dates in every new bucket needs no state, but breaks revalidation for anyone who tries it in a fresh bucket.
-So the control group remembers the names of the last 1,024 deletions, and only a successor's early dates stop validating.
-Replacing the whole date logic by a coarser rule would have deleted no code, because logged commands must keep their effect.

@@ -41,25 +41,3 @@ so the pass ingests sstables of one key until the old manifests are gone.
 
 Shards and nodes keep their own schedules, with their last start in their own state, so restarts and elections do not postpone them. A node
 reports the oldest shard erasure that it had applied when its pass began. A lagging replica therefore shows as overdue.
-
-## Purged keys in the drain log
-
-| Option | Verdict |
-|---|---|
-| Scan the log during the purge's sweep | The old primary can receive the purge before it has logged the keys |
-| Check each key against the purge history at every erasure | One lookup for each byte of each name, and every evicted hash would remove unrelated keys |
-| Scan the log before the purge's tombstone is collected | Chosen: every earlier change has shipped by then, and the prefix is still stored |
-
-Only the last was built. Its cost on a large log is not measured.
-
-## Cost
-
-These figures are calculated, not measured. They assume 3 billion objects on 40 nodes a cluster, and the default deadline.
-
-| Work | Per node and day |
-|---|---|
-| Rewriting an index of 32 GB twice | 64 GB read and written, and about 13 CPU minutes |
-| Copying the bodies that are not yet packed | Twice their size: minutes of uploads, or the rest of an upgrade from 1.0.0 |
-| Trimming manifests after a million deletes, each in another pack | 25,000 reads of 25 KB, 11 million index lookups, and 0.9 GB written to packs |
-
-No packed body is copied. Rewriting those million packs instead would write 2.4 TB per node.

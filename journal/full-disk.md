@@ -24,5 +24,3 @@ nodes. It is 8 MiB: enough to start, elect leaders and delete.
 
 - Followers first reported their level in a heartbeat field that the read lease already used, which disabled the lease. Its tests caught that.
 - The log and the flush each got their own retry loop for ENOSPC, and Pebble's manifest and the control configuration had none. They now share one wrapper of the file system.
-- The levels ignored the rows in the write-back cache. Tags are stored in the log and again in the index, so on a 48 MiB disk 28 MB of log left 15 MB for a larger flush.
-  Only that flush could release the log, so the node stayed full, and stopped at the next control configuration. The log's padding was suspected first, wrongly. Every level that admits more than deletes now leaves room for the cache.

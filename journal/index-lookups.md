@@ -83,4 +83,4 @@ Listings pay for the sublevels. In a small store, 16 more flushes took an empty 
 
 The goal for a large store is 1.3 times the cost of a small one. It is 1.2 over a million changes, which include hardly any compaction, and 1.3 over 3.8 million, in which the
 small store grows to several times its size. **It is missed with changes to old objects (1.8) and without the page cache (2.4).** The large store had no compactions
-pending at the start. Eviction stands in for a memory limit, which was not tried. [cheap-records](cheap-records.md) continues.
+pending at the start. Eviction stands in for a memory limit, which was not tried.

@@ -48,9 +48,6 @@ At the higher rate each uploaded byte wrote 2.4 bytes to logs and 2.3 to pack di
 Nothing bounded the dead bytes at the higher rate, because reclaiming ran in the lowest class. The target is now 15% instead of 20%, and five points above it
 reclaiming keeps up with users. Together they gave 1.81 to 1.84 in all files and 3.2 bytes written to pack disks, for 2.4 GB of photos without videos.
 
-A later, smaller run gave 1.86 to 1.99, which looked like a regression. At its full size, `BenchmarkSpaceUnderChurn` gave 1.82 to 1.84 at 560f078, with 1.67 to 1.70 in packs and 1.45 after `compact`, as before.
-About 34 MB a node lie outside the packs, and weigh more in a smaller store. By calculation, the total falls below 1.8 from 3.4 GB of live data.
-
 300,000 uploads of 4 KiB to 20,000 keys, at 2,700 a second, kept the ten logs between 279 and 343 MB, and none failed.
 
 ## Packing during an outage

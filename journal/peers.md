@@ -8,7 +8,7 @@ SeaweedFS's 5,030, and a 1 GiB PUT 270 MB/s against MinIO's 450.
 
 Every comparison below alternates the builds three times, on two clusters of 4 nodes and 20 cores, with 256 clients, or one for
 512 MiB. Other work kept the load average at 20 to 23 in the first table and at 108 to 176 in the others. Current figures are in
-[figures-1.1.0/peers.md](figures-1.1.0/peers.md).
+[docs/performance-peers.md](../docs/performance-peers.md).
 
 ## Kept
 
@@ -82,39 +82,3 @@ The kept windows ran alternately with the commit before them, 3 s each. The late
 
 A gateway without a replica allocates each reply, and the leader copies a body twice more after reading it. A copy moves its bytes,
 although on the same shard it could share them.
-
-## At 61ee423
-
-One run of `scripts/compare-peers` on a quiet machine, with one second for each cell and no failed request. Cells are requests per second.
-
-| | epochstore, 4 nodes | MinIO, 1 node | MinIO, two sites | SeaweedFS | SeaweedFS, two sites | Ratio | Goal |
-|---|---|---|---|---|---|---|---|
-| PUT 4 KiB | 35,500 | 1,780 | 354 | 7,120 | 6,040 | 5.0 | 10 |
-| PUT 128 KiB | 3,580 | 1,660 | 148 | 3,960 | 3,370 | 1.1 | 2 |
-| PUT 1 MiB | 469 | 962 | 212 | 749 | 646 | 0.7 | 2 |
-| PUT 256 MiB | 1.96 | 3.07 | 2.91 | 1.58 | 1.19 | 0.7 | 2 |
-| GET 4 KiB | 122,000 | 38,100 | 2,060 | 29,600 | 24,000 | 3.2 | 2 |
-| GET 128 KiB | 40,700 | 26,300 | 1,830 | 19,500 | 18,000 | 1.6 | 2 |
-| GET 1 MiB | 6,110 | 6,750 | 1,210 | 6,420 | 5,330 | 0.9 | 2 |
-| GET 256 MiB | 6.84 | 9.32 | 5.53 | 7.33 | 5.22 | 0.7 | 2 |
-| Catch-up, objects | 91,700 | | | 3,150 | | 29 | 50 |
-
-The ratios of the three larger PUTs count only peers with two sites. SeaweedFS's catch-up ran on another machine of the same kind.
-
-## At e77a213
-
-The same comparison, once, with only PUT and GET timed. No request failed.
-
-| | epochstore, 4 nodes | MinIO, 1 node | MinIO, two sites | SeaweedFS | SeaweedFS, two sites | Ratio | Goal |
-|---|---|---|---|---|---|---|---|
-| PUT 4 KiB | 33,400 | 2,090 | 337 | 6,800 | 5,890 | 4.9 | 10 |
-| PUT 128 KiB | 3,850 | 1,490 | 233 | 3,450 | 3,000 | 1.3 | 2 |
-| PUT 1 MiB | 341 | 675 | 161 | 710 | 557 | 0.6 | 2 |
-| PUT 256 MiB | 3.28 | 6.19 | 3.10 | 2.32 | 2.98 | 1.1 | 2 |
-| GET 4 KiB | 118,000 | 41,300 | 2,370 | 29,300 | 22,700 | 2.9 | 2 |
-| GET 128 KiB | 36,100 | 22,400 | 1,770 | 16,700 | 15,400 | 1.6 | 2 |
-| GET 1 MiB | 5,740 | 2,460 | 952 | 5,240 | 3,730 | 1.1 | 2 |
-| GET 256 MiB | 15.4 | 27.5 | 11.5 | 21.2 | 15.9 | 0.6 | 2 |
-| Catch-up, objects | 49,900 | | | 3,520 | | 14 | 50 |
-
-The peers' own figures moved by up to three times between the two runs, so a changed ratio shows little. The catch-up took 1.0 s against 0.55; we did not look for the cause.

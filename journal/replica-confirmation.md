@@ -34,11 +34,6 @@ The replica keeps its Raft ID. The library cannot lower a follower's match index
   cluster restored from old disks therefore elected shard leaders, got its leases, and answered reads as the primary for the milliseconds
   until the watermarks stopped it. The process test failed in both of its runs on 8-core machines. Nothing kept a write from being acknowledged
   in that interval either. The wait now lasts as long as a quorum of control voters answers, and a leader without its watermark acknowledges no write.
-- Old disks that elected a leader without their watermarks passed them at the next start, because the new term was higher. Comparing the index too
-  is not enough: each election adds an entry, and five restarts passed a watermark two writes ahead. Refusing to elect would end stale reads after an isolated
-  restart. So a replica stores the group's last entry from before those elections, and passes it to peers that join later.
-- That baseline would have stopped one node for good if its backup was taken during such a start. A stale replica now replaces itself once its peers have passed.
-- Only users' writes waited for the watermarks, so old disks could acknowledge the other cluster's merges. The Raft host now refuses every proposal until then.
 
 ## On real processes
 

@@ -8,7 +8,7 @@ it from the latency of those writes. On 2 x 40 machines it took 131 s, and write
 Every figure below is one run on 2 x 5 machines of 8 cores, 40 ms apart, with 4 KiB bodies and 7,500 writes/s, unless it says otherwise.
 The machines lost 2 to 46% of their CPU time to their hosts, and that changed from minute to minute, so compare a run's two latencies
 with each other rather than with another row. No run had a violation or a failed request. The current figures are in
-figures-1.1.0/separate-machines.md.
+docs/performance-separate-machines.md.
 
 ## Steps, with 1.2 million changes
 

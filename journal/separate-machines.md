@@ -1,6 +1,6 @@
 # The drain on separate machines
 
-The current figures are in [the manual](../docs/performance.md). This is how they were reached. Every figure is one run.
+The current figures are in docs/performance-separate-machines.md. This is how they were reached. Every figure is one run.
 
 ## The first full run: 324 s
 
@@ -153,127 +153,3 @@ and the fourth in a bucket of 32 million. `verify` had not finished at 100 milli
 That commit's key filter had a fixed size and turned itself off at about 5 million records a node. The filter now grows with the records, and this table has not been measured again.
 
 At f554eaf, closed-loop uploads of 4 KiB on 10, 20 and 40 nodes of 4 cores reached 36,200, 78,400 and 142,800 a second.
-
-## With sender-built packs
-
-The slice is 2 x 5 machines of 8 cores with 2 generators, and full scale is 2 x 40 with 16. The round trip between the clusters is 40 ms, and the generators route to leaders.
-Latencies are p99s in milliseconds, before and during the drain. Writes and reads exclude the requests that pulled.
-
-### The first run at full scale
-
-A development build near 7e7fce9 drained 20 million changes of 4 KiB under 60,000 writes/s. That is 11.2 million objects and 36 GB.
-
-| Drain | 50%, 90%, 99% drained | Writes | Reads | Pulled (limit) | TCP echo | Stale window | Peak memory |
-|---|---|---|---|---|---|---|---|
-| 36.1 s | 20.4, 34.3, 35.9 s | 50.2, 53.0 | 43.5, 42.0 | 104 (140) | 17.8, 20.2 | 0.91 s | 941 MB |
-
-It missed only the gate of 50 ms, which the baseline already exceeded. 2.5% of the requests pulled, and the read p99 with them was 70.7. No request failed during the drain, and the check of 63 million
-requests and 15.0 million keys found no violation. A write cost 923 µs of server CPU in the baseline. Four sampled senders used 0.7 to 1.1 cores, and four receivers 1.7 to 2.0.
-
-### At 2120454
-
-The same command ran at full scale on other machines, which built the backlog at 227,000 to 280,000 writes/s against 373,000. No request failed during a drain, and no check found a violation.
-
-| Run | Drain | 50%, 90%, 99% drained | Writes | Reads | Pulled (limit) | TCP echo | Stale window | Peak memory | Gates missed |
-|---|---|---|---|---|---|---|---|---|---|
-| 1 | 67.6 s | 41.5, 63.4, 65.8 s | 30.7, 36.9 | 24.8, 23.8 | 94 (101) | 10.8, 15.7 | 2.0 s | 989 MB | None |
-| 2 | 35.7 s | 18.5, 32.9, 35.1 s | 34.8, 42.2 | 24.7, 25.0 | 152 (109) | 12.6, 18.2 | 4.3 s | 979 MB | Pulls |
-| 3 | 32.2 s | 18.8, 29.6, 31.6 s | 41.5, 43.0 | 29.6, 25.3 | 118 (122) | 19.6, 20.5 | 0.98 s | 957 MB | None |
-| `--min-drain-rate 20000` | 17.9 s | 8.6, 13.0, 15.7 s | 45.6, 68.1 | 31.1, 36.4 | 142 (130) | 17.7, 31.5 | 1.3 s | 799 MB | Writes, 50 ms, pulls |
-
-During the preload of run 1, with no fault applied, replication made no progress for 37 s and then for 10 s. The router and changes of leader were suspected, wrongly.
-Two standby nodes were refusing offers, and [each refusal restarted the sender's round](audit.md#the-audit-after-the-speed-work).
-
-After that run's drain, the check of received packs logged seven warnings of a lost range. The check and reclaiming both start when a drain ends, and a pack that is dropped during
-its check gives the same message in the simulation. The check now looks the pack up again after a failure. The logs do not record drops, so they cannot prove this for those seven.
-
-Real sizes at 20,000 writes/s ran for 50 s with `pack_age_seconds = 20`. Of 1.34 million requests 8,854 failed, the first with status 503. Below 1 MB, the p99 of writes was 1,630 and that of reads 1,090, while
-a TCP echo had 317. The lag's p99 was 2.1 s, and memory peaked at 810 MB. Four sampled nodes sent 154 to 225 MB/s, and up to five counted as slow. There was no violation.
-
-That deployment held 66.8 GB of packs. With no users, a node with 2.5 GB of fragments was killed. `status` reported full redundancy after 10.1 s, including a repair delay of 5 s, which is about 480 MB/s.
-The next `status` showed 2 of 4,602 packs lacking a fragment, so the end of the repair was not observed. The flag came from the current tables and the count from the last scan,
-which the simulation showed to disagree after a repair. The flag now waits for the count.
-
-### The slice at 2d070fe
-
-No check found a violation.
-
-| Load | Drain | Writes | Reads | Pulled (limit) | Stale window | Failed requests |
-|---|---|---|---|---|---|---|
-| Two backlogs of 1.2 million changes in all, clocks 30 s apart; all senders and one receiver lose power 4 s into the drain | 17.1 s | 17.0, 27.0 | 9.7, 15.4 | 246 (73) | 5.5 s | 506, the first at that receiver |
-| 2.5 million changes; 16 busy loops on one sender and one receiver for the first 45 s | 55.2 s | 20.2, 30.0 | 14.0, 19.6 | 98 (80) | 1.4 s | 0 |
-| 20,000 changes of real sizes and 625,000 deletes and ACL changes; 10 MB/s a node; 400 writes/s | 40.3 s | 37.4, 43.8 | 46.6, 43.0 | 322 (114) | 0.7 s; 7.4 s from 1 MB | 0 |
-
-In the last row the bodies need 28.9 s, and the deletes and ACL changes were durable after 6.6 s. The last 67 objects took 10 s.
-
-A steady 7,500 writes/s of 4 KiB ran for 100 s with `pack_age_seconds = 20`. A write cost 1,343 µs, with a median of 7.1 and a p99 of 22.5, where an echo's median was 2.5.
-No second's write p99 exceeded 39. The lag's p99 was 183, and no request failed.
-
-## With the second controller
-
-The machines and commands are those of the previous section. No check found a violation, and no request failed during a drain.
-
-### Full scale at 8c7ee73
-
-| Run | Drain | 50%, 90%, 99% drained | Writes | Reads | Pulled (limit) | TCP echo | Stale window | Peak memory |
-|---|---|---|---|---|---|---|---|---|
-| 1 | 20.9 s | 12.5, 19.5, 20.7 s | 22.7, 41.7 | 17.5, 30.5 | 101 (84) | 9.3, 14.1 | 0.85 s | 909 MB |
-| 2 | 20.7 s | 12.3, 19.1, 20.3 s | 23.2, 35.3 | 17.2, 20.7 | 93 (85) | 9.5, 15.1 | 2.8 s | 866 MB |
-
-Each run checked 61 million requests and 14.6 million keys. The drain is faster than at 2120454, at about the same write p99, but these machines had a lower baseline, so the gates are missed.
-Just before the drain of run 2, one sending machine's network was unresponsive. In run 1 the backlog had fallen by only 3% after five seconds, while the reverse catch-up ran and the first packs filled.
-It then fell by about 700,000 objects a second. That start is the largest remaining loss of time.
-
-Run 3 was stopped by a timeout of its procedure during the preload, whose rate had fallen from 150,000 to 18,000 writes/s. From that moment on one node counted as slow, but it kept both of its shards for 100 s.
-A test showed the same with the leader's messages delayed by 800 ms: its followers learn the commit index too late to count as caught up, and Raft aborts a transfer after 600 ms.
-A slow leader now allows 1.2 s more lag and restarts the transfer once. That has not run on separate machines, and send queues of several seconds still prevent a transfer.
-
-A switchover at 60,000 writes/s held writes for up to 500 ms and reads for up to 729 ms, and no request failed. On the slice the longest took 358 ms.
-A run with automatic failover stopped the wrong cluster, and has no result.
-
-### The slice, alternating with 0cf10cc
-
-The new build is 7d33430. In its second run the nodes restarted about a second before the benchmark's clock, so its drain time is too low and its baseline includes pulls.
-The third runs, the last row but one and those at full scale start both at an agreed time.
-
-| Build | Drain | 90% drained | Writes | Reads | Pulled (limit) | Stale window |
-|---|---|---|---|---|---|---|
-| New | 20.1 s | 18.3 s | 29.1, 32.5 | 17.9, 18.8 | 110 (96) | 0.73 s |
-| 0cf10cc | 26.8 s | 20.8 s | 17.9, 46.3 | 14.8, 35.6 | 132 (74) | 1.05 s |
-| New | 22.5 s | 19.7 s | 10.9, 26.2 | 7.9, 14.9 | 89 (60) | Not valid |
-| 0cf10cc | 34.4 s | 19.1 s | 19.1, 42.2 | 16.1, 35.6 | 97 (76) | 0.59 s |
-| 0cf10cc | 25.8 s | 21.0 s | 23.4, 41.2 | 21.0, 33.8 | 124 (85) | 0.59 s |
-| New | 16.6 s | 15.4 s | 16.8, 31.4 | 11.6, 18.9 | 88 (72) | 0.62 s |
-| New, `--routing any` | 22.8 s | 21.4 s | 16.5, 30.2 | 12.5, 22.3 | 77 (71) | 0.66 s |
-| New, 16 busy loops on one sender and one receiver | 28.1 s | 25.3 s | 19.1, 50.4 | 11.6, 27.9 | 235 (76) | 1.09 s |
-
-Real sizes on the capped link:
-
-| Build | Drain | Over the bodies' time | Deletes and ACL changes | Writes below 1 MB | Pulled (limit) | Stale window; from 1 MB |
-|---|---|---|---|---|---|---|
-| e77a213 | 31.6 s | 1.22 | 5.1 s | 28.3, 60.9 | 379 (100) | 0.62 s; 3.6 s |
-| 0cf10cc | 36.0 s | 1.33 | 9.5 s | 38.7, 37.9 | 199 (123) | 0.66 s; 30.3 s |
-| 3a4d36a | 33.2 s | 1.19 | 5.5 s | 27.6, 277 | 885 (101) | 4.2 s; 21.5 s |
-| 0cf10cc | 41.7 s | 1.50 | 7.3 s | 34.3, 42.8 | 204 (115) | 0.83 s; none |
-| 3a4d36a | 32.0 s | 1.20 | 5.7 s | 27.0, 46.1 | 373 (96) | 0.58 s; none |
-| 0cf10cc | 46.0 s | 1.65 | 10.5 s | 27.3, 30.2 | 228 (107) | 0.66 s; 7.0 s |
-
-The new build drains faster, but delays users more. In its second run writes stalled for a second while the deletes and ACL changes drained. The cause is unknown.
-
-At 3a4d36a, two backlogs of 1.2 million changes drained in 18.4 s with clocks 30 s apart. All senders and one receiver lost power 4 s into the drain, but that receiver led no shard then.
-
-A steady 2,500 writes/s of real sizes:
-
-| Build | Duration | Failed | Writes below 1 MB | Lag | Memory |
-|---|---|---|---|---|---|
-| 8e7cc00 | 140 s | 0 | 81 | 1.3 s | 612 MB |
-| 0cf10cc | 50 s | 181 | 1,163 | 2.3 s | 815 MB |
-| b24ca6c | 40 s | 0 | 75 | 1.5 s | 525 MB |
-| 0cf10cc | 40 s | 12 | 696 | 3.0 s | 772 MB |
-| b24ca6c | 40 s | 0 | 90 | 1.4 s | 505 MB |
-| 0cf10cc | 40 s | 0 | 709 | 2.4 s | 786 MB |
-
-In the [runs for repair](fragments.md#repair-on-15-machines), nodes peaked at 1.6 to 1.9 GB, probably during the closed-loop preload of real sizes. That was not examined.
-
-At a steady 7,500 writes/s of 4 KiB for 10 s, a write cost 1,382, 1,386 and 1,394 µs with 0cf10cc, and 1,198, 1,215 and 1,152 with e77a213. The median latency fell from 8.5-9.9 to 5.6-6.9 ms.
-Over ten minutes, with packing, e77a213 took 1,395 µs. Its median was 6.6 ms, its p99 16.3 and its worst second's 53, where an echo's median was 1.9.

@@ -38,23 +38,3 @@ cluster needs `--write-off`, and ends as abandoned.
 
 Failing `/_epochstore/health/primary` for one dead shard would make a load balancer drop all the others, just when no standby can take over.
 It has a check of its own.
-
-## A lagging survivor
-
-A rewrite encrypts each body under a new key, which only the later entries hold. A survivor that lacks them cannot use the new packs, and the
-old ones were already deleted: in the simulation, 32 of its 32 unshipped objects were unreadable. Only the last option was built.
-
-| Option | Verdict |
-|---|---|
-| Adopt the new packs | Their keys are lost |
-| Only pause reclaiming while a replica is down | The replica can stop during a rewrite, and a lost overwrite also drops packs |
-| Keep every released fragment until all voters have its release | Three nodes cannot replace a replica, so one outage would stop deletes from freeing space |
-| The same, but only while the voter has changes that have not shipped | Chosen. With a working link, nothing waits |
-
-The leader notes the shard's version when it first sees a voter's match index, so later writes do not prolong the wait. Nothing new is stored.
-
-## Space
-
-Orphans waited for the end of the restore, whose bodies waited for their space. A fragment of a pack that the new table lacks has no key, so it is
-now deleted once a second replica has joined the incarnation. The remains of unreadable packs blocked a restore in the same way, because bodies
-were replaced in key order and each pack kept a reference until the end. They are now replaced in eight groups of packs, at the cost of eight scans.

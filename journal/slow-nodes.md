@@ -75,20 +75,3 @@ The new rule was fitted to the model and to the figures above, not run on separa
 | `slow-cpu`, two runs | 33, 39 ms | 25, 20 ms | 49, 216 ms |
 | `slow-network` | 19 ms | 19 ms | 124 ms |
 | `slow-disk` | 16 ms | 23 ms | 47 ms |
-
-## The kernel's run queue
-
-Beside 16 busy loops on 8 cores, a receiver was marked after 9 s, 17 s or never. The kernel favors a thread that has slept, so short timers and heartbeats hardly notice.
-These are the ranges of one-second means during a drain on 2 x 5 machines.
-
-| Signal | Other receivers, some with stolen time | The starved one |
-|---|---|---|
-| Write | 4 to 12 ms | 19 to 32 ms |
-| Heartbeat | 2 to 14 ms | 8 to 15 ms |
-| Lateness of a tick | 0.1 to 2 ms | 3 to 8 ms |
-| Threads' wait in the run queue, per millisecond of running | 0.15 to 0.87 ms | 3.3 to 4.5 ms |
-
-Only the last has a wide gap and needs no users, so it became a signal. Ticks remain one, because a stopped process is in no run queue.
-A starved sender and a starved receiver were then both marked within 4 s. [The drain](admission.md#the-changes) took 28.5 to 44.4 s.
-
-Up to five of 40 nodes had been marked under real sizes. Three nodes of that run had a median replication time of 113 to 144 ms, against about 10, so they were outliers and the rule stayed.

@@ -51,38 +51,3 @@ development link serves connections in turn and so does not delay receipts. A us
 - **Tombstone collection on the old primary.** After 200,000 deletes and ACL changes, the new primary's backlog rose only from 97 to 132 objects as the last shards ended. The load stops with the drain, so that covers about two seconds.
 - **The tail at 4 KiB.** On tmpfs the `queue` stage had a p99 of 24 ms, and a trace showed the log's `fallocate` taking 24 to 32 ms, which is tmpfs allocating memory. The table therefore uses ext4, where six nodes
   share one disk and the gate is missed too. The trace also showed a garbage collection every 0.3 s with 7 to 15 ms of marking.
-
-## With the governor, at 560f078
-
-One run each on an otherwise idle machine of 32 cores. Latencies are p99 in milliseconds, before and during the drain. No run had a violation or a failed request.
-The last column is from [release 1.1.0](figures-1.1.0/loads.md) on a busier machine, and was not alternated with these.
-
-| Load | Drain | Writes | Reads | Pulled (limit) | Missed gates | Earlier drain and writes |
-|---|---|---|---|---|---|---|
-| `reference` | 11.8 s | 3.1, 9.9 | 1.5, 3.5 | 66 (47) | Writes, pulls | 7.3 s; 7.8, 26 |
-| `light` | 9.5 s | 2.5, 5.2 | 1.8, 2.9 | 49 (45) | Pulls | 7.1 s; 6.7, 22 |
-| `read-only` | 6.4 s | | 1.4, 4.5 | 64 (43) | Pulls | 7.6 s |
-| `64-bytes` | 3.6 s | 2.7, 6.6 | 1.2, 2.4 | 50 (46) | Pulls | 4.8 s; 6.0, 12 |
-| `photos` | 9.6 s | 5.8, 13.1 | 2.4, 4.2 | 54 (52) | Writes, pulls | 6.0 s; 17, 54 |
-| `deletes` | 9.4 s | 6.1, 8.5 | 3.5, 3.6 | 68 (53) | Pulls | 9.6 s; 13, 23 |
-| `cold-packs` | 12.2 s | 3.1, 9.9 | 1.7, 3.1 | 59 (46) | Writes, pulls | |
-| `two-backlogs` | 10.9 s | 2.9, 80 | 1.4, 3.2 | 74 (46) | Writes, 50 ms, pulls | |
-| 2 x 20 nodes, `--real-sizes --backlog 40000 --rate 600` | 19.3 s | 40, 832 | 3.7, 29 | 811 (79) | All for latency | |
-
-These ran once at 9a77f05, on a machine with a load average of about 60, also without a violation or a failed request. The script's other ten loads were not run again.
-
-| Load | Drain | Writes | Reads | Pulled | Missed gates |
-|---|---|---|---|---|---|
-| `few-cores` | 19.0 s | 23, 92 | 10, 45 | 170 | All for latency |
-| `videos` | 23.2 s | 116, 174 | 31, 36 | | Writes |
-| `photos-capped-disk` | 16.7 s | 56, 107 | 7.5, 10 | 102 | Writes, 50 ms |
-| `photos-capped-link` | 20.8 s | 25, 29 | 7.3, 13 | 113 | Reads, pulls |
-| `photos-slow-link` | 20.7 s | 23, 16 | 6.7, 4.8 | 179 | Pulls |
-| `photos-both-ways` | 22.4 s | 30, 29 | 8.0, 11 | 148 | Pulls |
-
-Five of these drains are 40 to 100% longer than in release 1.1.0. The cause was not found.
-
-- In `reference` and `cold-packs`, the first second had a write p99 of 32 and 47 ms, and most others 5 to 9.
-- In `two-backlogs` and with 2 x 20 nodes, writes wait and reads hardly do, which points to [the disk's throttle](admission.md#measurements). With 2 x 20 nodes, the minimum rate alone is 335 MB/s, and users' writes add about 200
-  to a disk that sustains 450. A lower minimum would suit 40 nodes on one disk, and would slow the default benchmark's drain, so it stayed.
-- A shipment that began before a failover kept the class of steady replication unless its node restarted, so nothing paced it. Each body and chunk now takes its class when it enters the window.

@@ -21,7 +21,7 @@ for platform in "${platforms[@]}"; do
   name=epochstore-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-X github.com/epochstore/epochstore/internal/release.name=$version" -o "$staging_directory/$name/epochstore" ./cmd/epochstore
-  tar -cf - README.md CHANGELOG.md docs deploy journal test/interop/testdata/buckets.tf | tar -C "$staging_directory/$name" -xf -
+  cp -R README.md CHANGELOG.md docs deploy "$staging_directory/$name/"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   echo "$output_directory/$name.tar.gz"
 done

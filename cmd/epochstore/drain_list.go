@@ -2,11 +2,9 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +34,7 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	return nil
 }
 
-// formatDrainedKey returns the result, the parts that have it, whether a copy is retained, the object, its version, the change and its time.
+// formatDrainedKey returns the result, the parts that have it, whether a copy is retained, and the object.
 func formatDrainedKey(key admin.DrainedKey) string {
 	parts, retained := key.Applied, "-"
 	switch {
@@ -48,12 +46,7 @@ func formatDrainedKey(key admin.DrainedKey) string {
 	if key.IsRetained {
 		retained = "retained"
 	}
-	changedAt := "-"
-	if !key.ChangedAt.IsZero() {
-		changedAt = key.ChangedAt.Format(time.RFC3339)
-	}
-	columns := []string{string(key.Result), strings.Join(parts, ","), retained, formatObject(key.Bucket, key.Key, cmp.Or(key.VersionID, "-")), key.Change, changedAt}
-	return strings.Join(columns, "\t") + "\n"
+	return string(key.Result) + "\t" + strings.Join(parts, ",") + "\t" + retained + "\t" + formatObject(key.Bucket, key.Key, key.VersionID) + "\n"
 }
 
 // formatObject returns a column for the object, and another for versionID unless that is empty.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin"
@@ -59,9 +58,9 @@ func newDrainReportCommand() *cobra.Command {
 func formatDrainReport(report *admin.DrainReport) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Epoch %d, %s -> %s: %s\n", report.Epoch, report.Owner, report.Owner.GetPeer(), formatEpochState(report.EpochRecord))
-	fmt.Fprintf(&text, "%s settled (%s), %s of them with a superseded part; %s in the backlog.\n%s were settled by the drain, after the epoch had ended.\n\nPART\tAPPLIED\tSUPERSEDED\n",
-		english.Plural(int(report.SettledObjects), "object", ""), humanize.Bytes(uint64(report.SettledBytes)),
-		humanize.Comma(report.SupersededObjects), humanize.Comma(report.BacklogObjects), humanize.Comma(report.DrainedObjects))
+	fmt.Fprintf(&text, "%s objects settled (%s), %s of them with a superseded part; %s in the backlog.\n\nPART\tAPPLIED\tSUPERSEDED\n",
+		humanize.Comma(report.SettledObjects), humanize.Bytes(uint64(report.SettledBytes)),
+		humanize.Comma(report.SupersededObjects), humanize.Comma(report.BacklogObjects))
 	for _, name := range object.RegisterNames {
 		fmt.Fprintf(&text, "%s\t%s\t%s\n", name, humanize.Comma(report.Applied[name]), humanize.Comma(report.Superseded[name]))
 	}

@@ -12,14 +12,9 @@ type operatorRunner func(command *cobra.Command, client *operator.Operator, file
 
 // setOperatorRunner adds --config to command, makes it call run with a client, and returns it.
 func setOperatorRunner(command *cobra.Command, run operatorRunner) *cobra.Command {
-	addConfigFlag(command)
-	command.RunE = wrapOperatorRunner(run)
-	return command
-}
-
-func wrapOperatorRunner(run operatorRunner) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		file, err := loadConfigFile(command)
+	loadConfig := addConfigFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, err := loadConfig()
 		if err != nil {
 			return err
 		}
@@ -28,7 +23,7 @@ func wrapOperatorRunner(run operatorRunner) func(*cobra.Command, []string) error
 			return err
 		}
 		defer client.Close()
-		client.CommandLine = formatCommandLine(command)
 		return run(command, client, file, arguments)
 	}
+	return command
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"os"
 
@@ -10,8 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/release"
 )
-
-const configFlagName = "config"
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -26,13 +23,12 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newDevCommand())
 
 	// Deployment.
-	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newSecretsKeyCommand(), newServerCommand(), newWitnessCommand())
+	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand())
 
 	// Operation.
-	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())
-	root.AddCommand(newNodeCommand(), newDiskCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand())
-	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newDrainReportCommand(), newAuditCommand())
-	root.AddCommand(newPurgeCommand(), newVerifyCommand(), newRestoreCommand(), newCompactCommand())
+	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
+	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
+	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 
 	// Measurement and testing.
 	root.AddCommand(newBenchCommand(), newChaosCommand())
@@ -43,15 +39,16 @@ func newRootCommand() *cobra.Command {
 // addConfigFlag adds --config to command and its subcommands. The returned function loads the file
 // that the flag, or else EPOCHSTORE_CONFIG, names.
 func addConfigFlag(command *cobra.Command) (loadConfig func() (*config.File, error)) {
-	command.PersistentFlags().String(configFlagName, "", "configuration `file` (default $EPOCHSTORE_CONFIG)")
-	return func() (*config.File, error) { return loadConfigFile(command) }
-}
-
-func loadConfigFile(command *cobra.Command) (*config.File, error) {
-	if path := cmp.Or(command.Flag(configFlagName).Value.String(), os.Getenv("EPOCHSTORE_CONFIG")); path != "" {
-		return config.Load(path)
+	path := command.PersistentFlags().String("config", "", "configuration `file` (default $EPOCHSTORE_CONFIG)")
+	return func() (*config.File, error) {
+		if *path != "" {
+			return config.Load(*path)
+		}
+		if environmentPath := os.Getenv("EPOCHSTORE_CONFIG"); environmentPath != "" {
+			return config.Load(environmentPath)
+		}
+		return nil, errors.New("no configuration file: pass --config or set EPOCHSTORE_CONFIG")
 	}
-	return nil, errors.New("no configuration file: pass --config or set EPOCHSTORE_CONFIG")
 }
 
 // newGroupCommand returns a command that only has subcommands. Unlike cobra's default, it fails on an unknown one.

@@ -19,7 +19,7 @@ func newSettingsCommand() *cobra.Command {
 	}
 	automaticFailover := command.Flags().Bool("automatic-failover", false, "promote a healthy standby when the primary stops serving")
 	repairDelay := command.Flags().Duration("repair-delay", 0, "how long a node is unreachable before its replicas are re-created elsewhere")
-	minDrainRate := command.Flags().Int("min-drain-rate", 0, "rate that a drain gets even if users slow down, in units of 16 KiB per second and node")
+	minDrainRate := command.Flags().Int("min-drain-rate", 0, "small objects per second and node that a drain may always take, even if users slow down")
 	maxFailoverLag := command.Flags().Duration("max-failover-lag", 0, "age of the oldest unshipped change above which only an operator promotes the standby")
 	retention := command.Flags().Duration("retention", 0, "how long superseded changes and the list of drained keys are kept")
 	erasureDeadline := command.Flags().Duration("erasure-deadline", 0, "time after which no disk holds anything of a deleted or overwritten object")

@@ -51,9 +51,6 @@ func formatClusters(status *admin.Status) string {
 		}
 		if packs := cluster.Packs; packs != nil {
 			degradedPacks = fmt.Sprintf("%d/%d", packs.DegradedPacks, packs.PackCount)
-			if packs.UncheckedPacks > 0 {
-				degradedPacks += fmt.Sprintf(" (%d unchecked)", packs.UncheckedPacks)
-			}
 		}
 		fmt.Fprintf(&text, "%s\t%s\t%d/%d\t%d/%d\t%d\t%s\t%s\n", site, state, cluster.ReachableNodes, cluster.NodeCount,
 			status.ShardCount-len(cluster.UnknownShards), status.ShardCount, cluster.DegradedShards, degradedPacks, formatDiskColumns(cluster.Disks))

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin"
@@ -34,7 +32,7 @@ names the objects that a cluster cannot read.`,
 	var options admin.VerifyOptions
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
-	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable and no fragment file is absent")
+	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable")
 	sources := command.Flags().StringSlice("restore-from", nil, "with --repair, also copy the objects that only this `cluster` has (a, b or a,b)")
 	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
@@ -53,26 +51,18 @@ names the objects that a cluster cannot read.`,
 		if err != nil {
 			return fmt.Errorf("cannot compare the clusters: %w", err)
 		}
-		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil {
+		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil || result.Agree {
 			return err
 		}
-		return checkVerifyResult(result)
+		if count := result.DifferenceCount - result.RepairedCount; count > 0 {
+			return fmt.Errorf("the clusters differ on %d keys", count)
+		}
+		if result.Bodies != nil && result.Bodies.UnreadableCount > 0 {
+			return errors.New("some objects are unreadable; upload them again or delete them, unless the other cluster can read them")
+		}
+		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
 	})
 	return command
-}
-
-func checkVerifyResult(result *admin.VerifyResult) error {
-	switch bodies := cmp.Or(result.Bodies, new(admin.BodyResult)); {
-	case result.DifferenceCount > result.RepairedCount:
-		return fmt.Errorf("the clusters differ on %d keys", result.DifferenceCount-result.RepairedCount)
-	case bodies.UnreadableCount > 0:
-		return errors.New("some objects are unreadable; upload them again or delete them, unless the other cluster can read them")
-	case !result.Agree:
-		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
-	case bodies.AbsentFragmentCount > 0:
-		return fmt.Errorf("%d fragment files are absent, so packs are below full redundancy; for their repair, see: epochstore status", bodies.AbsentFragmentCount)
-	}
-	return nil
 }
 
 func formatVerifyResult(result *admin.VerifyResult) string {
@@ -92,8 +82,8 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 		}
 		text.WriteString("\n")
 	}
-	fmt.Fprintf(&text, "Compared %d shards: %s in a, %s in b.\n", result.ShardCount,
-		english.Plural(int(result.Objects[topology.ClusterA]), "object", ""), humanize.Comma(result.Objects[topology.ClusterB]))
+	fmt.Fprintf(&text, "Compared %d shards: %s objects in a, %s in b.\n", result.ShardCount,
+		humanize.Comma(result.Objects[topology.ClusterA]), humanize.Comma(result.Objects[topology.ClusterB]))
 	if result.UnshippedShardCount > 0 {
 		fmt.Fprintf(&text, "%d shards have not shipped all earlier changes.\n", result.UnshippedShardCount)
 	}

@@ -8,8 +8,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/peer"
-	"github.com/epochstore/epochstore/internal/replication/sender"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -65,7 +64,6 @@ func sumCounters(shards map[topology.ShardID]shardState) countersByEpoch {
 			sum.BacklogObjects += counters.BacklogObjects
 			sum.BacklogBytes += counters.BacklogBytes
 			sum.SettledObjects += counters.SettledObjects
-			sum.DrainedObjects += counters.DrainedObjects
 			sum.SettledBytes += counters.SettledBytes
 			sum.SupersededObjects += counters.SupersededObjects
 			for index := range object.RegisterCount {
@@ -121,7 +119,7 @@ func fillBacklog(status *ClusterStatus, taken *snapshot, cluster topology.Site) 
 	}
 }
 
-// markBlocked overrides the leaders, which need peer.SilenceLimit to notice that the other cluster is down.
+// markBlocked overrides the leaders, which need replication.PeerSilenceLimit to notice that the other cluster is down.
 func (s *ClusterStatus) markBlocked() {
 	for index := range s.BacklogByEpoch {
 		s.BacklogByEpoch[index].Shipping, s.BacklogByEpoch[index].SecondsLeft = ShippingBlocked, nil
@@ -138,7 +136,7 @@ func computeCost[Number int64 | float64](objects, bytes Number) float64 {
 // measureBacklog sums what the shards' leaders report about the given epochs.
 func measureBacklog(shards map[topology.ShardID]shardState, epochs ...object.Epoch) Backlog {
 	var objects, bytes, remainingBytes int64
-	var shipping, shrinkage sender.Rate
+	var shipping, shrinkage replication.Rate
 	var hasReply, isActive bool
 	for _, state := range shards {
 		for _, counters := range state.Status.Counters {
@@ -153,7 +151,7 @@ func measureBacklog(shards map[topology.ShardID]shardState, epochs ...object.Epo
 			bytes += counters.BacklogBytes
 			remainingBytes += max(0, counters.BacklogBytes-progress.StagedBytes)
 			shipping, shrinkage = shipping.Add(progress.Shipping), shrinkage.Add(progress.Shrinkage)
-			if counters.BacklogObjects > 0 && state.Progress.PeerSilence < peer.SilenceLimit {
+			if counters.BacklogObjects > 0 && state.Progress.PeerSilence < replication.PeerSilenceLimit {
 				hasReply, isActive = true, isActive || progress.IdleDuration < stallTimeout
 			}
 		}
@@ -175,7 +173,7 @@ func measureBacklog(shards map[topology.ShardID]shardState, epochs ...object.Epo
 	return backlog
 }
 
-func estimateSecondsLeft(objects, bytes int64, shrinkage sender.Rate) *float64 {
+func estimateSecondsLeft(objects, bytes int64, shrinkage replication.Rate) *float64 {
 	costPerSecond := computeCost(shrinkage.Objects, shrinkage.Bytes)
 	// Small objects overtake large ones, so their rate says nothing about a backlog that is mostly content.
 	if costPerSecond <= 0 || shrinkage.Bytes <= 0 && bytes > objects*objectCostBytes {

@@ -8,12 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/config"
-	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -206,24 +205,6 @@ func newSnapshot(current *deployment, responses map[topology.NodeID]nodeResponse
 		}
 	}
 	return s
-}
-
-// findWritableNode returns a node of the primary that holds a lease, and waits leaderTimeout for one.
-func (c *Client) findWritableNode(ctx context.Context) (topology.NodeID, error) {
-	start := time.Now()
-	taken, err := c.takeSnapshot(ctx)
-	for ; err == nil; taken, err = c.pollSnapshot(ctx) {
-		for _, node := range taken.deployment.Nodes {
-			received := taken.responses[node.ID]
-			if received.err == nil && received.report.Role == controlrpc.RolePrimary && node.ID.GetSite() == topology.GetOwner(taken.deployment.Epoch) {
-				return node.ID, nil
-			}
-		}
-		if time.Since(start) >= leaderTimeout {
-			return 0, errors.New("no reachable node accepts writes")
-		}
-	}
-	return 0, err
 }
 
 // shardAddress names a shard of one cluster.

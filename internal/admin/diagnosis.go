@@ -38,9 +38,6 @@ func diagnoseStatus(status *Status) Diagnosis {
 		d.checkReplication()
 	}
 	d.checkReleases()
-	if len(status.RevivedBuckets) > 0 {
-		d.addProblem(problem.BucketRevived, 0, "A forced failover missed the deletion of %s. They have new objects, and are now private.", strings.Join(status.RevivedBuckets, ", "))
-	}
 	slices.SortFunc(d.problems, problem.Compare)
 	return Diagnosis{Headline: d.formatHeadline(), Problems: d.problems}
 }
@@ -100,7 +97,7 @@ func (d *diagnoser) checkControlGroup() {
 		d.addProblem(problem.ViewOutdated, observerSite, "The nodes that answer have not reached the control group %s, so a later epoch than %d may be active. Other consoles: %s.",
 			lastContact, status.Epoch, strings.Join(consoles, ", "))
 	case !isRecentContact(status.ViewAgeSeconds):
-		d.checkControlVoters(lastContact)
+		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.", lastContact)
 	case status.Pending != nil:
 		d.addProblem(problem.EpochPending, topology.GetOwner(status.Pending.Epoch), "Epoch %d is pending (%s).", status.Pending.Epoch, status.Pending.Reason)
 	}

@@ -12,28 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// checkControlVoters says why the control group has no leader although most voters answer.
-func (d *diagnoser) checkControlVoters(lastContact string) {
-	var voterCount int
-	var empty, silent []topology.NodeID
-	for _, node := range d.status.Nodes {
-		if !node.IsControlVoter {
-			continue
-		}
-		if voterCount++; node.LacksControlState {
-			empty = append(empty, node.ID)
-		} else if !node.IsReachable {
-			silent = append(silent, node.ID)
-		}
-	}
-	kind := problem.ControlUnavailable
-	if 2*len(empty) >= voterCount {
-		kind = problem.ControlStateLost
-	}
-	d.addProblem(kind, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.%s%s", lastContact,
-		formatIf(len(empty) > 0, " The voters %v run, but have lost their replicas.", empty), formatIf(len(silent) > 0, " The voters %v do not answer.", silent))
-}
-
 func (d *diagnoser) checkCluster(site topology.Site) {
 	cluster := d.status.Clusters[site]
 	// Without a control leader no failover can help, and a pending epoch is one in progress.
@@ -44,12 +22,9 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	if site == d.status.Primary && cluster.IsFailoverBlocked {
 		d.addProblem(problem.FailoverBlocked, site, "The lag exceeds max-failover-lag. %s", d.status.DescribeUnshipped(site))
 	}
-	d.addNodeProblem(problem.DisksOutdated, site, func(node *NodeStatus) string {
-		return formatIf(node.StaleReplicas > 0, "Running without committed writes")
-	})
 	switch {
 	case cluster.State == ClusterDown:
-		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s %s", d.status.DescribeUnshipped(site), d.status.DescribeUnshipped(site.GetPeer()))
+		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s", d.status.DescribeUnshipped(site))
 	case cluster.ReachableNodes == 0:
 		d.addProblem(problem.ClusterUnreachable, site, "None of its nodes answers here, but the control group has not found it down.")
 	default:
@@ -116,7 +91,7 @@ func (d *diagnoser) checkPacks(site topology.Site) {
 	}
 	if packs.DegradedPacks > 0 {
 		d.addProblem(problem.PacksDegraded, site, "%s packs lack a fragment, with %s left to repair.", formatShare(packs.DegradedPacks), humanize.Bytes(uint64(packs.DegradedBytes)))
-	} else if !packs.HasFullRedundancy {
+	} else if !packs.IsAtFullStrength {
 		d.addProblem(problem.PacksDegraded, site, "Some fragments are on a disk that is unreachable or has not finished its inventory.")
 	}
 }

@@ -47,10 +47,7 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return symptomDescriptions[d.status.Clusters[site].GetSymptom(node.ID)]
 	})
 	d.addNodeProblem(problem.LostBodies, site, func(node *NodeStatus) string { return formatIf(node.LostBodies > 0, "%d lost", node.LostBodies) })
-	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string {
-		disks, packs := describeDisks(node, disk.StateFailed, disk.StateMissing), d.status.Clusters[site].Packs
-		return disks + formatIf(disks != "" && packs != nil && packs.HasFullRedundancy, ", whose data has been rebuilt on other disks")
-	})
+	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFailed, disk.StateMissing) })
 	d.addNodeProblem(problem.PackDiskFull, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFull) })
 	d.addNodeProblem(problem.PackDiskSlow, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateSlow) })
 	d.addNodeProblem(problem.DamageFound, site, describeDamage)
@@ -59,16 +56,16 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 	})
 }
 
-// describeDiskPressure names the writes that a node refuses at pressure.
-func describeDiskPressure(pressure segmentlog.DiskPressure) string {
-	switch pressure {
-	case segmentlog.PressureNone:
+// describeShortage names the writes that a node refuses at shortage.
+func describeShortage(shortage segmentlog.Shortage) string {
+	switch shortage {
+	case segmentlog.ShortageNone:
 		return ""
-	case segmentlog.PressureNoUploads:
+	case segmentlog.ShortageNoUploads:
 		return "all uploads"
-	case segmentlog.PressureNoEdits:
+	case segmentlog.ShortageNoEdits:
 		return "uploads and edits"
-	case segmentlog.PressureNoWrites:
+	case segmentlog.ShortageNoWrites:
 		return "all writes"
 	}
 	return "large uploads"

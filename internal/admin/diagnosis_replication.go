@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -57,7 +56,7 @@ func (s *Status) DescribeUnshipped(site topology.Site) string {
 		if objectCount == 0 {
 			return "nothing"
 		}
-		return fmt.Sprintf("%s, %s, the oldest change %s old", english.Plural(int(objectCount), "object", ""), humanize.Bytes(uint64(byteCount)), FormatSeconds(ageSeconds))
+		return fmt.Sprintf("%s objects, %s, the oldest change %s old", humanize.Comma(objectCount), humanize.Bytes(uint64(byteCount)), FormatSeconds(ageSeconds))
 	}
 	cluster := s.Clusters[site]
 	switch reported := cluster.LastReportedBacklog; {

@@ -10,12 +10,11 @@ import (
 	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/replication/sender"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -60,7 +59,7 @@ func (s reportSet) endControlContact() {
 	}
 }
 
-func (s reportSet) addBacklog(progress sender.Progress, ageSeconds float64) {
+func (s reportSet) addBacklog(progress replication.Progress, ageSeconds float64) {
 	s.reports["a0"].Shards[0] = ShardReport{
 		Status: shard.Status{Counters: []shard.EpochCounters{{Epoch: 1, BacklogObjects: 5}}}, Progress: progress, BacklogAgeSeconds: ageSeconds,
 	}
@@ -114,30 +113,21 @@ func TestDiagnosis(t *testing.T) {
 		}, kinds{problem.ShardsUnavailable, problem.NodeDown, problem.ShardsDegraded}, "Shards [0] of b"},
 		"an election":      {func(s reportSet) { s.reports["b0"].Shards = nil }, kinds{problem.ShardsUnknown}, "[0]"},
 		"an empty replica": {func(s reportSet) { s.reports["a2"].CompleteReplicas = nil }, kinds{problem.ShardsDegraded}, "2 of 3 copies. a2 has rebuilt 0 of 1"},
-		"a silent peer":    {func(s reportSet) { s.addBacklog(sender.Progress{PeerSilence: time.Minute}, 60) }, kinds{problem.LinkDown}, "5 objects, 0 B, the oldest change 1m0s old"},
+		"a silent peer":    {func(s reportSet) { s.addBacklog(replication.Progress{PeerSilence: time.Minute}, 60) }, kinds{problem.LinkDown}, "5 objects, 0 B, the oldest change 1m0s old"},
 		"a peer that merges nothing": {func(s reportSet) {
-			s.addBacklog(sender.Progress{Epochs: map[object.Epoch]sender.EpochProgress{1: {IdleDuration: time.Hour}}}, 3600)
+			s.addBacklog(replication.Progress{Epochs: map[object.Epoch]replication.EpochProgress{1: {IdleDuration: time.Hour}}}, 3600)
 			s.reports["a0"].Usage.RetryingObjects = 5
 		}, kinds{problem.ReplicationStalled, problem.ObjectsUnshippable, problem.ReplicationLagging}, "5 objects"},
 		"a rebuild": {func(s reportSet) {
-			s.addBacklog(sender.Progress{}, 3600)
+			s.addBacklog(replication.Progress{}, 3600)
 			s.b.Rebuilding = true
 		}, kinds{problem.ClusterRebuilding}, "5 objects"},
 		"damaged packs": {func(s reportSet) {
-			s.reports["a0"].Shards[0].Packs = ShardPacks{Totals: packtable.Totals{PackCount: 9}, Counts: fragments.PackCounts{DegradedPacks: 3, CriticalPacks: 2, UnreadablePacks: 1}}
+			s.reports["a0"].Shards[0].Packs = ShardPacks{Totals: shard.PackTotals{PackCount: 9}, Counts: fragments.PackCounts{DegradedPacks: 3, CriticalPacks: 2, UnreadablePacks: 1}}
 		}, kinds{problem.PacksUnreadable, problem.PacksWithoutRedundancy, problem.PacksDegraded}, "1 of 9 packs"},
 		"pack disks": {func(s reportSet) {
 			s.reports["b1"].Usage.Disks = []disk.Status{{Directory: "/disk1", State: disk.StateFailed}, {State: disk.StateFull, DamagedFragments: 1}, {State: disk.StateSlow}, {State: disk.StateRetiring}}
-		}, kinds{problem.PackDiskLost, problem.PackDiskFull, problem.DamageFound, problem.PackDiskSlow, problem.Evacuating}, "/disk1 (failed), whose data has been rebuilt on other disks: b1"},
-		"a failed disk that still has fragments": {func(s reportSet) {
-			s.reports["b1"].Usage.Disks = []disk.Status{{ID: 1, Directory: "/disk1", State: disk.StateFailed}}
-			s.reports["b0"].Shards[0].Packs.Disks = []topology.DiskID{1}
-		}, kinds{problem.PackDiskLost, problem.PacksDegraded}, "/disk1 (failed): b1"},
-		"the standby is down beside a backlog": {func(s reportSet) {
-			s.removeReports("b0", "b1", "b2")
-			s.b.Health.UnavailableShards = allShards
-			s.addBacklog(sender.Progress{}, 20)
-		}, kinds{problem.ClusterDown}, "Unshipped on a: 5 objects"},
+		}, kinds{problem.PackDiskLost, problem.PackDiskFull, problem.DamageFound, problem.PackDiskSlow, problem.Evacuating}, "/disk1 (failed): b1"},
 		"a log disk": {func(s reportSet) {
 			s.reports["a1"].Usage.LostBodies, s.reports["a1"].Usage.IsDiskFull = 2, true
 			s.a.Health.NodesWithoutSpace = s.a.Placement[0]
@@ -158,13 +148,5 @@ func TestDiagnosis(t *testing.T) {
 		if strings.Contains(status.Headline, "healthy") != (len(test.expectedKinds) == 0) {
 			t.Errorf("%s: the headline is %q", name, status.Headline)
 		}
-	}
-}
-
-func TestBacklogOfOneObjectIsSingular(t *testing.T) {
-	backlog := Backlog{BacklogObjects: new(int64(1)), BacklogBytes: new(int64), BacklogAgeSeconds: new(float64)}
-	status := Status{Clusters: map[topology.Site]*ClusterStatus{topology.ClusterA: {Backlog: backlog}}}
-	if text := status.DescribeUnshipped(topology.ClusterA); !strings.Contains(text, ": 1 object,") {
-		t.Errorf("DescribeUnshipped = %q, expected the singular", text)
 	}
 }

@@ -42,10 +42,9 @@ type pairDifference struct {
 }
 
 // classifyDifference compares two records that were read at different times while writes
-// continue. A version issued since the verification began is no difference while its issuer holds it,
-// because it has yet to ship. If only the other cluster holds it, the issuer may have been read
-// too early, so it counts only if earlier, a previous reading of the key, has it too.
-func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, earlier recordPair) pairDifference {
+// continue. A register differs only if the higher version predates the
+// verification: a later one may simply not have existed at the earlier read.
+func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) pairDifference {
 	var result pairDifference
 	if !p[0].IsVisible && !p[1].IsVisible {
 		return result
@@ -63,13 +62,10 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, e
 		}
 		higher := p[newer].Versions[index]
 		issuer := bounds[topology.GetOwner(higher.Epoch)]
-		isLostByIssuer := topology.GetOwner(higher.Epoch) != topology.Clusters[newer] && !higher.After(earlier[newer].Versions[index])
-		stable := object.MinVersion(bounds[topology.ClusterA].shipped, bounds[topology.ClusterB].shipped)
-		isFinal := !(p[0].Derived | p[1].Derived).Has(1<<index) || !higher.After(stable)
 		switch {
-		case isFinal && higher == p[1-newer].Versions[index]:
+		case higher == p[1-newer].Versions[index]:
 			result.kind = DifferenceConflicting
-		case isFinal && (!higher.After(issuer.shipped) || isLostByIssuer):
+		case !higher.After(issuer.shipped):
 			result.isNewer[newer] = true
 			if result.kind != DifferenceConflicting {
 				result.kind = DifferenceDiverged
@@ -85,13 +81,6 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, e
 		result.kind = DifferenceMissing
 	}
 	return result
-}
-
-func (s recordSummary) countObjects() int64 {
-	if s.IsVisible {
-		return 1
-	}
-	return 0
 }
 
 func (s recordSummary) isAbsent() bool { return s.Versions[0] == object.Version{} }

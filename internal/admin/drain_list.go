@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,9 +37,6 @@ type DrainedKey struct {
 	Applied    []string    `json:"applied,omitempty"`    // Register names.
 	Superseded []string    `json:"superseded,omitempty"`
 	IsRetained bool        `json:"is_retained"` // RestoreObject can restore it.
-	// Change is the key's last "upload" or "delete", or else its first "edit". It is "unknown" if an earlier release drained the key.
-	Change    string    `json:"change"`
-	ChangedAt time.Time `json:"changed_at,omitzero"`
 }
 
 // DrainQuery selects keys of one epoch's drain.
@@ -130,27 +126,14 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 type keyResult struct {
 	shard.EntryResult
 	since      object.Version // Of the oldest entry.
-	time       int64          // Of Change.
 	isRetained bool
-}
-
-var changeNames = map[shard.ChangeKind]string{shard.ChangeUnknown: "unknown", shard.ChangeEdit: "edit", shard.ChangeUpload: "upload", shard.ChangeDelete: "delete"}
-
-// addChange keeps the last upload or delete, or else the first edit.
-func (r *keyResult) addChange(change shard.Change, time int64) {
-	if change.Kind > shard.ChangeEdit || r.Change.Kind == shard.ChangeUnknown {
-		r.Change, r.time = change, time
-	}
 }
 
 func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 	described := DrainedKey{
 		Result: DrainApplied, Bucket: bucket, Key: key.GetObjectKey().Name, VersionID: key.DescribeVersionID(),
 		IsPrefix: !key.IsObjectOrVersion(), IsRetained: r.isRetained,
-		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded), Change: changeNames[r.Change.Kind],
-	}
-	if r.time != 0 {
-		described.ChangedAt = time.Unix(r.time/1000, 0).UTC()
+		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded),
 	}
 	if r.Superseded != 0 {
 		described.Result = DrainSuperseded
@@ -175,7 +158,6 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 			}
 			result.Applied |= entry.Result.Applied
 			result.Superseded |= entry.Result.Superseded
-			result.addChange(entry.Result.Change, entry.Time)
 			results[entry.Key] = result
 		}
 		from, hasMore, hasExpired = page.Next, page.Next != 0, hasExpired || page.HasExpired
@@ -198,10 +180,8 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 // addRetained adds the changes that the peer's writes replaced before they could be offered.
 func (r keyResult) addRetained(retained shard.RetainedKey) keyResult {
 	superseded := retained.FindSupersededSince(r.since)
-	if (r.IsOverwritten() || r.EntryResult == shard.EntryResult{}) && superseded != 0 {
-		if r.Superseded, r.Change.Kind = 0, shard.ChangeEdit; superseded.Has(object.ContentRegister) {
-			r.Change.Kind = shard.ChangeUpload
-		}
+	if r.EntryResult == shard.ResultOverwritten && superseded != 0 {
+		r.Superseded = 0
 	}
 	r.Superseded, r.isRetained = r.Superseded|superseded, true
 	return r

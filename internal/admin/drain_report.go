@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
@@ -25,7 +24,6 @@ type DrainReport struct {
 	Owner             topology.Site    `json:"owner"`
 	BacklogObjects    int64            `json:"backlog_objects"`
 	SettledObjects    int64            `json:"settled_objects"`
-	DrainedObjects    int64            `json:"drained_objects"` // Those that were settled after the epoch had ended.
 	SettledBytes      int64            `json:"settled_bytes"`
 	SupersededObjects int64            `json:"superseded_objects"`
 	Applied           map[string]int64 `json:"applied"` // By register name.
@@ -41,10 +39,9 @@ type SupersededKey struct {
 	Registers []string `json:"registers"`
 }
 
-// findEpoch takes a snapshot in which every shard of the epoch's owner has answered, and waits leaderTimeout for that.
+// findEpoch takes a snapshot in which every shard of the epoch's owner has answered.
 // Epoch 0 selects the one before the current epoch, if there is one.
 func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, *control.EpochRecord, error) {
-	start := time.Now()
 	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -58,11 +55,6 @@ func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, 
 	owner := topology.GetOwner(epoch)
 	if records[index].State == control.EpochAbandoned {
 		return nil, nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
-	}
-	for taken.requireAllShards(owner) != nil && time.Since(start) < leaderTimeout {
-		if taken, err = c.pollSnapshot(ctx); err != nil {
-			return nil, nil, err
-		}
 	}
 	return taken, &records[index], taken.requireAllShards(owner)
 }
@@ -86,7 +78,6 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 		Owner:             owner,
 		BacklogObjects:    counters.BacklogObjects,
 		SettledObjects:    counters.SettledObjects,
-		DrainedObjects:    counters.DrainedObjects,
 		SettledBytes:      counters.SettledBytes,
 		SupersededObjects: counters.SupersededObjects,
 		Applied:           map[string]int64{},

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/release"
@@ -36,10 +35,7 @@ type NodeUsage struct {
 	Release            string `json:"release"`
 	Replicas           int    `json:"replicas"`
 	RecoveringReplicas int    `json:"recovering_replicas"`
-	StaleReplicas      int    `json:"stale_replicas,omitempty"` // Of the recovering ones: their whole group lacks committed entries.
 	IsControlLeader    bool   `json:"is_control_leader"`
-	// LacksControlState is set on a control voter whose replica is empty although its group has committed changes.
-	LacksControlState bool `json:"lacks_control_state,omitempty"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
 	IsRefusingReads bool     `json:"is_refusing_reads"`
@@ -67,8 +63,8 @@ func (s *Server) GetUsage() NodeUsage {
 	space, store := s.options.Log.GetSpace(), s.options.Store.GetStatistics()
 	usage := NodeUsage{
 		Release:             release.GetName(),
-		IsDiskFull:          space.GetDiskPressure() != segmentlog.PressureNone,
-		RefusedWrites:       describeDiskPressure(space.GetDiskPressure()),
+		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
+		RefusedWrites:       describeShortage(space.GetShortage()),
 		LogAvailableBytes:   space.AvailableBytes,
 		LogWrittenBytes:     s.options.Log.GetStatistics().WrittenBytes,
 		CorruptBodies:       store.CorruptBodyCount,
@@ -91,12 +87,8 @@ func (s *Server) GetUsage() NodeUsage {
 		if status.Recovering || status.IsStale {
 			usage.RecoveringReplicas++
 		}
-		if status.IsStale {
-			usage.StaleReplicas++
-		}
 		if group.GetID().IsControl() {
 			usage.IsControlLeader = usage.IsControlLeader || status.IsLeader
-			usage.LacksControlState = control.GetState(group).Configuration == nil && !s.options.Control.GetConfiguration().StartsGroup()
 		} else {
 			usage.Replicas++
 		}

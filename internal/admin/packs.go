@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -34,26 +34,23 @@ type PackStatus struct {
 	PackCount int64 `json:"pack_count"`
 	BodyBytes int64 `json:"body_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
-	// HasFullRedundancy is set if every fragment of every pack is on a working disk that has taken its
-	// inventory since the last restore, and the counts, which may be a few seconds old, agree.
-	HasFullRedundancy bool `json:"is_at_full_strength"`
+	// IsAtFullStrength is set if every fragment of every pack is on a working disk that has taken its
+	// inventory. It is current, whereas the counts may be a few seconds old.
+	IsAtFullStrength bool `json:"is_at_full_strength"`
 	fragments.PackCounts
 }
 
 // ShardPacks is the part of a ShardReport that describes the shard's packs.
 type ShardPacks struct {
-	Totals packtable.Totals
+	Totals shard.PackTotals
 	Counts fragments.PackCounts
-	Disks  []topology.DiskID // See packtable.Table.ListDisks.
+	Disks  []topology.DiskID // See shard.Shard.ListPackDisks.
 }
 
 func (s *Server) describePacks(led ledShard) (ShardPacks, error) {
-	totals, totalsError := led.GetPackTable().GetTotals()
-	disks, disksError := led.GetPackTable().ListDisks()
-	unchecked, uncheckedError := led.GetPackTable().ListUnchecked()
-	counts := s.options.Fragments.GetPackCounts(led.id)
-	counts.UncheckedPacks = int64(len(unchecked))
-	return ShardPacks{totals, counts, disks}, errors.Join(totalsError, disksError, uncheckedError)
+	totals, totalsError := led.GetPackTotals()
+	disks, disksError := led.ListPackDisks()
+	return ShardPacks{totals, s.options.Fragments.GetPackCounts(led.id), disks}, errors.Join(totalsError, disksError)
 }
 
 // buildPackStatus returns nil unless every shard of cluster has reported.
@@ -61,23 +58,23 @@ func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
 	if len(taken.listUnknownShards(cluster)) > 0 {
 		return nil
 	}
-	isSound, generation := map[topology.DiskID]bool{}, taken.deployment.Clusters[cluster].GetPackTableGeneration()
+	isSound := map[topology.DiskID]bool{}
 	for _, received := range taken.responses {
 		if received.err == nil {
 			for _, d := range received.report.Usage.Disks {
-				isSound[d.ID] = d.IsInventoried && cmp.Or(d.InventoryGeneration, generation) == generation && !d.State.IsLost()
+				isSound[d.ID] = d.IsInventoried && !d.State.IsLost()
 			}
 		}
 	}
-	status := &PackStatus{HasFullRedundancy: true}
+	status := &PackStatus{IsAtFullStrength: true}
 	for _, state := range taken.shards[cluster] {
 		packs := &state.Packs
 		status.PackCount += packs.Totals.PackCount
 		status.BodyBytes += packs.Totals.BodyBytes
 		status.LiveBytes += packs.Totals.LiveBytes
 		status.Add(packs.Counts)
-		if packs.Counts.DegradedPacks > 0 || slices.ContainsFunc(packs.Disks, func(id topology.DiskID) bool { return !isSound[id] }) {
-			status.HasFullRedundancy = false
+		if slices.ContainsFunc(packs.Disks, func(id topology.DiskID) bool { return !isSound[id] }) {
+			status.IsAtFullStrength = false
 		}
 	}
 	return status

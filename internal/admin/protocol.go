@@ -13,13 +13,13 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/replication/sender"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	methodGetReport = transport.FirstAdminMethod + iota
+	methodGetReport transport.Method = 500 + iota
 	methodGetRecord
 	methodReadDrainLog
 	methodDigestRange
@@ -57,7 +57,6 @@ type deployment struct {
 	Disks          []control.Disk
 	Clusters       map[topology.Site]*control.Cluster
 	ClusterVersion release.ClusterVersion
-	RevivedBuckets []string
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -65,10 +64,6 @@ func getRevision(configuration *control.Configuration) revision {
 }
 
 func describeDeployment(configuration *control.Configuration) *deployment {
-	var revivedBuckets []string
-	for _, bucket := range configuration.ListRevivedBuckets(true) {
-		revivedBuckets = append(revivedBuckets, bucket.Name)
-	}
 	return &deployment{
 		Revision:       getRevision(configuration),
 		Epoch:          configuration.Epoch,
@@ -81,7 +76,6 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Disks:          configuration.Disks,
 		Clusters:       configuration.Clusters,
 		ClusterVersion: configuration.ClusterVersion,
-		RevivedBuckets: revivedBuckets,
 	}
 }
 
@@ -109,7 +103,7 @@ type ShardReport struct {
 	ID                topology.ShardID
 	Status            shard.Status
 	Packs             ShardPacks
-	Progress          sender.Progress
+	Progress          replication.Progress
 	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
 }
 

@@ -5,8 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/peer"
-	"github.com/epochstore/epochstore/internal/replication/sender"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -15,21 +14,21 @@ import (
 func TestTimeLeftFollowsTheNetShrinkage(t *testing.T) {
 	for name, test := range map[string]struct {
 		objects, bytes int64
-		shrinkage      sender.Rate
+		shrinkage      replication.Rate
 		expected       float64 // Negative if unknown.
 	}{
-		"draining":               {800, 800, sender.Rate{Objects: 100, Bytes: 100}, 8},
-		"bytes are slower":       {500, 900, sender.Rate{Objects: 250, Bytes: 50}, 18},
-		"new changes":            {900, 900, sender.Rate{Objects: 50, Bytes: 50}, 18},
-		"growing":                {1100, 1100, sender.Rate{Objects: -50, Bytes: -50}, -1},
-		"empty":                  {0, 0, sender.Rate{Objects: 500, Bytes: 500}, 0},
-		"only chunks ship":       {6, 120e6, sender.Rate{Bytes: 2e6}, 60},
-		"no content has shipped": {6, 120e6, sender.Rate{Objects: 200}, -1},
-		"only deletes":           {1000, 0, sender.Rate{Objects: 100}, 10},
+		"draining":               {800, 800, replication.Rate{Objects: 100, Bytes: 100}, 8},
+		"bytes are slower":       {500, 900, replication.Rate{Objects: 250, Bytes: 50}, 18},
+		"new changes":            {900, 900, replication.Rate{Objects: 50, Bytes: 50}, 18},
+		"growing":                {1100, 1100, replication.Rate{Objects: -50, Bytes: -50}, -1},
+		"empty":                  {0, 0, replication.Rate{Objects: 500, Bytes: 500}, 0},
+		"only chunks ship":       {6, 120e6, replication.Rate{Bytes: 2e6}, 60},
+		"no content has shipped": {6, 120e6, replication.Rate{Objects: 200}, -1},
+		"only deletes":           {1000, 0, replication.Rate{Objects: 100}, 10},
 	} {
 		report := ShardReport{
 			Status:   shard.Status{Counters: []shard.EpochCounters{{Epoch: 1, BacklogObjects: test.objects, BacklogBytes: test.bytes}}},
-			Progress: sender.Progress{Epochs: map[object.Epoch]sender.EpochProgress{1: {Shipping: sender.Rate{Objects: 300}, Shrinkage: test.shrinkage}}},
+			Progress: replication.Progress{Epochs: map[object.Epoch]replication.EpochProgress{1: {Shipping: replication.Rate{Objects: 300}, Shrinkage: test.shrinkage}}},
 		}
 		backlog := measureBacklog(map[topology.ShardID]shardState{0: {ShardReport: report}}, 1)
 		secondsLeft := -1.0
@@ -43,10 +42,10 @@ func TestTimeLeftFollowsTheNetShrinkage(t *testing.T) {
 }
 
 func TestShippingStateIgnoresShardsWithoutABacklog(t *testing.T) {
-	for expected, progress := range map[ShippingState]sender.Progress{
-		ShippingActive:  {Epochs: map[object.Epoch]sender.EpochProgress{1: {IdleDuration: stallTimeout - 1}}},
-		ShippingStalled: {Epochs: map[object.Epoch]sender.EpochProgress{1: {IdleDuration: stallTimeout}}},
-		ShippingBlocked: {PeerSilence: peer.SilenceLimit},
+	for expected, progress := range map[ShippingState]replication.Progress{
+		ShippingActive:  {Epochs: map[object.Epoch]replication.EpochProgress{1: {IdleDuration: stallTimeout - 1}}},
+		ShippingStalled: {Epochs: map[object.Epoch]replication.EpochProgress{1: {IdleDuration: stallTimeout}}},
+		ShippingBlocked: {PeerSilence: replication.PeerSilenceLimit},
 	} {
 		backlog := measureBacklog(map[topology.ShardID]shardState{
 			0: {ShardReport: ShardReport{Status: shard.Status{Counters: []shard.EpochCounters{{Epoch: 1, BacklogObjects: 1}}}, Progress: progress}},

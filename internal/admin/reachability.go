@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
-	"github.com/epochstore/epochstore/internal/replication/peer"
+	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -62,7 +62,7 @@ func (s *snapshot) isLinkDown() bool {
 		pairCount, silentCount := 0, 0
 		for id, state := range s.shards[site] {
 			if _, hasPeer := s.shards[site.GetPeer()][id]; hasPeer {
-				if pairCount++; state.Progress.PeerSilence >= peer.SilenceLimit {
+				if pairCount++; state.Progress.PeerSilence >= replication.PeerSilenceLimit {
 					silentCount++
 				}
 			}

@@ -10,24 +10,22 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-func (s *Server) restoreObject(ctx context.Context, _ topology.NodeID, request gateway.Restoration) (result gateway.WriteResult, err error) {
+func (s *Server) restoreObject(ctx context.Context, _ topology.NodeID, request gateway.Restoration) (gateway.WriteResult, error) {
 	if s.options.RestoreObject == nil {
 		return gateway.WriteResult{}, errors.New("a witness stores no objects")
 	}
-	commandLine := fmt.Sprintf("restore %q %q --epoch=%d --to=%q", request.Bucket, request.Key, request.Epoch, request.NewKey) +
-		formatIf(request.VersionID != "", " --version-id=%q", request.VersionID) + formatIf(request.Overwrite, " --overwrite")
-	err = s.options.Control.RunAudited(ctx, commandLine, func() (err error) {
-		result, err = s.options.RestoreObject(ctx, request)
-		return err
-	})
-	return result, err
+	return s.options.RestoreObject(ctx, request)
 }
 
 // RestoreObject has a node of the primary write a retained copy as a new object.
 func (c *Client) RestoreObject(ctx context.Context, request gateway.Restoration) (gateway.WriteResult, error) {
-	node, err := c.findWritableNode(ctx)
+	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
 		return gateway.WriteResult{}, err
 	}
-	return transport.CallJSON[gateway.WriteResult](ctx, c.transport, node, transport.LaneRequest, methodRestoreObject, request)
+	primary := topology.GetOwner(taken.deployment.Epoch)
+	for _, state := range taken.shards[primary] { // Any leader is a reachable node.
+		return transport.CallJSON[gateway.WriteResult](ctx, c.transport, state.leader, transport.LaneRequest, methodRestoreObject, request)
+	}
+	return gateway.WriteResult{}, fmt.Errorf("no node of the primary, cluster %s, is reachable", primary)
 }

@@ -9,12 +9,11 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
 	"github.com/epochstore/epochstore/internal/replication"
-	"github.com/epochstore/epochstore/internal/replication/sender"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -27,20 +26,18 @@ import (
 // that misses it is reported as unknown.
 const reportConfirmationTimeout = 250 * time.Millisecond
 
-// Control is the part of controlrpc.Client that a Server uses.
+// Control is the part of controlrpc.Client that a Server reads.
 type Control interface {
 	GetConfiguration() *control.Configuration
 	GetConfigurationAge() (age time.Duration, isKnown bool)
 	GetRole() controlrpc.RoleStatus
 	IsRefusingReads() bool
-	RunAudited(ctx context.Context, commandLine string, run func() error) error
-	AuditStep(ctx context.Context, commandLine string) error
 }
 
 // Replication is the part of replication.Service that a Server uses.
 type Replication interface {
 	Repair(ctx context.Context, id topology.ShardID, key object.Key) error
-	MeasureProgress(id topology.ShardID, counters []shard.EpochCounters) sender.Progress
+	MeasureProgress(id topology.ShardID, counters []shard.EpochCounters) replication.Progress
 	GetStatistics() replication.Statistics
 }
 
@@ -89,9 +86,6 @@ func NewServer(options ServerOptions) *Server {
 	})
 	handleShard(s, methodReadUsage, readUsagePage)
 	handleShard(s, methodRepairKey, func(ctx context.Context, led ledShard, key object.Key) (struct{}, error) {
-		if err := options.Control.AuditStep(ctx, "verify --repair"); err != nil {
-			return struct{}{}, err
-		}
 		return struct{}{}, options.Replication.Repair(ctx, led.id, key)
 	})
 	s.handleBodyChecks()

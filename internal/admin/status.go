@@ -30,8 +30,6 @@ type Status struct {
 	// IsViewOutdated is set if the observer is cut off from the control group, so that Epoch may have ended.
 	IsViewOutdated bool `json:"is_view_outdated"`
 	IsLinkDown     bool `json:"is_link_down"`
-	// RevivedBuckets names the deleted buckets that were kept for their uploads since a forced failover.
-	RevivedBuckets []string `json:"revived_buckets,omitempty"`
 
 	Epoch   object.Epoch  `json:"epoch"`
 	Primary topology.Site `json:"primary"`
@@ -145,7 +143,6 @@ func buildStatus(recent []*snapshot) *Status {
 		Epochs:          current.Epochs,
 		ShardCount:      current.ShardCount,
 		ClusterVersion:  current.ClusterVersion,
-		RevivedBuckets:  current.RevivedBuckets,
 		Clusters:        map[topology.Site]*ClusterStatus{},
 	}
 	for _, node := range current.Nodes {

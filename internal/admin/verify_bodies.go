@@ -6,21 +6,18 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	methodListVoters = transport.FirstBodyCheckMethod + iota
+	methodListVoters transport.Method = 450 + iota
 	methodCheckBodies
 	methodFindBodyOwners
-	methodCountAbsentFragments
 )
 
 // BodyResult is the outcome of reading every body.
@@ -36,8 +33,6 @@ type BodyResult struct {
 	// cluster has them and S3 does not show them, so they do not make the clusters disagree.
 	LostRetainedCount int64              `json:"lost_retained_count"`
 	LostRetained      []UnreadableObject `json:"lost_retained,omitempty"` // At most MaxListedDifferences.
-	// AbsentFragmentCount counts the fragments whose files were not on their disks. They are rebuilt.
-	AbsentFragmentCount int `json:"absent_fragment_count"`
 	// UncheckedReplicaCount counts the replicas on unreachable nodes.
 	UncheckedReplicaCount int `json:"unchecked_replica_count"`
 }
@@ -53,7 +48,7 @@ type UnreadableObject struct {
 
 // bodyCheckRequest holds the arguments of shard.Shard.CheckBodies.
 type bodyCheckRequest struct {
-	From           rowkey.Body
+	From           shard.BodyKey
 	IncludesPacked bool
 }
 
@@ -69,20 +64,16 @@ func (s *Server) handleBodyChecks() {
 		followers := slices.DeleteFunc(slices.Clone(group.GetStatus().Voters), func(node topology.NodeID) bool { return node == self })
 		return append([]topology.NodeID{self}, followers...), nil
 	})
-	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []rowkey.Body) ([]shard.BodyOwner, error) {
+	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []shard.BodyKey) ([]shard.BodyOwner, error) {
 		return led.FindBodyOwners(ctx, bodies)
 	})
-	transport.HandleJSON(s.options.Transport, methodCountAbsentFragments, transport.AccessOperator,
-		func(ctx context.Context, _ topology.NodeID, request shardRequest[topology.DiskID]) (int, error) {
-			return s.options.Fragments.TakeInventory(ctx, request.Input, request.Shard)
-		})
 	transport.HandleJSON(s.options.Transport, methodCheckBodies, transport.AccessOperator,
 		func(ctx context.Context, _ topology.NodeID, request shardRequest[bodyCheckRequest]) (shard.BodyCheck, error) {
 			group := host.GetGroup(multiraft.GroupID(request.Shard))
 			if group == nil || group.GetID().IsControl() {
 				return shard.BodyCheck{}, fmt.Errorf("the node has no replica of shard %d", request.Shard)
 			}
-			ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+			ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 			check, err := group.GetStateMachine().(*shard.Shard).CheckBodies(ctx, request.Input.From, request.Input.IncludesPacked)
 			if host.GetGroup(group.GetID()) != group { // Its reads failed, but no body is lost.
 				return shard.BodyCheck{}, fmt.Errorf("the replica of shard %d was removed during the check", request.Shard)
@@ -113,35 +104,10 @@ func (v *verification) checkBodies(ctx context.Context, address shardAddress, re
 		return failure
 	}
 	owners, err := v.findBodyOwners(ctx, address, total.Unreadable)
-	if err != nil {
-		return err
+	if err == nil {
+		v.addBodyResult(address.cluster, total, owners, uncheckedCount)
 	}
-	v.addBodyResult(address.cluster, total, owners, uncheckedCount)
-	return v.findAbsentFragments(ctx, address, reports)
-}
-
-// findAbsentFragments has each working disk compare its files with the table of one shard, because a body is readable without some of them.
-func (v *verification) findAbsentFragments(ctx context.Context, address shardAddress, reports *snapshot) error {
-	if reports.deployment.ClusterVersion < release.VersionKeyUnits {
-		return nil
-	}
-	for node, received := range reports.responses {
-		if node.GetSite() != address.cluster || received.report == nil {
-			continue
-		}
-		for _, d := range received.report.Usage.Disks {
-			if d.State.IsLost() {
-				continue
-			}
-			attempt, cancel := context.WithTimeout(ctx, shardCallTimeout)
-			count, err := transport.CallJSON[int](attempt, v.client.transport, node, transport.LaneBulk, methodCountAbsentFragments, shardRequest[topology.DiskID]{address.id, d.ID})
-			if cancel(); err != nil {
-				return fmt.Errorf("list the fragments of shard %d on disk %s: %w", address.id, d.ID, err)
-			}
-			v.updateProgress(func() { v.result.Bodies.AbsentFragmentCount += count })
-		}
-	}
-	return nil
+	return err
 }
 
 func (v *verification) checkReplicas(ctx context.Context, address shardAddress, nodes []topology.NodeID) (total shard.BodyCheck, _ error) {
@@ -157,7 +123,7 @@ func (v *verification) checkReplicas(ctx context.Context, address shardAddress, 
 }
 
 // findBodyOwners returns each object once, and once more for each epoch of its retained copies.
-func (v *verification) findBodyOwners(ctx context.Context, address shardAddress, bodies []rowkey.Body) (map[shard.BodyOwner]bool, error) {
+func (v *verification) findBodyOwners(ctx context.Context, address shardAddress, bodies []shard.BodyKey) (map[shard.BodyOwner]bool, error) {
 	owners := map[shard.BodyOwner]bool{}
 	for page := range slices.Chunk(bodies, maxRangeRecords/8) {
 		found, err := callShard[[]shard.BodyOwner](ctx, v.client, address, methodFindBodyOwners, page)

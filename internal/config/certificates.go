@@ -35,13 +35,10 @@ func (f *File) createCertificates() error {
 // The certificate directory must hold the key of the authority.
 func (f *File) RenewCertificates() error {
 	authority, err := f.loadAuthority()
-	if err == nil {
-		err = authority.Renew(f.GetCertificateDirectory())
-	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.issueIdentities(authority), f.reissueS3Certificate(authority))
+	return errors.Join(authority.Renew(f.GetCertificateDirectory()), f.issueIdentities(authority), f.reissueS3Certificate(authority))
 }
 
 func (f *File) loadAuthority() (*pki.Authority, error) {

@@ -57,8 +57,6 @@ type S3 struct {
 	KeyFile         string `toml:"key_file"`
 	// LoadBalancerAddress is the [HOST]:PORT on which the generated HAProxy configuration listens.
 	LoadBalancerAddress string `toml:"load_balancer_address,omitempty"`
-	// LoadBalancerMaxConnections limits the clients of that HAProxy. Zero leaves the limit to HAProxy.
-	LoadBalancerMaxConnections uint32 `toml:"load_balancer_max_connections,omitempty"`
 	// TrustedProxies holds the load balancers whose X-Forwarded-For names the client. If it is nil, a node cannot tell a client
 	// from a proxy, and refuses policies on aws:SourceIp. An empty list states that there is no proxy (journal/bucket-policies.md).
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies,omitzero"`

@@ -11,8 +11,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 )
 
 // newDefaultFile returns the values of the settings that a file may omit.
@@ -86,5 +84,14 @@ func (f *File) write() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WritePrivate(f.Path, text)
+	temporaryPath := f.Path + ".tmp"
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, f.Path)
 }

@@ -46,9 +46,8 @@ func (f *File) LoadSecretsKey() (*pki.SecretsKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate_directory: %w", err)
 	}
-	named := key.FindKey(f.SecretsKeyID)
-	if named == nil {
+	if key.GetID() != f.SecretsKeyID {
 		return nil, fmt.Errorf("%s in %s has the ID %s, but secrets_key_id is %s", pki.SecretsKeyFile, f.GetCertificateDirectory(), key.GetID(), f.SecretsKeyID)
 	}
-	return named, nil
+	return key, nil
 }

@@ -6,11 +6,9 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/release"
 )
 
-// ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is
-// empty: ACLs are enabled, and the owner of the bucket owns every object.
+// ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is empty and acts as ObjectWriter.
 type ObjectOwnership string
 
 // The settings of ObjectOwnership.
@@ -47,10 +45,10 @@ func (b *Bucket) GetEffectiveGrants(grants []object.Grant) []object.Grant {
 
 // GetEffectiveOwner returns the owner of an object whose record names storedOwner.
 func (b *Bucket) GetEffectiveOwner(storedOwner object.UserID) object.UserID {
-	if b.Ownership == ObjectWriter || b.Ownership == BucketOwnerPreferred {
-		return storedOwner
+	if b.Ownership == BucketOwnerEnforced {
+		return b.Owner
 	}
-	return b.Owner
+	return storedOwner
 }
 
 // SelectOwner returns the owner of a new object that writer uploads with grants.
@@ -71,14 +69,6 @@ func (b *Bucket) HasSamePermissions(other *Bucket) bool {
 type SetBucketPolicy struct {
 	Bucket BucketReference
 	Policy *policy.Policy
-}
-
-// GetClusterVersion implements release.VersionedCommand. Every replica parses the policy.
-func (s SetBucketPolicy) GetClusterVersion() release.ClusterVersion {
-	if !s.Policy.IsValidWithout(policy.GetBucketTagging | policy.PutBucketTagging) {
-		return release.VersionKeyUnits
-	}
-	return release.VersionInitial
 }
 
 func (s SetBucketPolicy) apply(c *Configuration, _ time.Time) error {

@@ -17,7 +17,6 @@ type Bucket struct {
 	CreatedAt          time.Time        `json:"created_at"`
 	Grants             []object.Grant   `json:"grants,omitempty"`
 	CORS               []CORSRule       `json:"cors,omitempty"`
-	Tags               []object.Pair    `json:"tags,omitempty"`
 	Versioning         VersioningStatus `json:"versioning,omitempty"`
 	VersioningRevision uint64           `json:"versioning_revision,omitempty"` // The CatalogRevision that set Versioning.
 
@@ -28,11 +27,6 @@ type Bucket struct {
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
 
 	Revisions SettingRevisions `json:"revisions,omitzero"`
-	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if all precede this bucket's.
-	PredecessorDate int64 `json:"predecessor_date,omitempty"`
-
-	// OriginalName is the name of a recovered bucket in the replaced control group, if Name differs.
-	OriginalName string `json:"original_name,omitempty"`
 
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -48,10 +47,7 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	return c.putBucket(Bucket{
-		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
-		PredecessorDate: c.RecentDeletions.findLastDate(b.Name, now),
-	})
+	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
 }
 
 // SetBucketGrants replaces a bucket's ACL.
@@ -124,7 +120,7 @@ type DeleteBucket struct {
 	Unfenced         topology.Site `json:",omitempty"`
 }
 
-func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
+func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
 	bucket, err := c.FindBucket(d.Bucket)
 	if err != nil {
 		return err
@@ -133,10 +129,6 @@ func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
-	c.removeRevived(bucket)
-	if c.ClusterVersion >= release.VersionKeyUnits {
-		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, now)
-	}
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
 		unfenced := &cluster.UnfencedDeletions
 		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)

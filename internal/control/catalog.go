@@ -17,10 +17,9 @@ const maxCatalogTombstones = 4096
 type rowKind uint8
 
 const (
-	kindBucket     rowKind = iota // Named by Bucket.Name.
-	kindUser                      // Named by User.ID.
-	kindAccessKey                 // Named by AccessKey.ID.
-	kindAuditEntry                // Named by AuditEntry.ID.
+	kindBucket    rowKind = iota // Named by Bucket.Name.
+	kindUser                     // Named by User.ID.
+	kindAccessKey                // Named by AccessKey.ID.
 	rowKindCount
 )
 
@@ -34,10 +33,9 @@ type rowPosition struct {
 // catalogRow is immutable. It has the value of its Kind, or is a tombstone.
 type catalogRow struct {
 	rowPosition
-	Bucket     *Bucket     `json:"bucket,omitempty"`
-	User       *User       `json:"user,omitempty"`
-	AccessKey  *AccessKey  `json:"access_key,omitempty"`
-	AuditEntry *AuditEntry `json:"audit_entry,omitempty"`
+	Bucket    *Bucket    `json:"bucket,omitempty"`
+	User      *User      `json:"user,omitempty"`
+	AccessKey *AccessKey `json:"access_key,omitempty"`
 }
 
 func newTombstone(kind rowKind, name string) catalogRow {
@@ -57,7 +55,7 @@ func newAccessKeyRow(key AccessKey) catalogRow {
 }
 
 func (r *catalogRow) isTombstone() bool {
-	return r.Bucket == nil && r.User == nil && r.AccessKey == nil && r.AuditEntry == nil
+	return r.Bucket == nil && r.User == nil && r.AccessKey == nil
 }
 
 // getSecondaryKey returns the owner of a bucket, the name of a user or the user of an access key.
@@ -67,8 +65,6 @@ func (r *catalogRow) getSecondaryKey() string {
 		return string(r.Bucket.Owner)
 	case r.User != nil:
 		return r.User.Name
-	case r.AuditEntry != nil:
-		return ""
 	}
 	return string(r.AccessKey.User)
 }
@@ -76,13 +72,10 @@ func (r *catalogRow) getSecondaryKey() string {
 // estimateSize returns the approximate length of the row's encoding.
 func (r *catalogRow) estimateSize() int {
 	const fixedSize = 300
-	switch {
-	case r.Bucket != nil:
-		return fixedSize + r.Bucket.getSettingsSize()
-	case r.AuditEntry != nil:
-		return fixedSize + len(r.AuditEntry.CommandLine) + len(r.AuditEntry.Change)
+	if r.Bucket == nil {
+		return fixedSize
 	}
-	return fixedSize
+	return fixedSize + r.Bucket.getSettingsSize()
 }
 
 // catalogIndex names an ordered subset of the rows.
@@ -122,7 +115,7 @@ func hasLowerSecondaryKey(x, y *catalogRow) bool {
 	return cmp.Or(cmp.Compare(x.Kind, y.Kind), strings.Compare(x.getSecondaryKey(), y.getSecondaryKey()), strings.Compare(x.Name, y.Name)) < 0
 }
 
-// Catalog holds the buckets, users, access keys and the audit log. It is immutable once
+// Catalog holds the buckets, users and access keys. It is immutable once
 // published. Its successor shares all tree nodes that a change leaves alone.
 type Catalog struct {
 	rows    [rowKindCount]*btree.Map[string, *catalogRow]

@@ -30,22 +30,13 @@ var commandTypes = map[string]reflect.Type{
 	"set_bucket_policy":       reflect.TypeFor[SetBucketPolicy](),
 	"set_public_access_block": reflect.TypeFor[SetPublicAccessBlock](),
 	"set_object_ownership":    reflect.TypeFor[SetObjectOwnership](),
-	"set_bucket_tags":         reflect.TypeFor[SetBucketTags](),
 	"set_bucket_lifecycle":    reflect.TypeFor[SetBucketLifecycle](),
-
-	"recover_deletions":   reflect.TypeFor[RecoverDeletions](),
-	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
 
 	"create_user":       reflect.TypeFor[CreateUser](),
 	"delete_user":       reflect.TypeFor[DeleteUser](),
 	"add_access_key":    reflect.TypeFor[AddAccessKey](),
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
 	"encrypt_secrets":   reflect.TypeFor[EncryptSecrets](),
-
-	"reencrypt_secrets":   reflect.TypeFor[ReencryptSecrets](),
-	"revoke_certificates": reflect.TypeFor[RevokeCertificates](),
-	"record_command":      reflect.TypeFor[RecordCommand](),
-	"recover_audit_log":   reflect.TypeFor[RecoverAuditLog](),
 
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
@@ -86,9 +77,6 @@ type Submission struct {
 	Time      time.Time       `json:"time"`
 	Name      string          `json:"name"`
 	Arguments json.RawMessage `json:"arguments"`
-	// CommandLine is set by an operator. The leader moves it into AuditEntry, which is stored if the command takes effect.
-	CommandLine string      `json:"command_line,omitempty"`
-	AuditEntry  *AuditEntry `json:"audit_entry,omitempty"`
 }
 
 // NewSubmission encodes command.

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -30,8 +29,7 @@ type Configuration struct {
 	// TopologyRevision is the Revision of the last change that was not to the catalog alone.
 	TopologyRevision uint64 `json:"topology_revision"`
 	// CatalogRevision rises with every change to Catalog.
-	CatalogRevision uint64          `json:"catalog_revision"`
-	RecentDeletions RecentDeletions `json:"recent_deletions,omitzero"`
+	CatalogRevision uint64 `json:"catalog_revision"`
 
 	// Epoch is the most recently activated epoch. Its owner is the primary.
 	Epoch object.Epoch `json:"epoch"`
@@ -46,8 +44,6 @@ type Configuration struct {
 	HasServed bool `json:"has_served,omitempty"`
 	// SkipsEpochs is set from a forced failover until the next activation.
 	SkipsEpochs bool `json:"skips_epochs,omitempty"`
-	// PendingAuditEntry records who set SkipsEpochs. That activation moves it to the audit log.
-	PendingAuditEntry *AuditEntry `json:"pending_audit_entry,omitempty"`
 	// Epochs lists the activated and the skipped epochs in order; the last one is Epoch.
 	Epochs []EpochRecord `json:"epochs"`
 	// DrainedThrough is the highest epoch such that neither it nor an earlier
@@ -69,9 +65,6 @@ type Configuration struct {
 	Forks []uint64 `json:"forks,omitempty"`
 	// RecoveredBuckets lists the buckets taken over from replaced control groups.
 	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`
-	// RecoveredThrough holds, by RecoverDeletions.Generation, the ID up to which every live bucket has been taken over.
-	RecoveredThrough map[int]object.BucketID `json:"recovered_through,omitempty"`
-	RevivedBuckets   []RevivedBucket         `json:"revived_buckets,omitempty"`
 	// Voters is the desired membership of the control group, and InitialVoters
 	// the membership with which this generation started.
 	Voters        []topology.NodeID `json:"voters"`
@@ -85,9 +78,6 @@ type Configuration struct {
 	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
 	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`
-	// ReencryptionRevision is the CatalogRevision at which the last rotation of that key ended.
-	ReencryptionRevision   uint64           `json:"reencryption_revision,omitempty"`
-	CertificateRevocations []pki.Revocation `json:"certificate_revocations,omitempty"`
 
 	Settings Settings `json:"settings"`
 }

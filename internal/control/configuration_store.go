@@ -129,12 +129,12 @@ func (s *ConfigurationStore) SaveConfiguration(next *Configuration) (err error) 
 }
 
 // needsRewrite reports whether the catalog file cannot be extended to next, is mostly
-// garbage, or holds secrets in plaintext, or under a replaced key, that next has encrypted.
+// garbage, or holds secrets in plaintext that next has encrypted.
 func (s *ConfigurationStore) needsRewrite(next *Configuration) bool {
 	saved := s.saved.Configuration
 	return saved == nil || saved.getLineage() != next.getLineage() || saved.CatalogRevision < next.historyStart ||
 		s.saved.CatalogFile.EstimatedSize > 2*next.totals.size+catalogFileSlack ||
-		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets() || saved.ReencryptionRevision != next.ReencryptionRevision
+		saved.HasPlaintextSecrets() && !next.HasPlaintextSecrets()
 }
 
 func (s *ConfigurationStore) rewriteRows(description *catalogFile, catalog *Catalog) error {
@@ -167,16 +167,16 @@ func (s *ConfigurationStore) appendRows(description *catalogFile, catalog *Catal
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
 }
 
-// SaveRecovery stores changes durably, until RemoveRecovery.
-func (s *ConfigurationStore) SaveRecovery(changes LostChanges) error {
-	return s.save(recoveryFileName, changes)
+// SaveRecovery stores command durably, until RemoveRecovery.
+func (s *ConfigurationStore) SaveRecovery(command RecoverBuckets) error {
+	return s.save(recoveryFileName, command)
 }
 
-// LoadRecovery returns the changes that SaveRecovery has stored, if any.
-func (s *ConfigurationStore) LoadRecovery() (changes LostChanges, found bool, err error) {
-	found, err = s.load(recoveryFileName, &changes)
-	return changes, found, err
+// LoadRecovery returns the command that SaveRecovery has stored, if any.
+func (s *ConfigurationStore) LoadRecovery() (command RecoverBuckets, found bool, err error) {
+	found, err = s.load(recoveryFileName, &command)
+	return command, found, err
 }
 
-// RemoveRecovery removes the stored changes, which must be committed.
+// RemoveRecovery removes the stored command, which must be committed.
 func (s *ConfigurationStore) RemoveRecovery() error { return s.remove(recoveryFileName) }

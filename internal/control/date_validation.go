@@ -23,8 +23,6 @@ type DateValidator struct {
 	Configuration *Configuration // From before the read.
 	Cluster       topology.Site  // That served the read.
 	Now           time.Time
-	// PredecessorDate is that of the key's Bucket.
-	PredecessorDate int64
 	// IsEpochActive reports whether Configuration.Epoch was still active after the read.
 	// Otherwise a later epoch may have begun at any time since ConfirmedAt.
 	IsEpochActive bool
@@ -42,7 +40,7 @@ func (v *DateValidator) IdentifiesContent(record *object.Record, seconds int64) 
 	if seconds < issued.Time/1000 || seconds <= issued.Conflict/1000 || v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact) {
 		return false
 	}
-	if seconds <= v.PredecessorDate || c.mayLackCollectedDate(issued.Epoch, date) {
+	if c.mayLackCollectedDate(issued.Epoch, date) {
 		return false
 	}
 	// The issuer of a date has seen its own cluster's earlier ones.

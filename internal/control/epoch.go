@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -21,7 +20,6 @@ const (
 	ReasonSwitchover Reason = "switchover"
 	ReasonAborted    Reason = "aborted-switchover"
 	ReasonRestore    Reason = "shard-restore"
-	ReasonRecovery   Reason = "control-recovery"
 	// ReasonSkipped marks a record that stands for all the epochs of its owner up to the next
 	// record. The control group that a forced failover replaced may have activated any of them.
 	ReasonSkipped Reason = "skipped"
@@ -53,16 +51,6 @@ type EpochRecord struct {
 
 // HasUndrainedEpoch reports whether an epoch before Epoch is still undrained.
 func (c *Configuration) HasUndrainedEpoch() bool { return c.DrainedThrough+1 < c.Epoch }
-
-// HasUndrainedSkippedEpoch reports whether a forced failover has skipped epochs whose changes may still be unknown.
-func (c *Configuration) HasUndrainedSkippedEpoch() bool {
-	for index := len(c.Epochs) - 1; index >= 0 && c.Epochs[index].Epoch > c.DrainedThrough; index-- {
-		if c.Epochs[index].Reason == ReasonSkipped {
-			return true
-		}
-	}
-	return false
-}
 
 // ListEpochs returns the activated epochs that are in the given state, in order.
 func (c *Configuration) ListEpochs(state EpochState) []object.Epoch {
@@ -100,10 +88,6 @@ func (c *Configuration) activateEpoch(epoch object.Epoch, reason Reason, now tim
 	}
 	c.Epochs = append(c.Epochs, EpochRecord{Epoch: epoch, Reason: reason, State: EpochActive, ActivatedAt: now})
 	c.Epoch, c.Pending, c.Forwarding, c.SkipsEpochs = epoch, nil, false, false
-	if entry := c.PendingAuditEntry; entry != nil {
-		c.PendingAuditEntry = nil
-		c.appendAuditEntry(*entry, fmt.Sprintf("%s to epoch %d", reason, epoch))
-	}
 	c.abortBucketDeletions()
 	c.updateDrainedThrough()
 }
@@ -177,8 +161,6 @@ func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
 		return fmt.Errorf("%w: epoch %d is ending or has ended", ErrConflict, b.ExpectedEpoch)
 	}
 	switch {
-	case c.Pending != nil && c.Pending.Reason == ReasonRecovery && c.ClusterVersion >= release.VersionKeyUnits:
-		return fmt.Errorf("%w: the leases of the replaced control group have yet to expire", ErrConflict)
 	case c.Pending != nil && topology.GetOwner(c.Pending.Epoch) == b.Cluster:
 		if c.IsSwitchingOver() {
 			c.Pending.Reason = b.Reason // A failover does not wait for the drain.

@@ -1,14 +1,12 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,56 +52,33 @@ type RecoverBuckets struct {
 	Buckets       []*Bucket
 	Owners        map[object.UserID]*User
 	RevokedKeyIDs []string `json:",omitempty"`
-	// SharedRevision is the last CatalogRevision that both groups had. Zero selects the entry of Forks.
-	SharedRevision uint64 `json:",omitempty"`
-}
-
-// GetClusterVersion implements release.VersionedCommand.
-func (r RecoverBuckets) GetClusterVersion() release.ClusterVersion {
-	if r.SharedRevision != 0 {
-		return release.VersionKeyUnits
-	}
-	return release.VersionInitial
 }
 
 // FindLostBuckets returns the buckets that c has created or changed, and the keys that it has revoked, since the forced
 // failover which led to next branched off.
 func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	lost := RecoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
-	if !c.hasDivergedFrom(next) {
+	if len(next.Forks) <= len(c.Forks) {
 		return lost
 	}
-	sharedRevision := c.findSharedRevision(next)
-	for row := range c.iterateChanges(rowPosition{Revision: sharedRevision + 1}) {
+	for row := range c.iterateChanges(rowPosition{Revision: next.Forks[len(c.Forks)] + 1}) {
 		if bucket := row.Bucket; bucket != nil {
 			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
-		}
-	}
-	for _, row := range next.rows[kindAccessKey].Values() {
-		// c may have evicted the tombstone of a key that it has revoked.
-		if own, found := c.rows[kindAccessKey].Get(row.Name); !row.isTombstone() && (found && own.isTombstone() || !found && row.Revision <= sharedRevision) {
+		} else if row.Kind == kindAccessKey && row.isTombstone() {
 			lost.RevokedKeyIDs = append(lost.RevokedKeyIDs, row.Name)
 		}
 	}
 	return lost
 }
 
-func (c *Configuration) checkGeneration(generation int) error {
-	if len(c.Forks) < generation {
-		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, generation)
-	}
-	return nil
-}
-
 func (r RecoverBuckets) apply(c *Configuration, _ time.Time) error {
-	if err := c.checkGeneration(r.Generation); err != nil {
-		return err
+	if len(c.Forks) < r.Generation {
+		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, r.Generation)
 	}
-	lastKnownID := max(object.BucketID(cmp.Or(r.SharedRevision, c.Forks[r.Generation-1])), c.RecoveredThrough[r.Generation])
 	c.recoverRevocations(r.RevokedKeyIDs)
 	for _, bucket := range r.Buckets {
 		// Every returning node submits the bucket.
-		if slices.Contains(c.RecoveredBuckets, bucket.ID) || bucket.ID <= lastKnownID {
+		if slices.Contains(c.RecoveredBuckets, bucket.ID) || uint64(bucket.ID) <= c.Forks[r.Generation-1] {
 			c.recoverSettings(bucket)
 			continue
 		}
@@ -120,9 +95,6 @@ func (r RecoverBuckets) apply(c *Configuration, _ time.Time) error {
 		recovered.Deleting, recovered.DeletionRevision = false, 0
 		if c.GetBucket(recovered.Name) != nil {
 			recovered.Name = addSuffix(recovered.Name)
-			if c.ClusterVersion >= release.VersionKeyUnits {
-				recovered.OriginalName = bucket.Name
-			}
 		}
 		if c.GetBucket(recovered.Name) != nil {
 			return fmt.Errorf("%w: bucket name %q is in use", ErrConflict, recovered.Name)

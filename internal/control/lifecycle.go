@@ -2,11 +2,9 @@ package control
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
-	"github.com/epochstore/epochstore/internal/release"
 )
 
 // HasLifecycleRules reports whether any bucket has lifecycle rules.
@@ -23,14 +21,6 @@ func (c *Catalog) IterateLifecycleBuckets() iter.Seq[*Bucket] {
 type SetBucketLifecycle struct {
 	Bucket BucketReference
 	Rules  lifecycle.Rules
-}
-
-// GetClusterVersion implements release.VersionedCommand.
-func (s SetBucketLifecycle) GetClusterVersion() release.ClusterVersion {
-	if slices.ContainsFunc(s.Rules, func(rule lifecycle.Rule) bool { return rule.Syntax != lifecycle.Syntax{} }) {
-		return release.VersionKeyUnits
-	}
-	return release.VersionInitial
 }
 
 func (s SetBucketLifecycle) apply(c *Configuration, _ time.Time) error {

@@ -158,9 +158,6 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (Re
 	}
 	next, refusal := m.state.Configuration.Apply(command, request.Time)
 	if refusal == nil {
-		if request.AuditEntry != nil {
-			next.appendAuditEntry(*request.AuditEntry, describeChange(request, command))
-		}
 		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.Configuration.CatalogRevision + 1}))
 		m.state.Configuration = next
 	}

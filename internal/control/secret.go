@@ -2,7 +2,6 @@ package control
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
@@ -36,24 +35,16 @@ func (e EncryptSecrets) apply(c *Configuration, _ time.Time) error {
 		return newSecretsKeyError(e.SecretsKeyID, c)
 	}
 	c.SecretsKeyID = e.SecretsKeyID
-	c.replaceCiphertexts(slices.DeleteFunc(slices.Clone(e.Keys), func(key AccessKey) bool {
-		stored := c.GetAccessKey(key.ID)
-		return stored != nil && stored.Secret == ""
-	}))
-	return nil
-}
-
-// replaceCiphertexts stores the ciphertexts of those keys that exist.
-func (c *Configuration) replaceCiphertexts(keys []AccessKey) {
 	var rows []catalogRow
-	for _, key := range keys {
-		if stored := c.GetAccessKey(key.ID); stored != nil && len(key.Ciphertext) > 0 {
+	for _, key := range e.Keys {
+		if stored := c.GetAccessKey(key.ID); stored != nil && stored.Secret != "" && len(key.Ciphertext) > 0 {
 			encrypted := *stored
 			encrypted.Secret, encrypted.Ciphertext = "", key.Ciphertext
 			rows = append(rows, newAccessKeyRow(encrypted))
 		}
 	}
 	c.changeCatalog(rows...)
+	return nil
 }
 
 func newSecretsKeyError(secretsKeyID string, c *Configuration) error {

@@ -9,7 +9,6 @@ type SettingRevisions struct {
 	Policy            uint64 `json:"policy,omitempty"`
 	PublicAccessBlock uint64 `json:"public_access_block,omitempty"`
 	Ownership         uint64 `json:"ownership,omitempty"`
-	Tags              uint64 `json:"tags,omitempty"`
 }
 
 // getSettingRevision returns the revision of the change being applied. It is zero for a log entry of release 1.0.0, which stored none.
@@ -33,7 +32,6 @@ func (c *Configuration) recoverSettings(lost *Bucket) {
 	mergeSetting(&merged.Policy, &merged.Revisions.Policy, lost.Policy, lost.Revisions.Policy)
 	mergeSetting(&merged.PublicAccessBlock, &merged.Revisions.PublicAccessBlock, lost.PublicAccessBlock, lost.Revisions.PublicAccessBlock)
 	mergeSetting(&merged.Ownership, &merged.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
-	mergeSetting(&merged.Tags, &merged.Revisions.Tags, lost.Tags, lost.Revisions.Tags)
 	mergeSetting(&merged.Lifecycle, &merged.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
 	mergeSetting(&merged.Versioning, &merged.VersioningRevision, lost.Versioning, lost.VersioningRevision)
 	if merged.Revisions != current.Revisions || merged.LifecycleRevision != current.LifecycleRevision || merged.VersioningRevision != current.VersioningRevision {

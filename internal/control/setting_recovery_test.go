@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 )
 
@@ -30,14 +29,14 @@ func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
 	staleRecovery := replaced.FindLostBuckets(forced)
 	block := PublicAccessBlock{IsConfigured: true, IgnoresACLs: true}
 	applyCommands(replaced, SetBucketPolicy{photos, nil}, SetBucketLifecycle{photos, nil}, SetBucketVersioning{photos, VersioningEnabled},
-		SetPublicAccessBlock{photos, block}, SetObjectOwnership{photos, ObjectWriter}, RevokeAccessKey{key.ID}, SetBucketTags{photos, []object.Pair{{Name: "team"}}})
+		SetPublicAccessBlock{photos, block}, SetObjectOwnership{photos, ObjectWriter}, RevokeAccessKey{key.ID})
 
 	s := &testState{forced, t}
 	applyCommands(s, SetObjectOwnership{photos, BucketOwnerEnforced}, replaced.FindLostBuckets(forced))
 	revision := s.CatalogRevision
 	applyCommands(s, staleRecovery, replaced.FindLostBuckets(forced))
 	bucket := s.GetBucket("photos")
-	if bucket.Policy != nil || len(bucket.Tags) != 1 || s.HasLifecycleRules() || bucket.Versioning != VersioningEnabled || bucket.PublicAccessBlock != block || bucket.Ownership != BucketOwnerEnforced {
+	if bucket.Policy != nil || s.HasLifecycleRules() || bucket.Versioning != VersioningEnabled || bucket.PublicAccessBlock != block || bucket.Ownership != BucketOwnerEnforced {
 		t.Errorf("the bucket is %+v, expected the new group's ownership and the replaced group's other settings", bucket)
 	}
 	if s.GetAccessKey(key.ID) != nil {

@@ -14,7 +14,7 @@ import (
 // The files of a ConfigurationStore.
 const (
 	configurationFileName = "configuration.json"
-	// recoveryFileName holds LostChanges until they are committed.
+	// recoveryFileName holds a RecoverBuckets command until it is committed.
 	recoveryFileName = "recovered-buckets.json"
 )
 

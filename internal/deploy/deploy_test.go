@@ -45,20 +45,10 @@ func TestExamplesAreGenerated(t *testing.T) {
 	if err := generateFiles(t, config.CreateOptions{HTTPS: true, Domain: "s3.example.com"}, directory); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{HAProxyFileName, "haproxy.cfg.lua", "epochstore@.service", "epochstore-witness@.service"} {
+	for _, name := range []string{HAProxyFileName, "haproxy.lua", "epochstore@.service", "epochstore-witness@.service"} {
 		if readFile(t, directory, name) != readFile(t, exampleDirectory, name) {
 			t.Errorf("deploy/%s differs from the generated file; run go test ./internal/deploy -update", name)
 		}
-	}
-}
-
-func TestConnectionLimitIsConfigurable(t *testing.T) {
-	directory := t.TempDir()
-	if err := WriteFiles(&config.File{S3: config.S3{LoadBalancerMaxConnections: 50_000}}, directory); err != nil {
-		t.Fatal(err)
-	}
-	if text := readFile(t, directory, HAProxyFileName); !strings.Contains(text, "\n    maxconn 50000\n") {
-		t.Errorf("the configuration lacks maxconn 50000:\n%s", text)
 	}
 }
 

@@ -3,11 +3,9 @@ package deploy
 import (
 	"cmp"
 	"net"
-	"strings"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
-	"github.com/epochstore/epochstore/internal/s3/routehint"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -15,14 +13,10 @@ import (
 const HAProxyFileName = "haproxy.cfg"
 
 type loadBalancer struct {
-	Address        string
-	MaxConnections uint32
-	UsesHTTPS      bool
-	AuthorityFile  string
-	Servers        []server
-	Domains        []string
-
-	MaxRoutedBodySize, LeaderLoadFactor, LeaderLoadMargin, MaxBucketCount int
+	Address       string
+	UsesHTTPS     bool
+	AuthorityFile string
+	Servers       []server
 }
 
 type server struct {
@@ -31,16 +25,11 @@ type server struct {
 }
 
 func describeLoadBalancer(file *config.File) []output {
-	balancer := loadBalancer{
-		Address: ":80", UsesHTTPS: file.S3.CertificateFile != "", AuthorityFile: "@system-ca", Domains: strings.Fields(file.S3.Domain + " localhost"),
-		MaxRoutedBodySize: routehint.MaxRoutedBodySize, MaxBucketCount: routehint.MaxBucketCount,
-		LeaderLoadFactor: routehint.LeaderLoadFactor, LeaderLoadMargin: routehint.LeaderLoadMargin,
-	}
+	balancer := loadBalancer{Address: ":80", UsesHTTPS: file.S3.CertificateFile != "", AuthorityFile: "@system-ca"}
 	if balancer.UsesHTTPS {
 		balancer.Address = ":443"
 	}
 	balancer.Address = cmp.Or(file.S3.LoadBalancerAddress, balancer.Address)
-	balancer.MaxConnections = file.S3.LoadBalancerMaxConnections
 	certificateName := file.S3.Domain
 	if generatedPath, _ := pki.GetPaths(file.CertificateDirectory, config.S3Identity); file.S3.CertificateFile == generatedPath {
 		balancer.AuthorityFile, certificateName = pki.GetAuthorityPath("certificates"), config.S3Identity
@@ -50,5 +39,5 @@ func describeLoadBalancer(file *config.File) []output {
 			balancer.Servers = append(balancer.Servers, server{node.Name, node.S3Address, cmp.Or(certificateName, host)})
 		}
 	}
-	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {HAProxyFileName + ".lua", HAProxyFileName + ".lua", balancer}}
+	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {"haproxy.lua", "haproxy.lua", nil}}
 }

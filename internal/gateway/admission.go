@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/freelist"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 )
 
 const (
@@ -44,46 +44,45 @@ const (
 	sendTimeout  = 5 * time.Second
 	// maxUploadDelay is the expected wait for the shards at which a large upload is
 	// refused before its body is read.
-	maxUploadDelay  = 2 * time.Second
-	minUploadWindow = 8 << 20
+	maxUploadDelay   = 2 * time.Second
+	minUploadBacklog = 8 << 20
 	// minUploadCount covers three clients that send ten parts at a time. They slow down with the disks, but give up after a few refusals.
 	minUploadCount = 32
 	// These bound the queue that users' packs add to the network and to disks that also hold a log.
-	minPackWindow, maxPackWindow = 128 << 10, 64 << 20
-	maxPackDelay                 = 300 * time.Millisecond
+	minPackBacklog, maxPackBacklog = 128 << 10, 64 << 20
+	maxPackDelay                   = 300 * time.Millisecond
 )
 
-// limiter bounds the requests of a node and the memory of their bodies.
-type limiter struct {
+// admission bounds the requests of a node and the memory of their bodies.
+type admission struct {
 	pendingCount       atomic.Int64
 	exemptCount        atomic.Int64 // Pending, but under another limit: large bodies, listings, and the deletions of DeleteObjects.
 	throttledCount     atomic.Int64
 	completedCount     atomic.Uint64
 	waitingUploadCount atomic.Int64
-	streamCount        atomic.Int64
 	refusalCount       atomic.Uint64
 
 	overload overloadDetector
 	listings listingQueue
-	throttle admission.Throttle
+	throttle scheduler.Throttle
 	// uploadTimedOutAt is when an upload last timed out waiting for a large buffer.
 	uploadTimedOutAt atomic.Pointer[time.Time]
 
 	smallUploads, largeUploads, downloads, pipelines *semaphore.Weighted // In bytes.
 	streams, readAhead                               *semaphore.Weighted
-	inlineFetches, chunkFetches                      *semaphore.Weighted     // Each of fetchBudget, so that an inline body never waits behind chunks.
-	chunkReads                                       *semaphore.Weighted     // Of fetchBudget. A read of a pack holds further copies until it ends.
-	uploads                                          *admission.UploadWindow // The large bodies that await a shard or the pack disks.
-	packWrites                                       *admission.UploadWindow
+	inlineFetches, chunkFetches                      *semaphore.Weighted // Each of fetchBudget, so that a photo never waits behind video.
+	chunkReads                                       *semaphore.Weighted // Of fetchBudget. A read of a pack holds further copies until it ends.
+	uploads                                          *scheduler.Backlog  // The large bodies that await a shard or the pack disks.
+	packWrites                                       *scheduler.Backlog
 
 	pools []freelist.List[buffer] // Index i holds those of minBufferSize<<i bytes.
 }
 
-func newLimiter() *limiter {
-	return &limiter{
+func newAdmission() *admission {
+	return &admission{
 		overload:      overloadDetector{maxDelay: maxQueueDelay},
 		listings:      listingQueue{overload: overloadDetector{maxDelay: maxListingDelay}},
-		throttle:      admission.NewThrottle(requestSlotsPerThread),
+		throttle:      scheduler.NewThrottle(requestSlotsPerThread),
 		smallUploads:  semaphore.NewWeighted(smallUploadBudget),
 		largeUploads:  semaphore.NewWeighted(largeUploadBudget),
 		downloads:     semaphore.NewWeighted(downloadBudget),
@@ -93,14 +92,14 @@ func newLimiter() *limiter {
 		inlineFetches: semaphore.NewWeighted(fetchBudget),
 		chunkReads:    semaphore.NewWeighted(fetchBudget),
 		chunkFetches:  semaphore.NewWeighted(fetchBudget),
-		uploads:       &admission.UploadWindow{MinBytes: minUploadWindow, MinCount: minUploadCount, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
-		packWrites:    &admission.UploadWindow{MinBytes: minPackWindow, InitialBytes: 1 << 20, MaxBytes: maxPackWindow, MaxDelay: maxPackDelay},
+		uploads:       &scheduler.Backlog{MinBytes: minUploadBacklog, MinCount: minUploadCount, InitialBytes: math.MaxInt64, MaxBytes: math.MaxInt64, MaxDelay: maxUploadDelay},
+		packWrites:    &scheduler.Backlog{MinBytes: minPackBacklog, InitialBytes: 1 << 20, MaxBytes: maxPackBacklog, MaxDelay: maxPackDelay},
 		pools:         make([]freelist.List[buffer], findSizeClass(maxUploadPackSize)+1),
 	}
 }
 
 // beginRequest admits one request to a shard, which endRequest ends.
-func (a *limiter) beginRequest() error {
+func (a *admission) beginRequest() error {
 	if a.pendingCount.Add(1) > maxPendingRequests {
 		a.pendingCount.Add(-1)
 		return a.refuseRequest()
@@ -108,18 +107,18 @@ func (a *limiter) beginRequest() error {
 	return nil
 }
 
-func (a *limiter) endRequest() {
+func (a *admission) endRequest() {
 	a.pendingCount.Add(-1)
 	a.completedCount.Add(1)
 }
 
-func (a *limiter) refuseRequest() error {
+func (a *admission) refuseRequest() error {
 	a.refusalCount.Add(1)
 	return ErrOverloaded
 }
 
 // reserveMemory takes size bytes from budget, waiting up to timeout.
-func (a *limiter) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64, timeout time.Duration) error {
+func (a *admission) reserveMemory(ctx context.Context, budget *semaphore.Weighted, size int64, timeout time.Duration) error {
 	if budget.TryAcquire(size) {
 		return nil
 	}
@@ -132,7 +131,7 @@ func (a *limiter) reserveMemory(ctx context.Context, budget *semaphore.Weighted,
 }
 
 // beginChunkRead bounds the bytes that are being read at once. It waits at most memoryTimeout, so that stuck reads stop no others.
-func (a *limiter) beginChunkRead(ctx context.Context, size int64) (end func()) {
+func (a *admission) beginChunkRead(ctx context.Context, size int64) (end func()) {
 	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
 	defer cancel()
 	if a.chunkReads.Acquire(ctx, size) != nil {
@@ -151,7 +150,7 @@ type buffer struct {
 func findSizeClass(size int) int { return bits.Len(uint(max(size-1, 0)) / minBufferSize) }
 
 // reserveBuffer charges an upload's first buffer, for size bytes up to object.ChunkSize, to the budget that it returns.
-func (a *limiter) reserveBuffer(ctx context.Context, size int) (*semaphore.Weighted, error) {
+func (a *admission) reserveBuffer(ctx context.Context, size int) (*semaphore.Weighted, error) {
 	byteCount := int64(minBufferSize) << findSizeClass(size)
 	switch {
 	case size <= object.MaxSmallBodySize:
@@ -166,7 +165,7 @@ func (a *limiter) reserveBuffer(ctx context.Context, size int) (*semaphore.Weigh
 
 // waitForLargeBuffer takes size bytes from largeUploads. It refuses at once if
 // the queue is full, or if another upload has just timed out in it.
-func (a *limiter) waitForLargeBuffer(ctx context.Context, size int64) error {
+func (a *admission) waitForLargeBuffer(ctx context.Context, size int64) error {
 	if timedOutAt := a.uploadTimedOutAt.Load(); timedOutAt != nil && time.Since(*timedOutAt) < uploadRefusalPeriod {
 		return a.refuseRequest()
 	}
@@ -182,7 +181,7 @@ func (a *limiter) waitForLargeBuffer(ctx context.Context, size int64) error {
 }
 
 // tryAllocateBuffer returns a buffer for size bytes, or nil if budget is spent.
-func (a *limiter) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buffer {
+func (a *admission) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buffer {
 	class := findSizeClass(size)
 	if !budget.TryAcquire(minBufferSize << class) {
 		return nil
@@ -190,7 +189,7 @@ func (a *limiter) tryAllocateBuffer(budget *semaphore.Weighted, size int) *buffe
 	return a.getPooledBuffer(class, budget)
 }
 
-func (a *limiter) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
+func (a *admission) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer {
 	pooled := a.pools[class].Get()
 	if pooled == nil {
 		size, capacity := minBufferSize<<class, minBufferSize<<class
@@ -203,7 +202,7 @@ func (a *limiter) getPooledBuffer(class int, budget *semaphore.Weighted) *buffer
 	return pooled
 }
 
-func (a *limiter) freeBuffer(freed *buffer) {
+func (a *admission) freeBuffer(freed *buffer) {
 	if freed.budget != nil {
 		freed.budget.Release(int64(len(freed.data)))
 	}
@@ -211,12 +210,12 @@ func (a *limiter) freeBuffer(freed *buffer) {
 }
 
 // borrowBuffer returns a buffer for size bytes that the caller has already charged to a budget.
-func (a *limiter) borrowBuffer(size int64) *buffer {
+func (a *admission) borrowBuffer(size int64) *buffer {
 	return a.getPooledBuffer(findSizeClass(int(size)), nil)
 }
 
 // recycleBuffer returns a buffer, which may be nil, to its pool and releases no budget.
-func (a *limiter) recycleBuffer(recycled *buffer) {
+func (a *admission) recycleBuffer(recycled *buffer) {
 	if recycled != nil {
 		a.pools[findSizeClass(len(recycled.data))].Put(recycled)
 	}

@@ -8,13 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
-	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 const (
@@ -29,7 +27,7 @@ const (
 // blobUpload stages one blob. The bytes go straight to packs, and only their locations pass through the shard's log.
 type blobUpload struct {
 	gateway *Gateway
-	address routing.Address
+	address shardrpc.Address
 	blob    object.BlobID
 	source  *chunkSource
 
@@ -125,7 +123,7 @@ func (u *blobUpload) fillBatch(ctx context.Context, batch *chunkBatch) (err erro
 func (b *chunkBatch) addChunk(blob object.BlobID, index uint32, chunk []byte) {
 	extent := pack.Extent{Offset: uint32(b.size), Length: uint32(len(chunk))}
 	if b.pack != nil {
-		extent = b.pack.Add(rowkey.MakeChunk(blob, index), chunk)
+		extent = b.pack.Add(shard.MakeChunkBodyKey(blob, index), chunk)
 	} else {
 		copy(b.buffer.data[b.size:], chunk)
 	}
@@ -147,7 +145,7 @@ func (u *blobUpload) commitBatch(ctx context.Context, batch *chunkBatch) error {
 	g := u.gateway
 	var result shard.PackResult
 	err = retryWhileOverloaded(ctx, func() (err error) {
-		result, err = g.shardClient.ProposePackCommand(ctx, u.address, &shard.StagePackedChunks{Pack: commit, Chunks: batch.chunks})
+		result, err = g.router.ProposePackCommand(ctx, u.address, &shard.StagePackedChunks{Pack: commit, Chunks: batch.chunks})
 		return err
 	})
 	if errors.Is(err, shardrpc.ErrDiskFull) { // The command had no effect, and a full cluster cannot wait for the collection of orphans.

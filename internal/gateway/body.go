@@ -94,7 +94,7 @@ func (s *chunkSource) getRemainingSize(limit int) int {
 
 // readFirstChunk is readChunk into a new buffer, which is reserved in budget. It takes one of
 // the largest size only after object.MaxSmallBodySize bytes, so a client that stalls early occupies little memory.
-func (s *chunkSource) readFirstChunk(a *limiter, budget *semaphore.Weighted) (target *buffer, chunk []byte, err error) {
+func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (target *buffer, chunk []byte, err error) {
 	class, start := findSizeClass(s.getNextSize()), time.Now()
 	var prefix []byte
 	if class == findSizeClass(object.ChunkSize) {

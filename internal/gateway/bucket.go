@@ -10,8 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/listing"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -158,14 +157,14 @@ func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket
 	fences.SetLimit(maxConcurrentCommands)
 	command := &shard.FenceBucket{Bucket: bucket, Revision: revision}
 	for id := range topology.ShardID(g.shardCount) {
-		fences.Go(func() error { return g.shardClient.Propose(ctx, routing.Address{Cluster: cluster, Shard: id}, command) })
+		fences.Go(func() error { return g.router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, command) })
 	}
 	return fences.Wait()
 }
 
 func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {
 	bucket.Cluster = cluster
-	page, err := g.listEntries(ctx, bucket, ListQuery{Limit: 1}, false, listing.AllVersions)
+	page, err := g.listEntries(ctx, bucket, ListQuery{Limit: 1}, false, shardrpc.AllVersions)
 	if err == nil && len(page.Entries) > 0 {
 		return ErrBucketNotEmpty
 	}

@@ -16,7 +16,7 @@ func TestDeleteBucketSeesWriteThatRacesItsStart(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.control.afterDeletionBegins = func() { require.Value(h.putData("raced", nil, Condition{})) }
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "raced"})) // The fence no longer applies.
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
 	})
 }
 
@@ -71,8 +71,8 @@ func TestStandbyFencesDeletionBeforeRevealingIt(t *testing.T) {
 				}
 				require.Value(h.control.Refresh(h.ctx))
 
-				shardClient := shardrpc.NewClient(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
-				standby := New(Options{Node: peerGatewayNode, Control: h.control, ShardClient: shardClient, Now: time.Now})
+				router := shardrpc.NewRouter(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
+				standby := New(Options{Node: peerGatewayNode, Control: h.control, Router: router, Now: time.Now})
 				stale := h.bucket
 				stale.Cluster = topology.ClusterB
 				h.requireError(standby.ConfirmBucket(h.ctx, stale), nil) // No shard of the standby has the fence.

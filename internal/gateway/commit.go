@@ -6,13 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/stage"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -49,7 +46,7 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 
 // commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
-func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (WriteResult, error) {
+func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
 	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}
@@ -66,7 +63,7 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pending
 
 // sendLargeBody sends an inline body through the shard's log, which costs least. While that log
 // is congested, as by a hot key, the body goes into a pack and the log gets only its location.
-func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
+func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (result WriteResult, err error) {
 	g.admission.exemptCount.Add(1)
 	defer g.admission.exemptCount.Add(-1)
 	defer g.admission.uploads.Charge(body.size)()
@@ -75,9 +72,9 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 	target := &g.packTargets[id]
 	err = retryWhileOverloaded(retries, func() (err error) {
 		if body.packed == nil && bucket.Versioning != control.VersioningEnabled && g.shouldBypassLog(target) {
-			body.packed, _ = g.packInlineBody(retries, target, rowkey.MakeRecord(write.Key), body.inline) // After a failure, the log remains.
+			body.packed, _ = g.packInlineBody(retries, target, shard.MakeObjectBodyKey(write.Key), body.inline) // After a failure, the log remains.
 		}
-		if result, err = g.sendUntilFinal(ctx, bucket, id, write, body); errors.Is(err, routing.ErrOverloaded) {
+		if result, err = g.sendUntilFinal(ctx, bucket, id, write, body); errors.Is(err, shardrpc.ErrOverloaded) {
 			target.markLogCongested()
 		}
 		return err
@@ -86,7 +83,7 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 }
 
 // sendUntilFinal repeats write after each failure that a fresh configuration can remove.
-func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := g.sendWrite(ctx, bucket, id, write, body)
 		switch {
@@ -114,7 +111,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 }
 
 // sendWrite sends write to shard id under one lease and one request ID.
-func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
 	start := time.Now()
 	epoch, err := g.control.AcquireWrite(ctx)
 	if err != nil {
@@ -137,34 +134,30 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if err := bucket.checkPermissions(current, write.Key); err != nil {
 		return WriteResult{}, err
 	}
-	address := routing.Address{Cluster: topology.GetOwner(epoch), Shard: id}
-	write.setVersioning(configuration, current.Versioning)
+	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
+	setVersioning(write, current.Versioning)
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {
 			return WriteResult{}, errStagedElsewhere
 		}
 		// A pack's manifest names the row of each body, and the row of a new version is unknown until it commits.
-		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site && write.Versioning != shard.VersioningEnabled && write.Record.Content.Source == nil {
+		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site && write.Versioning != shard.VersioningEnabled {
 			inline, write.Packed = nil, body.packed
 		}
 	}
 
 	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
-	write.setAbsentKeyRule(lease)
-	write.setDelegation(lease, configuration.ClusterVersion)
+	setAbsentKeyRule(write, lease)
 	sequencer := &g.sequencers[address.Shard]
 	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
 	sentAt := time.Now()
-	reply, err := g.shardClient.Write(ctx, address, &write.Write, inline)
+	reply, err := g.router.Write(ctx, address, write, inline)
 	sequencer.endRequest(write.Request)
 	bucket.recordPull(reply.Pull)
 	shardTime := time.Since(sentAt)
 	if err != nil {
 		return WriteResult{}, convertError(err)
-	}
-	if reply.Pull == shardrpc.PullNone {
-		g.observeLatency(address.Cluster, admission.RequestWrite, len(inline), sentAt)
 	}
 	if len(inline) > object.MaxSmallBodySize && shardTime > congestedLogLatency {
 		g.packTargets[id].markLogCongested()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/blobtable"
 )
 
 // discardTimeout bounds how long discardBlob delays the response to a failed upload.
@@ -22,8 +21,8 @@ func (g *Gateway) discardBlob(ctx context.Context, key object.Key, body *storedB
 	}
 	ctx, cancel := context.WithTimeout(ctx, discardTimeout)
 	defer cancel()
-	for _, command := range shard.PlanBlobDrops([]blobtable.Unreferenced{{ID: body.blob, IndexLimit: object.CountChunks(body.size)}}) {
-		if g.shardClient.Propose(ctx, g.findAddress(body.stagedIn, key), command) != nil {
+	for _, command := range shard.PlanBlobDrops([]shard.UnreferencedBlob{{ID: body.blob, IndexLimit: object.CountChunks(body.size)}}) {
+		if g.router.Propose(ctx, g.findAddress(body.stagedIn, key), command) != nil {
 			return
 		}
 	}

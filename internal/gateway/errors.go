@@ -5,11 +5,10 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // Errors that guarantee that the request had no effect. Compare with errors.Is.
@@ -50,10 +49,9 @@ var ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 
 // causes maps the errors of lower layers to those of this package.
 var causes = [...]struct{ cause, result error }{
-	{routing.ErrOutcomeUnknown, ErrOutcomeUnknown},
+	{shardrpc.ErrOutcomeUnknown, ErrOutcomeUnknown},
 	{control.ErrOutcomeUnknown, ErrOutcomeUnknown},
-	{routing.ErrOverloaded, ErrOverloaded},
-	{shardrpc.ErrUploadLimited, ErrOverloaded},
+	{shardrpc.ErrOverloaded, ErrOverloaded},
 	{shardrpc.ErrDiskFull, ErrDiskFull},
 	{packstore.ErrUnavailable, ErrUnavailable},
 	{pack.ErrBodyCorrupt, ErrUnavailable},

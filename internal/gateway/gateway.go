@@ -5,7 +5,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -14,15 +13,13 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/stage"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -43,14 +40,13 @@ type Control interface {
 
 // Options configures a Gateway.
 type Options struct {
-	Node        topology.NodeID
-	Control     Control
-	ShardClient *shardrpc.Client
-	Packs       *packstore.Store
-	Server      *shardrpc.Server     // Supplies bodies from this node's replicas; nil if it has none.
-	Now         func() time.Time     // The wall clock, for Last-Modified.
-	Stages      *stage.Histograms    // May be nil.
-	Scheduler   *admission.Scheduler // May be nil.
+	Node    topology.NodeID
+	Control Control
+	Router  *shardrpc.Router
+	Packs   *packstore.Store
+	Server  *shardrpc.Server  // Supplies bodies from this node's replicas; nil if it has none.
+	Now     func() time.Time  // The wall clock, for Last-Modified.
+	Stages  *stage.Histograms // May be nil.
 }
 
 // Statistics holds the counters of a Gateway.
@@ -65,15 +61,14 @@ type Statistics struct {
 type Gateway struct {
 	site        topology.Site
 	control     Control
-	shardClient *shardrpc.Client
+	router      *shardrpc.Router
 	packs       *packstore.Store
 	server      *shardrpc.Server
-	scheduler   *admission.Scheduler
 	now         func() time.Time
 	shardCount  int
 	packTargets []packTarget // By shard.
 	sequencers  []sequencer  // By shard.
-	admission   *limiter
+	admission   *admission
 	purges      *semaphore.Weighted
 
 	deletionFences  singleflight.Group
@@ -86,17 +81,16 @@ type Gateway struct {
 // New returns a Gateway with a new session.
 func New(options Options) *Gateway {
 	g := &Gateway{
-		site:        options.Node.GetSite(),
-		control:     options.Control,
-		shardClient: options.ShardClient,
-		packs:       options.Packs,
-		server:      options.Server,
-		now:         options.Now,
-		shardCount:  options.Control.GetConfiguration().ShardCount,
-		admission:   newLimiter(),
-		purges:      semaphore.NewWeighted(maxConcurrentPurges),
-		stages:      options.Stages,
-		scheduler:   cmp.Or(options.Scheduler, admission.New()),
+		site:       options.Node.GetSite(),
+		control:    options.Control,
+		router:     options.Router,
+		packs:      options.Packs,
+		server:     options.Server,
+		now:        options.Now,
+		shardCount: options.Control.GetConfiguration().ShardCount,
+		admission:  newAdmission(),
+		purges:     semaphore.NewWeighted(maxConcurrentPurges),
+		stages:     options.Stages,
 	}
 	g.packTargets = g.newPackTargets()
 	g.sequencers = make([]sequencer, g.shardCount)
@@ -113,10 +107,10 @@ func (g *Gateway) GetStatistics() Statistics {
 		PendingRequests: g.admission.pendingCount.Load(),
 		Overloads:       g.admission.refusalCount.Load(),
 		UnknownOutcomes: g.unknownOutcomeCount.Load(),
-		Retries:         g.shardClient.GetRetryCount(),
+		Retries:         g.router.GetRetryCount(),
 	}
 }
 
-func (g *Gateway) findAddress(cluster topology.Site, key object.Key) routing.Address {
-	return routing.Address{Cluster: cluster, Shard: topology.FindShard(key, g.shardCount)}
+func (g *Gateway) findAddress(cluster topology.Site, key object.Key) shardrpc.Address {
+	return shardrpc.Address{Cluster: cluster, Shard: topology.FindShard(key, g.shardCount)}
 }

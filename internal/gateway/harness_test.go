@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -22,10 +23,11 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
-	"github.com/epochstore/epochstore/internal/tools/rafttest"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -81,8 +83,8 @@ func runHarness(t *testing.T, test func(*harness)) {
 			h.startNode(node, configuration.Clusters[node.GetSite()].Placement)
 		}
 		endpoint := h.network.StartTransport(gatewayNode)
-		shardClient := shardrpc.NewClient(endpoint, h.control.GetConfiguration)
-		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, ShardClient: shardClient, Packs: h.startPackStore(endpoint, nil), Now: time.Now})
+		router := shardrpc.NewRouter(endpoint, h.control.GetConfiguration)
+		h.Gateway = New(Options{Node: gatewayNode, Control: h.control, Router: router, Packs: h.startPackStore(endpoint, nil), Now: time.Now})
 		h.bucket = require.Value(h.ResolveBucket(h.ctx, testBucketName))
 		time.Sleep(5 * time.Second) // For the elections.
 		test(h)
@@ -97,7 +99,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 }
 
 func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID) {
-	files := vfs.NewMem()
+	files, logger, onFatal := vfs.NewMem(), slog.New(slog.DiscardHandler), func(err error) { h.t.Errorf("node %s: %v", node, err) }
 	h.disks = append(h.disks, files)
 	endpoint := require.Value(transport.New(h.network.NewOptions(node)))
 	device := make(chan struct{}, 1) // The log and the packs share it.
@@ -109,19 +111,27 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 		}
 		return nil
 	}))
-	raft := rafttest.Open(h.t, rafttest.Options{
-		Transport: endpoint, FS: files, Log: segmentlog.Options{FS: slowFiles, SegmentSize: 8 << 20},
+	log := require.Value(segmentlog.Open(segmentlog.Options{FS: slowFiles, Directory: "log", OnFatal: onFatal, SegmentSize: 8 << 20}))
+	store := require.Value(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	host := require.Value(multiraft.Open(multiraft.Options{
+		Node: node, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
-	})
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: raft.Host, Now: time.Now})
+	}))
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: scheduler.New(), Now: time.Now})
 	h.startPackStore(endpoint, slowFiles)
-	h.nodes[node] = testNode{transport: endpoint, host: raft.Host, server: server}
-	raft.StartGroups(placement...)
+	h.nodes[node] = testNode{transport: endpoint, host: host, server: server}
+	var assignments []multiraft.Assignment
+	for id, replicas := range placement {
+		assignments = append(assignments, multiraft.Assignment{ID: multiraft.GroupID(id), Replicas: replicas, InitialReplicas: replicas})
+	}
+	host.SetGroups(assignments)
+	host.ConfirmWatermarks(nil)
 	h.requireError(endpoint.Listen(node.String()), nil)
 	h.t.Cleanup(func() {
 		_ = endpoint.Close()
+		host.Close()
 		server.Close()
-		raft.Close()
+		_, _ = store.Close(), log.Close()
 	})
 }
 
@@ -244,7 +254,7 @@ func (h *harness) putData(name string, data []byte, condition Condition) (WriteR
 
 func (h *harness) requireRange(name string, data []byte, offset, length int) {
 	h.t.Helper()
-	reader := require.Value(require.Value(h.GetVersion(h.ctx, h.bucket, name, object.CurrentVersionID, SelectWholeBody)).OpenRange(h.ctx, int64(offset), int64(length)))
+	reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, name)).OpenRange(h.ctx, int64(offset), int64(length)))
 	defer reader.Close()
 	var actual bytes.Buffer
 	require.Value(io.CopyN(&actual, reader, int64(length/3))) // Covers both Read and WriteTo.

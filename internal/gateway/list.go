@@ -2,27 +2,25 @@ package gateway
 
 import (
 	"context"
-	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/shard/listing"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // ListObjects returns one page of visible objects in key order.
 func (g *Gateway) ListObjects(ctx context.Context, bucket Bucket, query ListQuery) (ObjectPage, error) {
 	if bucket.IsVersioned() {
-		return g.listObjects(ctx, bucket, query, listing.CurrentVersions)
+		return g.listObjects(ctx, bucket, query, shardrpc.CurrentVersions)
 	}
-	return g.listObjects(ctx, bucket, query, listing.NullVersions)
+	return g.listObjects(ctx, bucket, query, shardrpc.NullVersions)
 }
 
 // ListVersions returns one page of versions and delete markers, ordered by key and then newest first.
 func (g *Gateway) ListVersions(ctx context.Context, bucket Bucket, query ListQuery) (ObjectPage, error) {
-	return g.listObjects(ctx, bucket, query, listing.AllVersions)
+	return g.listObjects(ctx, bucket, query, shardrpc.AllVersions)
 }
 
-func (g *Gateway) listObjects(ctx context.Context, bucket Bucket, query ListQuery, scope listing.VersionScope) (ObjectPage, error) {
+func (g *Gateway) listObjects(ctx context.Context, bucket Bucket, query ListQuery, scope shardrpc.VersionScope) (ObjectPage, error) {
 	listed, err := g.listEntries(ctx, bucket, query, false, scope)
 	page := ObjectPage{IsTruncated: listed.IsTruncated, Objects: make([]ListedObject, 0, len(listed.Entries))}
 	for _, entry := range listed.Entries {
@@ -40,7 +38,7 @@ func (g *Gateway) listObjects(ctx context.Context, bucket Bucket, query ListQuer
 
 // ListUploads returns one page of uploads, ordered by key and then by start time.
 func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuery) (UploadPage, error) {
-	listed, err := g.listEntries(ctx, bucket, query, true, listing.NullVersions)
+	listed, err := g.listEntries(ctx, bucket, query, true, shardrpc.NullVersions)
 	page := UploadPage{IsTruncated: listed.IsTruncated}
 	for _, entry := range listed.Entries {
 		if page.LastName, page.LastUpload = entry.Position.Name, entry.Position.Upload; entry.IsPrefix {
@@ -52,7 +50,7 @@ func (g *Gateway) ListUploads(ctx context.Context, bucket Bucket, query ListQuer
 	return page, err
 }
 
-func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuery, isUploads bool, scope listing.VersionScope) (page listing.Page, err error) {
+func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuery, isUploads bool, scope shardrpc.VersionScope) (page shardrpc.Page, err error) {
 	if query.Limit <= 0 { // S3 never calls an empty page truncated.
 		return page, g.ConfirmBucket(ctx, bucket)
 	}
@@ -61,14 +59,13 @@ func (g *Gateway) listEntries(ctx context.Context, bucket Bucket, query ListQuer
 	}
 	defer g.admission.endListing()
 	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
-		defer g.observeLatency(cluster, admission.RequestList, 0, time.Now())
-		page, err = g.shardClient.List(ctx, cluster, listing.Query{
+		page, err = g.router.List(ctx, cluster, shardrpc.ListQuery{
 			Bucket:    bucket.ID,
 			IsUploads: isUploads,
 			Versions:  scope,
 			Prefix:    query.Prefix,
 			Delimiter: query.Delimiter,
-			After:     listing.Position{Name: query.StartAfter, Upload: query.StartAfterUpload, Version: query.StartAfterVersion},
+			After:     shardrpc.ListPosition{Name: query.StartAfter, Upload: query.StartAfterUpload, Version: query.StartAfterVersion},
 			Limit:     query.Limit,
 		})
 		return page.Revision, err

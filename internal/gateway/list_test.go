@@ -40,7 +40,7 @@ func TestListingPagesOverSkewedShardsAndLostNode(t *testing.T) {
 				require.Value(h.putData(name, nil, Condition{}))
 			}
 		}
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "4/tombstone"}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "4/tombstone", Condition{}))
 		for _, isNodeLost := range []bool{false, true} {
 			if nodes := h.control.GetConfiguration().GetReplicas(topology.ClusterA, 0); isNodeLost {
 				h.network.Partition(nodes[:1], []topology.NodeID{nodes[1], nodes[2], gatewayNode})

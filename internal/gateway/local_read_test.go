@@ -64,10 +64,10 @@ func TestLongLocalReadKeepsItsReplacedBlobOnTheLeader(t *testing.T) {
 		data := makeData(2 * maxChunksInFlight * object.ChunkSize)
 		require.Value(h.putData("video", data, Condition{}))
 		time.Sleep(time.Second)
-		reader := require.Value(require.Value(h.GetVersion(h.ctx, h.bucket, "video", object.CurrentVersionID, SelectWholeBody)).OpenRange(h.ctx, 0, int64(len(data))))
+		reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, "video")).OpenRange(h.ctx, 0, int64(len(data))))
 		defer reader.Close()
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "video"}))
-		time.Sleep(shard.BlobRenewalInterval * 3 / 2)
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "video", Condition{}))
+		time.Sleep(leaderReadInterval)
 		if !bytes.Equal(require.Value(io.ReadAll(reader)), data) {
 			t.Error("the body differs from the stored one")
 		}

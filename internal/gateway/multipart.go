@@ -46,7 +46,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 	}
 	defer g.releaseBody(&stored)
 	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{})
-	write.UploadID, write.Part = &id, &object.UploadedPart{
+	write.UploadID, write.Part = &id, &shard.UploadedPart{
 		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
@@ -112,7 +112,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	content.Upload, content.MD5 = &id, completion.computeMD5()
 	selected := make([]UploadedPart, len(completion.Parts))
 	for index, reference := range completion.Parts {
-		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored object.UploadedPart, number uint16) int {
+		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored shard.UploadedPart, number uint16) int {
 			return cmp.Compare(stored.Part.Number, number)
 		})
 		if !found || reply.Parts[position].MD5 != reference.MD5 {
@@ -133,7 +133,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if condition, err = combineConditions(condition, completion.Condition); err != nil {
 		return WriteResult{}, err
 	}
-	return g.commitPut(ctx, bucket, g.newPut(bucket, name, &record, condition), nil)
+	return g.putRecord(ctx, bucket, name, &record, condition, nil)
 }
 
 // findCompletion acknowledges a completion again if the object is its result.
@@ -175,7 +175,7 @@ func (c *Completion) computeMD5() [md5.Size]byte {
 
 func (g *Gateway) readUpload(ctx context.Context, bucket Bucket, request shardrpc.UploadRequest) (reply shardrpc.UploadReply, err error) {
 	err = g.runRead(ctx, bucket, func(cluster topology.Site) (uint64, error) {
-		reply, err = g.shardClient.ReadUpload(ctx, g.findAddress(cluster, request.Key), request)
+		reply, err = g.router.ReadUpload(ctx, g.findAddress(cluster, request.Key), request)
 		return reply.Revision, err
 	})
 	if err == nil && reply.Upload == nil {
@@ -184,18 +184,19 @@ func (g *Gateway) readUpload(ctx context.Context, bucket Bucket, request shardrp
 	return reply, err
 }
 
-func convertUpload(stored *object.Upload) Upload {
+func convertUpload(stored *shard.Upload) Upload {
 	record := &stored.Record
 	headers, _ := splitUploadCondition(record.Headers.Values)
 	return Upload{
 		ID:          stored.ID,
+		Name:        stored.Key.Name,
 		InitiatedAt: stored.CreatedAt,
 		Metadata:    Metadata{Owner: record.Content.Owner, Headers: headers, Tags: record.Tags.Values, Grants: record.ACL.Grants},
 		Checksum:    record.Content.Checksum,
 	}
 }
 
-func convertPart(stored *object.UploadedPart) UploadedPart {
+func convertPart(stored *shard.UploadedPart) UploadedPart {
 	part := &stored.Part
 	return UploadedPart{Number: part.Number, Size: part.Size, MD5: stored.MD5, Checksum: part.Checksum, ModifiedAt: stored.ModifiedAt}
 }

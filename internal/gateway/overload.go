@@ -91,7 +91,7 @@ type listingQueue struct {
 }
 
 // beginListing admits one listing, which endListing ends. It refuses before any node is asked.
-func (a *limiter) beginListing() error {
+func (a *admission) beginListing() error {
 	queue := &a.listings
 	length := queue.pendingCount.Load()
 	if length >= maxPendingListings || length >= minSustainedRequests && queue.overload.isOverloaded(length, queue.completedCount.Load()) {
@@ -102,7 +102,7 @@ func (a *limiter) beginListing() error {
 	return nil
 }
 
-func (a *limiter) endListing() {
+func (a *admission) endListing() {
 	a.exemptCount.Add(-1)
 	a.listings.pendingCount.Add(-1)
 	a.listings.completedCount.Add(1)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/require"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // loadModel is an open-loop load on a node that completes no request during an initial stall.
@@ -39,7 +38,7 @@ func (m loadModel) runFor(g *Gateway, duration time.Duration) (firstRefusal time
 
 func TestOnlySustainedOverloadIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gateway{admission: newLimiter()}
+		g := &Gateway{admission: newAdmission()}
 		overload := loadModel{arrivalRate: 7000, serviceRate: 6000}
 		if firstRefusal, pendingCount := overload.runFor(g, 10*time.Second); firstRefusal == 0 || pendingCount > maxSustainedRequests {
 			t.Errorf("overload left %d pending requests, expected refusals and at most %d", pendingCount, maxSustainedRequests)
@@ -64,7 +63,7 @@ func TestOnlySustainedOverloadIsRefused(t *testing.T) {
 func TestQueueOfSlowNodeIsBoundedInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := loadModel{arrivalRate: 2000, serviceRate: 1000}
-		_, pendingCount := slow.runFor(&Gateway{admission: newLimiter()}, 10*time.Second)
+		_, pendingCount := slow.runFor(&Gateway{admission: newAdmission()}, 10*time.Second)
 		if delay := time.Duration(pendingCount) * time.Second / time.Duration(slow.serviceRate); delay > maxQueueDelay*11/10 {
 			t.Errorf("the queue takes %v, expected about %v", delay, maxQueueDelay)
 		}
@@ -155,25 +154,9 @@ func TestSlowDiskRefusesLargeUploadsAtOnceAndServesSmallOnes(t *testing.T) {
 	})
 }
 
-func TestShardWhosePackingIsBehindRefusesOnlyUploadsAndAtOnce(t *testing.T) {
-	runHarness(t, func(h *harness) {
-		for _, node := range h.nodes {
-			node.server.UploadLimits.SetLimit(topology.FindShard(h.bucket.makeKey("key"), testShardCount), 1000)
-		}
-		data := makeData(200 << 10)
-		require.Value(h.putData("key", data, Condition{}))
-		start := time.Now()
-		if _, err := h.putData("key", data[1:], Condition{}); !errors.Is(err, ErrOverloaded) || time.Since(start) >= minOverloadDelay {
-			t.Errorf("an upload above the limit returned %v after %v, expected ErrOverloaded without a retry", err, time.Since(start))
-		}
-		h.requireRange("key", data, 0, len(data))
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "key"}))
-	})
-}
-
 func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newLimiter()
+		a := newAdmission()
 		a.largeUploads.TryAcquire(largeUploadBudget)
 		expectRefusal := func(expectedDelay time.Duration) {
 			t.Helper()
@@ -194,7 +177,7 @@ func TestLargeUploadsDoNotWaitAfterOneTimedOut(t *testing.T) {
 
 func TestExcessListingsAreRefusedWithoutOtherRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gateway{admission: newLimiter()}
+		g := &Gateway{admission: newAdmission()}
 		a := g.admission
 		for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(time.Millisecond) {
 			for range 2 { // Twice the rate at which they complete.

@@ -5,11 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -25,24 +24,22 @@ const hotShardDivisor = 4
 // packTarget writes packs for one shard of the gateway's own cluster.
 type packTarget struct {
 	*packwriter.Writer
-	id          topology.ShardID
 	congestedAt atomic.Pointer[time.Time]
 }
 
 func (g *Gateway) newPackTargets() []packTarget {
 	targets := make([]packTarget, g.shardCount)
 	for index := range targets {
-		address := routing.Address{Cluster: g.site, Shard: topology.ShardID(index)}
-		targets[index].id = address.Shard
+		address := shardrpc.Address{Cluster: g.site, Shard: topology.ShardID(index)}
 		targets[index].Writer = packwriter.New(packwriter.Options{
 			Shard: address.Shard,
 			Store: g.packs,
 			Reserve: func(ctx context.Context, count uint8) (shard.PackResult, error) {
 				incarnation := g.control.GetConfiguration().Clusters[g.site].GetShardIncarnation(address.Shard)
-				return g.shardClient.ReservePacks(ctx, address, &shard.ReservePacks{Incarnation: incarnation, Count: count})
+				return g.router.ReservePacks(ctx, address, &shard.ReservePacks{Incarnation: incarnation, Count: count})
 			},
 			Commit: func(ctx context.Context, command shard.Command) (shard.PackResult, error) {
-				return g.shardClient.ProposePackCommand(ctx, address, command)
+				return g.router.ProposePackCommand(ctx, address, command)
 			},
 		})
 	}
@@ -58,10 +55,9 @@ func (t *packTarget) isLogCongested(now time.Time) bool {
 
 // shouldBypassLog reports whether a pack is the faster way for an inline body. If many
 // shards or the pack disks are congested too, the whole cluster is, and the cheaper way is better.
-// On the shard's leader, a pack would only add to the traffic that delays the log.
 func (g *Gateway) shouldBypassLog(target *packTarget) bool {
 	now, congestedCount := time.Now(), 0
-	if !target.isLogCongested(now) || g.server.IsLeader(target.id) || g.admission.packWrites.IsFull() || g.control.GetConfiguration().GetPrimary() != g.site {
+	if !target.isLogCongested(now) || g.admission.packWrites.IsFull() || g.control.GetConfiguration().GetPrimary() != g.site {
 		return false
 	}
 	for index := range g.packTargets {
@@ -79,11 +75,11 @@ func (g *Gateway) writePack(ctx context.Context, filled *packwriter.Pack) (*shar
 		return nil, err
 	}
 	defer release()
-	return filled.Write(ctx, pack.QuorumRedundancy)
+	return filled.Write(ctx, pack.QuorumStrength)
 }
 
 // packInlineBody writes body as a pack of its own, for one Write to commit.
-func (g *Gateway) packInlineBody(ctx context.Context, target *packTarget, key rowkey.Body, body []byte) (*shard.PackedBody, error) {
+func (g *Gateway) packInlineBody(ctx context.Context, target *packTarget, key shard.BodyKey, body []byte) (*shard.PackedBody, error) {
 	ciphertext := g.admission.borrowBuffer(int64(len(body))) // The other cluster may yet need the plaintext.
 	defer g.admission.recycleBuffer(ciphertext)
 	opened, err := target.Open(ctx, ciphertext.data)

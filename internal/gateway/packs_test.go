@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"log/slog"
 	"sync"
 	"testing"
@@ -12,18 +10,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // startPackStore starts the pack store of a node, with one disk on files unless that is nil.
 func (h *harness) startPackStore(endpoint *transport.Transport, files vfs.FS) *packstore.Store {
-	node, logger, nodeScheduler := endpoint.GetSelf(), slog.New(slog.DiscardHandler), admission.New()
+	node, logger, nodeScheduler := endpoint.GetSelf(), slog.New(slog.DiscardHandler), scheduler.New()
 	options := disk.Options{Node: node, DeploymentID: "test", Now: time.Now, Scheduler: nodeScheduler, Logger: logger, GetReserveBytes: func(uint64) (uint64, uint64) { return 1, 1 }}
 	options.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if h.arePackDisksFailing.Load() {
@@ -78,7 +76,7 @@ func TestLargeUploadUsesLogWhilePackDisksFail(t *testing.T) {
 	})
 }
 
-func TestMediumBodiesOfHotKeyBypassLog(t *testing.T) {
+func TestPhotosOfHotKeyBypassLog(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		const uploadCount = 200
 		h.writeDelay.Store(int64(10 * time.Millisecond))
@@ -97,30 +95,5 @@ func TestMediumBodiesOfHotKeyBypassLog(t *testing.T) {
 		}
 		latest, _ := bodies.Load(require.Value(h.HeadObject(h.ctx, h.bucket, "hot")).Content.Version)
 		h.requireRange("hot", latest.([]byte), 0, len(latest.([]byte)))
-	})
-}
-
-func TestRangeOfPackedInlineBodyReadsOnlyItsBytes(t *testing.T) {
-	runHarness(t, func(h *harness) {
-		h.packTargets[topology.FindShard(h.bucket.makeKey("photo"), h.shardCount)].markLogCongested()
-		data := makeData(object.ChunkSize)
-		require.Value(h.putData("photo", data, Condition{}))
-		for _, selected := range [][2]int64{{0, 0}, {0, 1}, {500_001, 4096}, {7, 200_000}, {object.ChunkSize - 1, 1}, {0, object.ChunkSize}} {
-			offset, length, previousBytes := selected[0], selected[1], h.packs.GetStatistics().ReadBytes
-			stored := require.Value(h.GetVersion(h.ctx, h.bucket, "photo", object.CurrentVersionID, func(*object.Record) (int64, int64) { return offset, length }))
-			if length < object.ChunkSize {
-				if _, err := stored.OpenRange(h.ctx, 0, object.ChunkSize); err == nil {
-					t.Errorf("the whole body was opened after %v was selected", selected)
-				}
-			}
-			reader := require.Value(stored.OpenRange(h.ctx, offset, length))
-			if !bytes.Equal(require.Value(io.ReadAll(reader)), data[offset:][:length]) {
-				t.Errorf("range %v has the wrong bytes", selected)
-			}
-			require.NoError(t, reader.Close())
-			if readBytes := h.packs.GetStatistics().ReadBytes - previousBytes; readBytes != uint64(length) {
-				t.Errorf("range %v read %d bytes of the pack, expected %d", selected, readBytes, length)
-			}
-		}
 	})
 }

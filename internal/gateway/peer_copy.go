@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // readPeerCopy returns the other cluster's copy of the range packed, whose read failed with
 // readError. It returns readError if that is not damage, or if there is no such copy.
-func (g *Gateway) readPeerCopy(ctx context.Context, address routing.Address, body shard.BodyReference, packed *pack.Address, readError error) ([]byte, error) {
+func (g *Gateway) readPeerCopy(ctx context.Context, address shardrpc.Address, body shard.BodyReference, packed *pack.Address, readError error) ([]byte, error) {
 	size := int64(packed.Extent.Length)
 	isDamage := errors.Is(readError, packstore.ErrUnavailable) || errors.Is(readError, pack.ErrBodyCorrupt)
 	if !isDamage || g.admission.chunkFetches.Acquire(ctx, size) != nil {
@@ -20,7 +20,7 @@ func (g *Gateway) readPeerCopy(ctx context.Context, address routing.Address, bod
 	}
 	defer g.admission.chunkFetches.Release(size)
 	body.CRC = packed.Extent.CRC
-	content := g.shardClient.ReadPeerCopy(ctx, address, body)
+	content := g.router.ReadPeerCopy(ctx, address, body)
 	if int64(len(content)) != size {
 		return nil, readError
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -18,7 +18,7 @@ func TestPurgeIsRefusedOnlyIfNoShardAppliedIt(t *testing.T) {
 		h.control.isFenced.Store(true)
 		h.requireError(getError(h.PurgePrefix(h.ctx, h.bucket, "alice/")), ErrNotPrimary)
 		h.control.isFenced.Store(false)
-		h.requireError(h.shardClient.Propose(h.ctx, routing.Address{Cluster: topology.ClusterA}, &shard.AdvanceEpoch{Epoch: 2}), nil)
+		h.requireError(h.router.Propose(h.ctx, shardrpc.Address{Cluster: topology.ClusterA}, &shard.AdvanceEpoch{Epoch: 2}), nil)
 		h.requireError(getError(h.PurgePrefix(h.ctx, h.bucket, "alice/")), ErrOutcomeUnknown)
 	})
 }
@@ -30,7 +30,7 @@ func (h *harness) mergeTombstones(prefix string, count int) {
 		offers = append(offers, shard.Offer{Key: h.bucket.makeKey(fmt.Sprint(prefix, index)), Record: object.NewTombstone(object.Version{Epoch: 1, Sequence: 1})})
 	}
 	for batch := range slices.Chunk(offers, 4096) {
-		h.requireError(h.shardClient.Propose(h.ctx, routing.Address{Cluster: topology.ClusterA}, &shard.Merge{Offers: batch}), nil)
+		h.requireError(h.router.Propose(h.ctx, shardrpc.Address{Cluster: topology.ClusterA}, &shard.Merge{Offers: batch}), nil)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestPartIsCopiedToNewPrimary(t *testing.T) {
 		var upload object.Record
 		upload.SetVersions(object.AllRegisters, object.Version{Epoch: 1, Sequence: 1})
 		shipped := &shard.Merge{Offers: []shard.Offer{{Key: key.MakeUploadKey(id), Record: upload}}}
-		h.requireError(h.shardClient.Propose(h.ctx, h.findAddress(topology.ClusterB, key), shipped), nil)
+		h.requireError(h.router.Propose(h.ctx, h.findAddress(topology.ClusterB, key), shipped), nil)
 
 		data := makeData(object.ChunkSize + 1)
 		part := require.Value(h.UploadPart(h.ctx, h.bucket, key.Name, id, 1, newBody(data, func() error {

@@ -3,30 +3,32 @@ package gateway
 import (
 	"context"
 	"io"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
 const (
+	// leaderReadInterval is how often a reader asks the leader for a chunk although a local
+	// replica knows it. The leader keeps a replaced blob only while it sees reads.
+	leaderReadInterval = time.Second
 	// streamBufferSize is the memory that a stream owns. It is small, so that many slow clients fit.
 	streamBufferSize = 64 << 10
-	// These bound the chunks that one stream overlaps. The maximum spans two packs of an
-	// upload, because one connection between nodes is slower than a fast client.
-	initialReadAheadChunks, maxReadAheadChunks = 4, 2 * maxUploadPackSize / object.ChunkSize
+	// maxReadAheadChunks is the number of chunks that one stream overlaps.
+	maxReadAheadChunks = 6
 )
 
 // rangeReader reads a range of a body that is stored as blobs. It fetches whole chunks ahead while
-// its client keeps up, within its share of the read-ahead budget. If that budget is spent, it fetches pieces of streamBufferSize.
+// its client keeps up and the read-ahead budget has room, and otherwise pieces of streamBufferSize.
 type rangeReader struct {
 	gateway *Gateway
 	ctx     context.Context //nolint:containedctx // io.Reader has no parameter for it.
 	cancel  context.CancelFunc
-	address routing.Address
+	address shardrpc.Address
 	anchor  object.BlobID
-	// stopRenewal lets the leader drop the blobs if the object has been replaced.
-	stopRenewal func()
+
+	lastLeaderRead time.Time
 
 	parts     []object.Part // From the one that holds the next byte to request.
 	offset    int64         // Of that byte in parts[0].
@@ -48,13 +50,11 @@ type fetch struct {
 
 // openRangeReader waits for the first bytes, so that the likeliest failures are
 // known before the caller commits to a response.
-func (g *Gateway) openRangeReader(ctx context.Context, address routing.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
+func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address, parts []object.Part, offset, length int64) (io.ReadCloser, error) {
 	if err := g.admission.reserveMemory(ctx, g.admission.streams, streamBufferSize, memoryTimeout); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: initialReadAheadChunks}
-	g.admission.streamCount.Add(1)
-	r.stopRenewal = g.shardClient.StartBlobRenewal(address, r.anchor)
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2, lastLeaderRead: time.Now()}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fillBuffer(); err != nil {
 		_ = r.Close()
@@ -93,7 +93,6 @@ func (r *rangeReader) Close() error {
 		return nil
 	}
 	r.cancel()
-	r.stopRenewal()
 	admission := r.gateway.admission
 	for _, abandoned := range r.fetches {
 		go func() {
@@ -101,7 +100,6 @@ func (r *rangeReader) Close() error {
 			admission.freeBuffer(abandoned.buffer)
 		}()
 	}
-	admission.streamCount.Add(-1)
 	admission.streams.Release(streamBufferSize)
 	*r = rangeReader{err: io.ErrClosedPipe}
 	return nil
@@ -126,7 +124,7 @@ func (r *rangeReader) fillBuffer() error {
 	case <-r.fetches[len(r.fetches)-1].done: // The client is the slower side.
 		r.window = max(r.window-1, 2)
 	default:
-		r.window = min(2*r.window, maxReadAheadChunks)
+		r.window = min(r.window+1, maxReadAheadChunks)
 	}
 	<-next.done
 	r.unread, r.err = next.data, next.err
@@ -135,8 +133,7 @@ func (r *rangeReader) fillBuffer() error {
 
 func (r *rangeReader) startFetches() {
 	admission := r.gateway.admission
-	fairShare := max(1, readAheadBudget/object.ChunkSize/int(admission.streamCount.Load()))
-	for r.remaining > 0 && len(r.fetches) < min(r.window, fairShare) {
+	for r.remaining > 0 && len(r.fetches) < r.window {
 		for r.offset >= r.parts[0].Size {
 			r.offset, r.parts = r.offset-r.parts[0].Size, r.parts[1:]
 		}
@@ -159,10 +156,14 @@ func (r *rangeReader) startFetch(target *buffer, length int64) {
 		Offset: uint32(r.offset % object.ChunkSize), Length: uint32(length),
 	}
 	r.offset, r.remaining = r.offset+length, r.remaining-length
+	triesLocalReplica := time.Since(r.lastLeaderRead) < leaderReadInterval
+	if !triesLocalReplica {
+		r.lastLeaderRead = time.Now()
+	}
 	started := &fetch{buffer: target, done: make(chan struct{})}
 	r.fetches = append(r.fetches, started)
-	go func(ctx context.Context, g *Gateway, address routing.Address) {
+	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
 		defer close(started.done)
-		started.data, started.err = g.readChunk(ctx, address, request, target.data)
+		started.data, started.err = g.readChunk(ctx, address, request, target.data, triesLocalReplica)
 	}(r.ctx, r.gateway, r.address)
 }

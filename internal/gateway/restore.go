@@ -9,7 +9,7 @@ import (
 	"io"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -63,7 +63,7 @@ func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, requ
 			return nil, err
 		}
 	}
-	retained, retainedError := g.readRetained(ctx, bucket.makeKey(request.Key).MakeVersionKey(id), request.Epoch)
+	retained, retainedError := g.readRetained(ctx, bucket.makeVersionKey(request.Key, id), request.Epoch)
 	if !bucket.IsVersioned() || retainedError != nil && !errors.Is(retainedError, errNotRetained) {
 		return retained, retainedError
 	}
@@ -72,7 +72,7 @@ func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, requ
 	case err != nil:
 		return nil, fmt.Errorf("list the versions of key %q: %w", request.Key, err)
 	case version != nil && (retained == nil || version.Version.After(retained.Record.Content.Version)):
-		return g.GetVersion(ctx, bucket, request.Key, version.GetID(), SelectWholeBody)
+		return g.GetVersion(ctx, bucket, request.Key, version.GetID())
 	case retained == nil:
 		return nil, fmt.Errorf("the primary has no such version, and %w", retainedError)
 	}
@@ -106,14 +106,14 @@ func (g *Gateway) findVersionOfEpoch(ctx context.Context, bucket Bucket, name st
 func (g *Gateway) readRetained(ctx context.Context, versionKey object.Key, epoch object.Epoch) (*Object, error) {
 	key := versionKey.GetObjectKey()
 	// A purge that has returned may not have reached that cluster yet.
-	purge, err := g.shardClient.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
+	purge, err := g.router.ReadPurgeVersion(ctx, g.findAddress(g.control.GetConfiguration().GetPrimary(), key), key)
 	if err != nil {
 		return nil, fmt.Errorf("read the purges of key %q: %w", key.Name, err)
 	}
 	address := g.findAddress(topology.GetOwner(epoch), key)
 	var record *object.Record
 	body, err := pack.FetchBody(ctx, g.packs, nil, func() ([]byte, *pack.Address, error) {
-		reply, err := g.shardClient.ReadRetained(ctx, address, versionKey, epoch)
+		reply, err := g.router.ReadRetained(ctx, address, versionKey, epoch)
 		record = reply.Record
 		return reply.Body, reply.Packed, err
 	})

@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
@@ -33,19 +32,19 @@ func (g *Gateway) stageBlob(ctx context.Context, key object.Key, body *storedBod
 		return err
 	}
 	upload := blobUpload{gateway: g, address: g.findAddress(cluster, key), blob: body.blob, source: source, first: first, chunk: chunk}
-	body.stagedIn, body.stopRenewal = cluster, g.shardClient.StartBlobRenewal(upload.address, body.blob)
+	body.stagedIn, body.stopRenewal = cluster, g.router.StartBlobRenewal(upload.address, body.blob)
 	return upload.stageChunks(ctx)
 }
 
 // stageChunk sends a chunk through the shard's log.
-func (g *Gateway) stageChunk(ctx context.Context, address routing.Address, blob object.BlobID, index uint32, chunk []byte) error {
+func (g *Gateway) stageChunk(ctx context.Context, address shardrpc.Address, blob object.BlobID, index uint32, chunk []byte) error {
 	command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: index, CRC: object.ComputeCRC(chunk)}
-	return convertStagingError(retryWhileOverloaded(ctx, func() error { return g.shardClient.StageChunk(ctx, address, command, chunk) }))
+	return convertStagingError(retryWhileOverloaded(ctx, func() error { return g.router.StageChunk(ctx, address, command, chunk) }))
 }
 
 // convertStagingError is convertError for a step that the client cannot observe, whatever its outcome.
 func convertStagingError(err error) error {
-	if errors.Is(err, routing.ErrOutcomeUnknown) {
+	if errors.Is(err, shardrpc.ErrOutcomeUnknown) {
 		return newUnavailableError(err)
 	}
 	return convertError(err)
@@ -55,7 +54,7 @@ func retryWhileOverloaded(ctx context.Context, transfer func() error) error {
 	start := time.Now()
 	for delay := minOverloadDelay; ; delay = min(2*delay, maxOverloadDelay) {
 		err := transfer()
-		if !errors.Is(err, routing.ErrOverloaded) || time.Since(start) > overloadTimeout || wait.Sleep(ctx, delay) != nil {
+		if !errors.Is(err, shardrpc.ErrOverloaded) || time.Since(start) > overloadTimeout || wait.Sleep(ctx, delay) != nil {
 			return err
 		}
 	}
@@ -77,7 +76,7 @@ func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedB
 				return newUnavailableError(err)
 			}
 			length := uint32(min(body.size-int64(index)*object.ChunkSize, object.ChunkSize))
-			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index, Length: length}, nil)
+			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index, Length: length}, nil, false)
 			if err != nil {
 				return err
 			}

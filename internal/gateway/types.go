@@ -68,8 +68,6 @@ type Edit struct {
 	// commits, and not to newer content that drains in.
 	IsBound   bool
 	VersionID object.VersionID
-	// Authority names the registers of Condition.Observed without which the user could not have set Grants.
-	Authority object.Registers
 }
 
 // Lease describes the lease under which a write was decided.
@@ -109,6 +107,7 @@ type DeletionResult struct {
 // Upload describes a multipart upload in progress.
 type Upload struct {
 	ID          object.UploadID
+	Name        string
 	InitiatedAt int64 // Unix milliseconds.
 	Metadata    Metadata
 	Checksum    object.Checksum // Algorithm and Composite only.

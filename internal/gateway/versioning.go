@@ -67,16 +67,10 @@ func (b Bucket) newMissingError(name string, id object.VersionID, found object.V
 	return ErrNoSuchKey
 }
 
-// mayHaveVersions reports whether bucket is versioned, or a forced failover may have missed that it is.
-func (g *Gateway) mayHaveVersions(bucket Bucket) bool {
-	return bucket.IsVersioned() || g.control.GetConfiguration().HasUndrainedSkippedEpoch()
-}
-
 // commitToVersion commits a delete or an edit of version id.
-func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *pendingWrite, id object.VersionID) (WriteResult, error) {
+func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *shard.Write, id object.VersionID) (WriteResult, error) {
 	name := write.Key.Name
-	write.hasVersionID = id != object.CurrentVersionID
-	if write.hasVersionID && (!bucket.isOnlyVersion(id) || write.Operation == shard.OperationDelete && g.mayHaveVersions(bucket)) {
+	if id != object.CurrentVersionID && !bucket.isOnlyVersion(id) {
 		write.Key, write.Versioning = write.Key.MakeVersionKey(id), shard.VersioningExact
 	}
 	result, err := g.commitWrite(ctx, bucket, write, nil)
@@ -84,4 +78,15 @@ func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *pen
 		err = bucket.newMissingError(name, id, *result.Target, 0)
 	}
 	return result, err
+}
+
+// setVersioning makes write follow the state that its bucket has when it is sent.
+func setVersioning(write *shard.Write, status control.VersioningStatus) {
+	switch {
+	case write.Versioning == shard.VersioningExact:
+	case status == control.VersioningEnabled:
+		write.Versioning = shard.VersioningEnabled
+	case status == control.VersioningSuspended:
+		write.Versioning = shard.VersioningSuspended
+	}
 }

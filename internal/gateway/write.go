@@ -12,47 +12,31 @@ import (
 
 // PutObject stores an object. It holds at most a few chunks of body in memory.
 func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
-	return g.putBody(ctx, bucket, g.newPut(bucket, name, new(metadata.makeRecord()), condition), body)
-}
-
-// AddSelfCopy is PutObject for a copy of source, the current version, that adds a version directly above it. body must have its bytes.
-// As a source may be stale, the copy is also an edit, which has the values of metadata. It fails with ErrRecordChanged after another upload.
-func (g *Gateway) AddSelfCopy(ctx context.Context, bucket Bucket, name string, source *object.Record, edit Edit, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
-	write := g.newPut(bucket, name, new(metadata.makeRecord()), condition)
-	write.Record.Content.Source = new(source.Content.GetOrigin())
-	edit.setRules(write, source)
-	return g.putBody(ctx, bucket, write, body)
-}
-
-func (g *Gateway) putBody(ctx context.Context, bucket Bucket, write *pendingWrite, body Body) (WriteResult, error) {
-	stored, err := g.storeBody(ctx, write.Key, body, true)
+	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, true)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	defer g.releaseBody(&stored)
 
-	content := &write.Record.Content
+	record := metadata.makeRecord()
+	content := &record.Content
 	content.Size, content.MD5, content.Checksum = stored.size, stored.digests.MD5, stored.digests.Checksum
 	if stored.stagedIn == 0 {
 		content.InlineCRC = object.ComputeCRC(stored.inline)
 	} else {
 		content.Parts = []object.Part{{Blob: stored.blob, Size: stored.size}}
 	}
-	return g.commitPut(ctx, bucket, write, &stored)
+	return g.putRecord(ctx, bucket, name, &record, condition, &stored)
 }
 
-func (g *Gateway) newPut(bucket Bucket, name string, record *object.Record, condition Condition) *pendingWrite {
+func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, record *object.Record, condition Condition, body *storedBody) (WriteResult, error) {
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
 	record.Content.Owner = bucket.SelectOwner(record.Content.Owner, record.ACL.Grants)
 	write.Record = record
-	return write
-}
-
-func (g *Gateway) commitPut(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (WriteResult, error) {
 	result, err := g.commitWrite(ctx, bucket, write, body)
 	g.discardBlob(ctx, write.Key, body, err)
 	if err == nil {
-		result.describeRecord(write.Record)
+		result.describeRecord(record)
 	}
 	return result, err
 }
@@ -62,29 +46,35 @@ func (g *Gateway) commitPut(ctx context.Context, bucket Bucket, write *pendingWr
 // could still arrive. An edit of the headers does not write an ACL whose grants it only restates.
 func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
 	write := g.newWrite(shard.OperationEdit, bucket, name, condition)
-	record := Metadata{Owner: bucket.GetEffectiveOwner(""), Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
-	write.Record = &record
-	edit.setRules(write, condition.Observed)
-	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
-}
-
-// setRules makes write follow the rules of edit. found is the record that edit.Authority refers to.
-func (edit *Edit) setRules(write *pendingWrite, found *object.Record) {
-	write.Registers = edit.Registers
+	record := Metadata{Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
+	write.Record, write.Registers = &record, edit.Registers
 	if edit.Registers.Has(object.HeadersRegister) {
 		write.EditFlags |= shard.EditKeepsRestatedGrants
 	}
 	if edit.IsBound {
 		write.EditFlags |= shard.EditBound
 	}
-	write.authority, write.found = edit.Authority, found
+	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
 }
 
-// DeleteVersion writes a tombstone or a delete marker for object.CurrentVersionID, whether or not
-// the object exists. It removes any other version for good, even one that has yet to drain.
+// setAbsentKeyRule decides whether write may edit an absent key, under the lease with which it is sent.
+func setAbsentKeyRule(write *shard.Write, lease Lease) {
+	write.EditFlags &^= shard.EditAllowsAbsentKey
+	if lease.Undrained && write.Operation == shard.OperationEdit && write.EditFlags&shard.EditBound == 0 &&
+		write.Condition == nil && !write.Registers.Has(object.HeadersRegister) {
+		write.EditFlags |= shard.EditAllowsAbsentKey
+	}
+}
+
+// DeleteObject writes a tombstone or a delete marker, whether or not the object exists.
+func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, condition Condition) (WriteResult, error) {
+	return g.DeleteVersion(ctx, bucket, Deletion{Name: name, Condition: condition})
+}
+
+// DeleteVersion is DeleteObject for object.CurrentVersionID. It removes any other version for good, even one that has yet to drain.
 func (g *Gateway) DeleteVersion(ctx context.Context, bucket Bucket, deletion Deletion) (WriteResult, error) {
 	write := g.newWrite(shard.OperationDelete, bucket, deletion.Name, deletion.Condition)
-	if g.mayHaveVersions(bucket) && deletion.VersionID == object.CurrentVersionID {
+	if bucket.IsVersioned() && deletion.VersionID == object.CurrentVersionID {
 		write.Record = new(Metadata{Owner: cmp.Or(deletion.Owner, bucket.Owner)}.makeRecord())
 	}
 	return g.commitToVersion(ctx, bucket, write, deletion.VersionID)
@@ -107,8 +97,8 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 	return results
 }
 
-func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *pendingWrite {
-	write := &pendingWrite{Write: shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}}
+func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *shard.Write {
+	write := &shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}
 	if condition == (Condition{}) {
 		return write
 	}

@@ -66,7 +66,7 @@ func TestConditionIsEvaluatedAtCommit(t *testing.T) {
 		results := h.DeleteObjects(h.ctx, h.bucket, []Deletion{{Name: "key", Condition: Condition{IfMatch: "other"}}, {Name: "absent", Condition: Condition{}}})
 		h.requireError(results[0].Err, ErrPreconditionFailed)
 		h.requireError(results[1].Err, nil)
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "key", Condition: Condition{IfMatch: first.ETag}}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{IfMatch: first.ETag}))
 		h.requireAbsent("key")
 	})
 }
@@ -88,8 +88,8 @@ func TestLeaseIsCheckedBeforeAndAfterWrite(t *testing.T) {
 
 func TestWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		previous := require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "key"}))
-		leader := h.shardClient.GetLeader(h.findAddress(topology.ClusterA, h.bucket.makeKey("key")))
+		previous := require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+		leader := h.router.GetLeader(h.findAddress(topology.ClusterA, h.bucket.makeKey("key")))
 		h.network.Cut(leader, gatewayNode)
 		time.AfterFunc(200*time.Millisecond, func() { // The write has committed, and its leader disappears.
 			h.network.Partition([]topology.NodeID{leader}, h.control.GetConfiguration().GetReplicas(topology.ClusterA, 0))
@@ -113,7 +113,7 @@ func TestBodyIsRestagedAfterChangeOfPrimary(t *testing.T) {
 			t.Fatalf("write has version %v, expected epoch 2", result.Version)
 		}
 		// A forwarded read waits for replication, which the harness lacks, so a node of b reads.
-		h.shardClient = shardrpc.NewClient(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
+		h.router = shardrpc.NewRouter(h.network.StartTransport(peerGatewayNode), h.control.GetConfiguration)
 		h.requireRange("key", data, 0, len(data))
 	})
 }
@@ -131,7 +131,7 @@ func TestFullDiskRefusesOnlyUploads(t *testing.T) {
 		h.requireAbsent("refused")
 		h.requireRange("key", data, 0, len(data))
 		require.Value(h.EditObject(h.ctx, h.bucket, "key", Edit{Registers: object.ACLRegister}, Condition{}))
-		require.Value(h.DeleteVersion(h.ctx, h.bucket, Deletion{Name: "key"}))
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
 	})
 }
 

@@ -28,19 +28,6 @@ type Rule struct {
 	// RetainedVersionCount exempts that many of the newest noncurrent versions from NoncurrentDays.
 	RetainedVersionCount int `json:"retained_version_count,omitempty"`
 	UploadDays           int `json:"upload_days,omitempty"`
-
-	Syntax Syntax `json:"syntax,omitzero"`
-}
-
-// Syntax holds the parts of a request that have no effect on its rule. Clients such as Terraform poll until a read returns them.
-type Syntax struct {
-	HasEmptyFilter bool `json:"empty_filter,omitempty"`
-	// HasRedundantAnd is an And around fewer than two predicates, and HasRedundantPrefix an empty Prefix beside a predicate.
-	HasRedundantAnd    bool `json:"redundant_and,omitempty"`
-	HasRedundantPrefix bool `json:"redundant_prefix,omitempty"`
-	KeepsLoneMarkers   bool `json:"keeps_lone_markers,omitempty"` // ExpiredObjectDeleteMarker is false.
-	// VariesByStorageClass is the minimum size for transitions that is not the default. No rule has a transition.
-	VariesByStorageClass bool `json:"varies_by_storage_class,omitempty"`
 }
 
 // Filter selects the objects that satisfy all its fields.

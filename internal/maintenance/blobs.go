@@ -2,22 +2,20 @@ package maintenance
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/blobtable"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
 const (
 	blobInterval = 10 * time.Second
-	// releasedBlobTimeout is how long the renewals of a download of replaced content may fail.
+	// releasedBlobTimeout is how long a read of replaced content may pause.
 	releasedBlobTimeout = time.Minute
-	// shortReleasedBlobTimeout applies while an operator compacts, or uploads wait for space.
-	shortReleasedBlobTimeout = 3 * shard.BlobRenewalInterval
+	// On a full disk, uploads wait for the space of deleted objects.
+	releasedBlobTimeoutWhenFull = blobInterval / 2
 	// stagedBlobTimeout is how long an upload or a transfer may pause and still resume.
 	stagedBlobTimeout = 15 * time.Minute
 )
@@ -26,7 +24,6 @@ const (
 // measures idle time on the leader's monotonic clock, from zero in each term.
 type blobCollector struct {
 	*worker
-	mutex      sync.Mutex                     // Each listing consumes the shard's record of uses, so all callers share activities.
 	activities map[object.BlobID]blobActivity // By anchor.
 }
 
@@ -36,39 +33,24 @@ type blobActivity struct {
 }
 
 func (c *blobCollector) dropIdleBlobs(ctx context.Context) error {
-	ctx = admission.WithClass(ctx, admission.ClassIngest)
-	if c.Group.GetDiskPressure() != segmentlog.PressureNone || c.options.ArePackDisksFull() {
-		return c.dropBlobs(ctx, shortReleasedBlobTimeout, stagedBlobTimeout)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
+	if c.Group.GetShortage() != segmentlog.ShortageNone || c.options.ArePackDisksFull() {
+		return c.dropBlobs(ctx, releasedBlobTimeoutWhenFull, stagedBlobTimeout)
 	}
 	return c.dropBlobs(ctx, releasedBlobTimeout, stagedBlobTimeout)
 }
 
 // dropBlobs applies releasedTimeout to replaced content, and stagedTimeout to any blob.
 func (c *blobCollector) dropBlobs(ctx context.Context, releasedTimeout, stagedTimeout time.Duration) error {
-	idle, err := c.listIdleBlobs(releasedTimeout, stagedTimeout)
-	if err != nil {
-		return err
-	}
-	for _, command := range shard.PlanBlobDrops(idle) {
-		if err := c.Commit(ctx, command); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *blobCollector) listIdleBlobs(releasedTimeout, stagedTimeout time.Duration) ([]blobtable.Unreferenced, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	blobs, err := c.Shard.ListUnreferencedBlobs()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	now, activities := time.Now(), map[object.BlobID]blobActivity{}
 	for _, blob := range blobs {
 		activities[blob.Anchor] = blobActivity{chunkCount: activities[blob.Anchor].chunkCount + blob.ChunkCount, idleSince: now}
 	}
-	var idle []blobtable.Unreferenced
+	var idle []shard.UnreferencedBlob
 	for _, blob := range blobs {
 		previous, isKnown := c.activities[blob.Anchor]
 		if !isKnown || blob.WasUsed || previous.chunkCount < activities[blob.Anchor].chunkCount {
@@ -81,5 +63,10 @@ func (c *blobCollector) listIdleBlobs(releasedTimeout, stagedTimeout time.Durati
 		}
 	}
 	c.activities = activities
-	return idle, nil
+	for _, command := range shard.PlanBlobDrops(idle) {
+		if err := c.Commit(ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
 }

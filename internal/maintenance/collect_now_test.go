@@ -21,8 +21,8 @@ func TestCollectNowDropsPartsOfDeletedObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startMaintainedShard(t)
 		s.commitWrite(shard.Write{Operation: shard.OperationCreateUpload, Record: new(object.Record)})
-		s.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &object.UploadedPart{Part: largeBodyPart}})
-		s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Upload: &testUploadID, Size: largeBodyPart.Size, Parts: []object.Part{largeBodyPart}}}})
+		s.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &shard.UploadedPart{Part: videoPart}})
+		s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Upload: &videoID, Size: videoPart.Size, Parts: []object.Part{videoPart}}}})
 		s.commitWrite(shard.Write{Operation: shard.OperationDelete})
 		s.collectNow()
 		s.requireChunkAfter(0, false)
@@ -38,7 +38,7 @@ func TestCollectNowDropsIdleTransferButNotPausedUpload(t *testing.T) {
 		if !require.Value(s.Shard.HasChunk(blob, 0)) {
 			t.Fatalf("the transfer's chunk is gone after %v, expected it to remain for %v", cleanupTimeout, stagedBlobTimeout)
 		}
-		time.AfterFunc(shard.BlobRenewalInterval, func() { s.Shard.RecordBlobUse(largeBodyPart.Blob) }) // As its gateway does.
+		time.AfterFunc(shard.BlobRenewalInterval, func() { s.Shard.RecordBlobUse(videoPart.Blob) }) // As its gateway does.
 		s.collectNow()
 		s.requireChunkAfter(0, true)
 		if require.Value(s.Shard.HasChunk(blob, 0)) {

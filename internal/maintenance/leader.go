@@ -5,24 +5,23 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const warningInterval = time.Minute
 
 var transientErrors = []error{
-	routing.ErrUnavailable, routing.ErrOverloaded, routing.ErrOutcomeUnknown,
+	shardrpc.ErrUnavailable, shardrpc.ErrOverloaded, shardrpc.ErrOutcomeUnknown,
 	multiraft.ErrNotLeader, multiraft.ErrOverloaded, multiraft.ErrOutcomeUnknown,
 	control.ErrNotPrimary, control.ErrUnavailable,
 }
@@ -36,9 +35,6 @@ type Leader struct {
 	Logger *slog.Logger
 
 	warnings rate.Sometimes
-
-	positionsMutex sync.Mutex
-	voterPositions map[topology.NodeID]voterPosition
 }
 
 func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader {
@@ -50,8 +46,6 @@ func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader
 		Shard:    group.GetStateMachine().(*shard.Shard),
 		Logger:   logger.With("shard", id),
 		warnings: rate.Sometimes{Interval: warningInterval},
-
-		voterPositions: map[topology.NodeID]voterPosition{},
 	}
 }
 

@@ -5,11 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -19,9 +18,8 @@ const (
 	expiryTimeout = 2 * time.Second
 )
 
-// Control is the part of *controlrpc.Client that the tasks need.
+// Control is the part of *controlrpc.Client that lifecycle rules need.
 type Control interface {
-	Refresh(ctx context.Context) (*control.Configuration, error)
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ReleaseWrite()
 	ReadMajorityTime(ctx context.Context) (time.Time, error)
@@ -60,7 +58,7 @@ func (w *worker) mayExpire(configuration *control.Configuration) bool {
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	configuration := l.options.GetConfiguration()
 	if !l.mayExpire(configuration) || !configuration.HasLifecycleRules() {
 		l.scans = nil
@@ -125,7 +123,7 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 }
 
 // abortIfExpired applies a lifecycle rule's expiry to an upload.
-func (w *worker) abortIfExpired(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket, upload *object.Upload, expiry lifecycle.Expiry) error {
+func (w *worker) abortIfExpired(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket, upload *shard.Upload, expiry lifecycle.Expiry) error {
 	if !w.mayExpire(configuration) {
 		return nil
 	}
@@ -154,7 +152,6 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	// A delete marker with too early a date would shorten the retention of the version beneath it.
 	now := max(majorityTime.UnixMilli(), w.options.Now().UnixMilli())
 	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now, MarkerOwner: bucket.Owner, Expiries: expiries}
-	command.HasKeyUnits = configuration.ClusterVersion >= release.VersionKeyUnits
 	appliedCount, err := w.Propose(ctx, shard.EncodeCommand(command))
 	if err == nil {
 		w.lifecycle.expiries.Add(appliedCount.(uint64))

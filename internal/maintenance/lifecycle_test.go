@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
@@ -20,7 +20,7 @@ import (
 var temporaryTags = []object.Pair{{Name: "temporary", Value: "true"}}
 
 func (s *maintainedShard) AcquireWrite(ctx context.Context) (object.Epoch, error) {
-	if class := admission.GetClass(ctx); class != admission.ClassCount-1 {
+	if class := scheduler.GetClass(ctx); class != scheduler.ClassCount-1 {
 		s.t.Errorf("expiry runs in class %s, expected the lowest", class)
 	}
 	if callback := s.onAcquire.Swap(nil); callback != nil {
@@ -33,10 +33,6 @@ func (s *maintainedShard) AcquireWrite(ctx context.Context) (object.Epoch, error
 }
 
 func (*maintainedShard) ReleaseWrite() {}
-
-func (s *maintainedShard) Refresh(context.Context) (*control.Configuration, error) {
-	return s.configuration.Load(), nil
-}
 
 func (s *maintainedShard) ReadMajorityTime(context.Context) (time.Time, error) {
 	return time.Now().Add(time.Duration(s.clockOffset.Load())), nil
@@ -207,7 +203,7 @@ func TestRuleReplacesTheUploadTimeout(t *testing.T) {
 	for _, dayCount := range []int{1, 30} {
 		runLifecycleTest(t, "", func(f *lifecycleFixture) {
 			f.commitWrite(shard.Write{Operation: shard.OperationCreateUpload, Record: new(object.Record)})
-			f.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &object.UploadedPart{Part: largeBodyPart}})
+			f.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &shard.UploadedPart{Part: videoPart}})
 			f.setRules(lifecycle.Rule{IsEnabled: true, UploadDays: dayCount})
 			f.advanceToDay(dayCount)
 			f.requireChunkAfter(cleanupTimeout, true)

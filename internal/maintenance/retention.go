@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -13,7 +13,7 @@ const retentionInterval = 2 * time.Second
 // expireRetained starts the retention period of each epoch that has gained a drain log
 // row or a retained copy, and deletes both once the period has ended.
 func (w *worker) expireRetained(ctx context.Context) (err error) {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	for _, period := range w.Shard.ListRetentionPeriods() {
 		switch now := w.options.Now(); {
 		case period.StartedAt == 0:

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -24,7 +24,7 @@ type Options struct {
 	// GetStableVersion returns a version through which both clusters have shipped a shard.
 	GetStableVersion func(topology.ShardID) (object.Version, error)
 	ArePackDisksFull func() bool
-	Scheduler        *admission.Scheduler
+	Scheduler        *scheduler.Scheduler
 	Now              func() time.Time // The wall clock.
 	Logger           *slog.Logger
 }
@@ -53,14 +53,9 @@ func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
 type worker struct {
 	*Service
 	*Leader
-	blobs blobCollector
 }
 
-func (s *Service) newWorker(leader *Leader) *worker {
-	w := &worker{Service: s, Leader: leader}
-	w.blobs.worker = w
-	return w
-}
+func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s, Leader: leader} }
 
 // Run runs each task on a goroutine of its own.
 func (w *worker) Run(ctx context.Context) {

@@ -3,12 +3,11 @@ package maintenance
 // listTasks returns the tasks of one term. Their memory starts empty in each term.
 func (w *worker) listTasks() []Task {
 	return []Task{
-		{"drop unreferenced blobs", blobInterval, w.blobs.dropIdleBlobs},
+		{"drop unreferenced blobs", blobInterval, (&blobCollector{worker: w}).dropIdleBlobs},
 		{"collect tombstones", tombstoneInterval, w.collectTombstones},
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
 		{"count the usage of buckets", usageInterval, w.countUsage},
-		{"summarize versions", usageInterval, w.summarizeVersions},
 		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
 		{"convert local uploads", uploadInterval, w.convertLocalUploads},

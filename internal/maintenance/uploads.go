@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -17,9 +17,9 @@ const (
 
 // abortAbandonedUploads runs only on the primary. Its aborts replicate.
 func (w *worker) abortAbandonedUploads(ctx context.Context) error {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	for from := new(object.Key); from != nil && w.Shard.HoldsEpoch(); {
-		var uploads []object.Upload
+		var uploads []shard.Upload
 		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
 			uploads, from, err = w.Shard.ListUploads(*from)
 			return err
@@ -36,7 +36,7 @@ func (w *worker) abortAbandonedUploads(ctx context.Context) error {
 
 // abortIfAbandoned aborts upload if it is older than uploadTimeout, or its bucket has been deleted.
 // A lifecycle rule for the upload replaces uploadTimeout.
-func (w *worker) abortIfAbandoned(ctx context.Context, upload *object.Upload) error {
+func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) error {
 	configuration := w.options.GetConfiguration()
 	if bucket := configuration.FindBucketByID(upload.Key.Bucket); bucket != nil {
 		if expiry := bucket.Lifecycle.FindUploadExpiry(upload.Key.Name, upload.CreatedAt); expiry.Rule != nil {
@@ -59,7 +59,7 @@ func (w *worker) isBucketDeleted(id object.BucketID) bool {
 
 // convertLocalUploads makes the uploads of the first storage format replicate.
 func (w *worker) convertLocalUploads(ctx context.Context) error {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	uploads, err := w.Shard.ListLocalUploads(nil)
 	for index := 0; index < len(uploads) && err == nil; index++ {
 		upload := &uploads[index]
@@ -72,7 +72,7 @@ func (w *worker) convertLocalUploads(ctx context.Context) error {
 
 // removeObsoleteParts removes the parts of completed and aborted uploads.
 func (w *worker) removeObsoleteParts(ctx context.Context) error {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	stable, err := w.getStableVersion()
 	for from := new(object.Key); from != nil && err == nil; {
 		command := shard.RemoveParts{Stable: stable}

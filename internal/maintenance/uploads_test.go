@@ -7,13 +7,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/tools/rafttest"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -22,9 +25,9 @@ import (
 const cleanupTimeout = 2*uploadInterval + releasedBlobTimeout + 3*blobInterval
 
 var (
-	testKey       = object.Key{Bucket: 1, Name: "alice/video"}
-	testUploadID  = object.UploadID{1}
-	largeBodyPart = object.Part{Blob: object.BlobID{1}, Size: 1, Number: 1}
+	videoKey  = object.Key{Bucket: 1, Name: "alice/video"}
+	videoID   = object.UploadID{1}
+	videoPart = object.Part{Blob: object.BlobID{1}, Size: 1, Number: 1}
 )
 
 // maintainedShard is a shard with one replica and a running Service. Its peer never ships.
@@ -39,32 +42,37 @@ type maintainedShard struct {
 	configuration atomic.Pointer[control.Configuration]
 }
 
-// startMaintainedShard returns a shard in epoch 1 on which largeBodyPart is staged.
+// startMaintainedShard returns a shard in epoch 1 on which videoPart is staged.
 func startMaintainedShard(t *testing.T) *maintainedShard {
-	node := topology.NewNodeID(topology.ClusterA, 0)
-	raft := rafttest.Open(t, rafttest.Options{
-		Transport:       transporttest.NewNetwork(t, node).StartTransport(node),
+	node, files := topology.NewNodeID(topology.ClusterA, 0), vfs.NewMem()
+	logger, onFatal := slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
+	log := require.Value(segmentlog.Open(segmentlog.Options{FS: files, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20}))
+	store := require.Value(rowstore.Open(rowstore.Options{FS: files, Directory: "index", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
+	host := require.Value(multiraft.Open(multiraft.Options{
+		Node: node, Log: log, Store: store, Transport: transporttest.NewNetwork(t, node).StartTransport(node), OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine { return shard.New(node.GetSite()) },
-	})
-	raft.StartGroups([]topology.NodeID{node})
+	}))
+	host.SetGroups([]multiraft.Assignment{{Replicas: []topology.NodeID{node}, InitialReplicas: []topology.NodeID{node}}})
+	host.ConfirmWatermarks(nil)
 
 	s := &maintainedShard{t: t}
-	s.setCatalog(1, control.Bucket{ID: testKey.Bucket, Name: "videos"})
+	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})
 	service := Start(Options{
 		Control:          s,
 		ArePackDisksFull: func() bool { return false },
-		Host:             raft.Host, GetConfiguration: s.configuration.Load, Scheduler: admission.New(), Logger: slog.New(slog.DiscardHandler),
+		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },
 		Now:              func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) },
 	})
 	t.Cleanup(func() {
 		service.Close()
-		raft.Close()
+		host.Close()
+		_, _ = store.Close(), log.Close()
 	})
 	time.Sleep(5 * time.Second) // For the election.
 	s.service, s.Leader = service, service.runner.GetWorker(0).Leader
-	chunk := make([]byte, largeBodyPart.Size)
-	require.Value(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: largeBodyPart.Blob, Anchor: largeBodyPart.Blob, CRC: object.ComputeCRC(chunk)}, chunk)))
+	chunk := make([]byte, videoPart.Size)
+	require.Value(s.Propose(t.Context(), shard.EncodeCommand(&shard.StageChunk{Blob: videoPart.Blob, Anchor: videoPart.Blob, CRC: object.ComputeCRC(chunk)}, chunk)))
 	return s
 }
 
@@ -75,7 +83,7 @@ func (s *maintainedShard) setCatalog(revision uint64, buckets ...control.Bucket)
 func (s *maintainedShard) commitWrite(write shard.Write) {
 	s.t.Helper()
 	s.sequence++
-	write.Request.Sequence, write.Epoch, write.Time, write.Key, write.UploadID = s.sequence, 1, time.Now().UnixMilli(), testKey, &testUploadID
+	write.Request.Sequence, write.Epoch, write.Time, write.Key, write.UploadID = s.sequence, 1, time.Now().UnixMilli(), videoKey, &videoID
 	if result := require.Value(s.Propose(s.t.Context(), shard.EncodeCommand(&write))).(shard.WriteResult); result.Status != shard.StatusApplied {
 		s.t.Fatalf("operation %d gave status %d", write.Operation, result.Status)
 	}
@@ -83,7 +91,7 @@ func (s *maintainedShard) commitWrite(write shard.Write) {
 
 func (s *maintainedShard) requireChunkAfter(duration time.Duration, expected bool) {
 	s.t.Helper()
-	if time.Sleep(duration); require.Value(s.Shard.HasChunk(largeBodyPart.Blob, 0)) != expected {
+	if time.Sleep(duration); require.Value(s.Shard.HasChunk(videoPart.Blob, 0)) != expected {
 		s.t.Fatalf("after %v the shard has the chunk: %t, expected %t", duration, !expected, expected)
 	}
 }
@@ -106,14 +114,14 @@ func TestPartIsDroppedOnlyWhenNothingNeedsIt(t *testing.T) {
 			s.clockOffset.Store(int64(uploadTimeout))
 		}},
 		"completed": {true, func(s *maintainedShard) {
-			s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Upload: &testUploadID, Size: largeBodyPart.Size, Parts: []object.Part{largeBodyPart}}}})
+			s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Upload: &videoID, Size: videoPart.Size, Parts: []object.Part{videoPart}}}})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := startMaintainedShard(t)
 				s.commitWrite(shard.Write{Operation: shard.OperationCreateUpload, Record: new(object.Record)})
-				s.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &object.UploadedPart{Part: largeBodyPart}})
+				s.commitWrite(shard.Write{Operation: shard.OperationPutPart, Part: &shard.UploadedPart{Part: videoPart}})
 				test.change(s)
 				s.requireChunkAfter(cleanupTimeout, test.isKept)
 			})
@@ -132,11 +140,11 @@ func TestAbandonedBlobIsDropped(t *testing.T) {
 func TestReplacedBlobIsKeptWhileItIsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := startMaintainedShard(t)
-		s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Size: largeBodyPart.Size, Parts: []object.Part{largeBodyPart}}}})
+		s.commitWrite(shard.Write{Operation: shard.OperationPut, Record: &object.Record{Content: object.Content{Size: videoPart.Size, Parts: []object.Part{videoPart}}}})
 		s.commitWrite(shard.Write{Operation: shard.OperationDelete})
 		for range 3 {
 			time.Sleep(releasedBlobTimeout)
-			if _, _, err := s.Shard.ReadChunk(t.Context(), largeBodyPart.Blob, largeBodyPart.Blob, 0, nil); err != nil {
+			if _, _, err := s.Shard.ReadChunk(t.Context(), videoPart.Blob, videoPart.Blob, 0, nil); err != nil {
 				t.Fatal(err)
 			}
 		}

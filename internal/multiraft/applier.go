@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochstore/epochstore/internal/admission/stage"
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -56,10 +57,6 @@ type committedEntry struct {
 	proposals []proposal // One per command if this node proposed the entry.
 }
 
-func (e committedEntry) isLocalBackground() bool {
-	return len(e.proposals) > 0 && !isUserEntry(e.proposals)
-}
-
 // applyTask is work for the applier, which runs the fields in order.
 type applyTask struct {
 	entries   []committedEntry
@@ -71,9 +68,8 @@ type applyTask struct {
 
 // applier runs one group's state machine on its own goroutine.
 type applier struct {
-	replica     *replica // Only its immutable fields, except in tasks posted to the Raft loop.
-	signal      chan struct{}
-	replayPacer *replayPacer
+	replica *replica // Only its immutable fields, except in tasks posted to the Raft loop.
+	signal  chan struct{}
 
 	mutex       sync.Mutex
 	queue       applyTask // The concatenation of the tasks not yet started.
@@ -87,7 +83,7 @@ type applier struct {
 }
 
 func newApplier(r *replica) *applier {
-	return &applier{replica: r, signal: make(chan struct{}, 1), applied: r.applied, replayPacer: newReplayPacer(r.applied.entry.Index, r.hardState.Commit)}
+	return &applier{replica: r, signal: make(chan struct{}, 1), applied: r.applied}
 }
 
 // enqueue adds task to the next batch. Unless isUrgent, the batch waits for
@@ -167,10 +163,7 @@ func (a *applier) run() {
 }
 
 // applyEntries answers the users who await task before it applies the entries behind theirs.
-func (a *applier) applyEntries(task applyTask) (err error) {
-	if task.entries, err = a.applyReplaySteps(task.entries); err != nil {
-		return err
-	}
+func (a *applier) applyEntries(task applyTask) error {
 	count := len(task.entries)
 	for count > 0 && !isUserEntry(task.entries[count-1].proposals) {
 		count--
@@ -197,8 +190,15 @@ func (a *applier) applyBatch(task applyTask) error {
 	if err != nil {
 		return err
 	}
+	start := time.Now()
 	if err := a.commitBatch(); err != nil {
 		return err
+	}
+	if last := task.entries[len(task.entries)-1].proposals; last != nil && !isUserEntry(last) {
+		group, duration := a.replica.group, time.Since(start)
+		group.backgroundApplyTime.Store(int64(duration))
+		// Each node follows as many shards as its own have followers.
+		group.host.options.Scheduler.ObserveCommandCost(last[len(last)-1].class, duration*time.Duration(len(a.applied.membership.voters))/time.Duration(len(a.commands)))
 	}
 	a.reportProgress(task, changes)
 	a.completeProposals(task.entries)
@@ -229,7 +229,7 @@ func (a *applier) decodeEntries(entries []committedEntry) ([]raftpb.ConfChangeV2
 		for len(input.remaining) > 0 {
 			command := input.readBytes()
 			location := entry.location.Slice(len(data)-len(input.remaining)-len(command), len(command))
-			a.commands = append(a.commands, Command{Data: command, Location: location, Index: entry.index, IsLocal: entry.proposals != nil})
+			a.commands = append(a.commands, Command{Data: command, Location: location, IsLocal: entry.proposals != nil})
 		}
 		if input.err != nil {
 			return nil, input.err
@@ -254,6 +254,7 @@ func (a *applier) commitBatch() error {
 	if len(a.commands) > 0 {
 		group.stateMachine.Publish()
 	}
+	group.host.counters.appliedBatches.Add(1)
 	group.host.counters.appliedCommands.Add(uint64(len(a.commands)))
 	return nil
 }
@@ -262,7 +263,7 @@ func (a *applier) commitBatch() error {
 func (a *applier) reportProgress(task applyTask, changes []raftpb.ConfChangeV2) {
 	r, applied, responses := a.replica, a.applied, task.responses
 	r.loop.inbox.enqueue(func() { r.finishApply(applied, changes, responses) })
-	if task.hasSuccessor || len(changes) > 0 || a.unreportedBytes >= applyWakeBytes || r.group.isBackgroundBlocked() {
+	if task.hasSuccessor || len(changes) > 0 || a.unreportedBytes >= applyWakeBytes {
 		a.unreportedBytes = 0
 		r.loop.inbox.wake()
 	}

@@ -121,4 +121,5 @@ func (l *loop) finishCheckpoint(replayStart, savedStart uint32) {
 		}
 	}
 	l.host.options.Store.SetRetentionFloor(retentionFloor)
+	l.host.counters.checkpoints.Add(1)
 }

@@ -55,8 +55,6 @@ func TestReplacedDiskDoesNotElectLaggingReplica(t *testing.T) {
 					c.start(node2)
 					c.expectNoLeader()
 					c.start(node0)
-					c.waitUntilHealthy()
-					c.confirmWatermarks(threeNodes...)
 					c.verify(threeNodes...)
 				})
 			})

@@ -15,18 +15,16 @@ const replicationSampleCount = 8
 // time. They then share messages and syncs. A command that follows a completed one never waits.
 type entryPacer struct {
 	getUptime func() time.Duration
+	wakeLoop  func()
 
 	replicationTime time.Duration // Only the Raft loop uses it.
 	dueAt           atomic.Int64  // The uptime from which the next entries may start.
+	hasTimer        atomic.Bool
 }
 
-func (p *entryPacer) getInterval() time.Duration {
-	return min(p.replicationTime/2, maxEntryInterval)
-}
+func (p *entryPacer) getInterval() time.Duration { return min(p.replicationTime/2, maxEntryInterval) }
 
-func (p *entryPacer) getDueTime() time.Duration { return time.Duration(p.dueAt.Load()) }
-
-func (p *entryPacer) isDue() bool { return p.getUptime() >= p.getDueTime() }
+func (p *entryPacer) getDelay() time.Duration { return time.Duration(p.dueAt.Load()) - p.getUptime() }
 
 // observeReplication follows a shorter time at once and a longer one slowly, so that one stall does not cause a second wait.
 func (p *entryPacer) observeReplication(duration time.Duration) {
@@ -39,4 +37,16 @@ func (p *entryPacer) handleTick() { p.replicationTime -= p.replicationTime / rep
 // beginInterval follows a round that has started entries.
 func (p *entryPacer) beginInterval() {
 	p.dueAt.Store(int64(p.getUptime() + p.getInterval()))
+}
+
+// wakeLoopWhenDue may be called from any goroutine.
+func (p *entryPacer) wakeLoopWhenDue() {
+	if delay := p.getDelay(); delay <= 0 {
+		p.wakeLoop()
+	} else if !p.hasTimer.Swap(true) {
+		time.AfterFunc(delay, func() {
+			p.hasTimer.Store(false)
+			p.wakeLoop()
+		})
+	}
 }

@@ -19,7 +19,6 @@ const (
 	itemProbe
 	itemProbeReply
 	itemHeartbeat // A message with heartbeatFields.
-	itemExtendedProbeReply
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -42,7 +41,7 @@ func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
 
 func (w *partWriter) writeHeartbeat(group GroupID, message *raftpb.Message, fields heartbeatFields) {
 	w.writeUvarints(uint64(group), uint64(itemHeartbeat), uint64(fields.sendTime), fields.appliedIndex,
-		uint64(fields.pressure), encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
+		uint64(fields.shortage), encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
 		fields.progress.matchIndex, fields.progress.streamingIndex, fields.progress.snapshotIndex)
 	w.writeRaftFields(message)
 }
@@ -61,17 +60,10 @@ func (w *partWriter) writeProbe(group GroupID, request probe) {
 }
 
 func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
-	kind := itemProbeReply
-	if reply.isExtended {
-		kind = itemExtendedProbeReply
-	}
-	w.writeUvarints(uint64(group), uint64(kind), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
+	w.writeUvarints(uint64(group), uint64(itemProbeReply), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
 		reply.appliedIndex, encodeBool(reply.isConfirmed), encodeBool(reply.isLeader), encodeBool(reply.isSenderBehind))
 	w.scratch = appendMembership(w.scratch, reply.membership)
 	w.writeUvarints(reply.detachedLast.Term, reply.detachedLast.Index)
-	if reply.isExtended {
-		w.writeUvarints(reply.baseline.Term, reply.baseline.Index, encodeBool(reply.isRecovering))
-	}
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
@@ -80,7 +72,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 	case itemHeartbeat:
 		item.heartbeat = heartbeatFields{
 			sendTime: time.Duration(d.readUvarint()), appliedIndex: d.readUvarint(),
-			pressure: segmentlog.DiskPressure(d.readUvarint()), requestsLeadership: d.readBool(),
+			shortage: segmentlog.Shortage(d.readUvarint()), requestsLeadership: d.readBool(),
 			baseIndex: d.readUvarint(), exportIndex: d.readUvarint(),
 			progress: groupProgress{matchIndex: d.readUvarint(), streamingIndex: d.readUvarint(), snapshotIndex: d.readUvarint()},
 		}
@@ -94,14 +86,11 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.message.Entries = d.readEntries(item.message.Index + 1)
 	case itemProbe:
 		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID(), incarnation: uint32(d.readUvarint())}
-	case itemProbeReply, itemExtendedProbeReply:
+	case itemProbeReply:
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
 			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), membership: d.readMembership(),
-			detachedLast: d.readEntryID(), isExtended: item.kind == itemExtendedProbeReply,
-		}
-		if item.reply.isExtended {
-			item.kind, item.reply.baseline, item.reply.isRecovering = itemProbeReply, d.readEntryID(), d.readBool()
+			detachedLast: d.readEntryID(),
 		}
 	default:
 		d.fail()
@@ -162,6 +151,7 @@ func (o *outbox) sendFrame(to destination) {
 
 // sendFrame sends and resets frame, and reports whether the transport accepted it.
 func (h *Host) sendFrame(to destination, frame *partWriter) bool {
+	h.counters.framesSent.Add(1)
 	defer frame.reset()
 	return h.options.Transport.Send(to.node, to.lane, methodFrame, frame.finishParts()...)
 }

@@ -7,8 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/stage"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -29,6 +30,8 @@ const (
 	maxEntriesInFlight = 3
 	// backgroundSliceBytes ends the background commands that follow one entry of users' commands.
 	backgroundSliceBytes = 6 << 10
+	// maintenanceDivisor limits maintenance to this fraction of the applier's time while users write.
+	maintenanceDivisor = 32
 	// userIdleTicks is the time without a user's command after which background commands fill whole entries.
 	userIdleTicks = 10
 )
@@ -36,7 +39,7 @@ const (
 type proposal struct {
 	data       []byte
 	done       func(result any, err error)
-	class      admission.Class
+	class      scheduler.Class
 	term       uint64        // The only term in which it may enter the log, or zero for any.
 	stageStart time.Duration // The host's uptime when its current stage began.
 }
@@ -52,6 +55,10 @@ type Group struct {
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64
 
+	// backgroundApplyTime is how long the latest batch that ended in a background entry of this leader took.
+	backgroundApplyTime atomic.Int64
+	hasUsers            atomic.Bool // As of the latest background entry.
+
 	outstandingBytes     atomic.Int64
 	outstandingProposals atomic.Int64
 
@@ -60,7 +67,7 @@ type Group struct {
 	proposals   []proposal
 	queuedBytes int
 	// background holds the proposals of the classes that yield to users.
-	background   admission.Queue[proposal]
+	background   scheduler.Queue[proposal]
 	lastUserTick int
 	reads        []func(error)
 	// At the limit of entries or read indexes in flight, a completion starts the
@@ -84,12 +91,9 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 //
 // done runs exactly once, possibly before Propose returns, and must not block.
 // The caller must not modify data until then. Commands that are applied keep the
-// order of their Propose calls. The caller must hold no lock, because it may run a round of the Raft loop.
+// order of their Propose calls.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
-	if !g.submitProposal(proposal{data: data, done: done}) {
-		return
-	}
-	g.host.loop.causeRound(len(data))
+	g.submitProposal(proposal{data: data, done: done})
 }
 
 // AnyTerm lets Commit succeed in whichever term the replica leads.
@@ -108,30 +112,32 @@ func (g *Group) Commit(ctx context.Context, term uint64, data []byte) (any, erro
 		err    error
 	}
 	completed := make(chan completion, 1)
-	done := func(result any, err error) { completed <- completion{result, err} }
-	if g.submitProposal(proposal{data: data, class: admission.GetClass(ctx), term: term, done: done}) {
-		g.host.loop.inbox.wake()
-	}
+	g.submitProposal(proposal{data: data, class: scheduler.GetClass(ctx), term: term, done: func(result any, err error) {
+		completed <- completion{result, err}
+	}})
 	select {
 	case c := <-completed:
+		if scheduler.GetClass(ctx) == scheduler.ClassMaintenance && g.hasUsers.Load() {
+			// A short command can stand for many lookups, so its cost is the time that it took.
+			_ = wait.Sleep(ctx, min((maintenanceDivisor-1)*time.Duration(g.backgroundApplyTime.Load()), time.Second))
+		}
 		return c.result, c.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
-// submitProposal reports whether the caller must cause a round of the Raft loop.
-func (g *Group) submitProposal(next proposal) (needsRound bool) {
+func (g *Group) submitProposal(next proposal) {
 	next.stageStart = g.host.getUptime()
 	isFull, isWaiting, err := g.enqueueProposal(next)
-	if err != nil {
+	switch {
+	case err != nil:
 		next.done(nil, err)
+	case isFull:
+		g.host.loop.inbox.wake()
+	case isWaiting:
+		g.host.loop.entryPacer.wakeLoopWhenDue()
 	}
-	loop := g.host.loop
-	if needsRound = isFull || isWaiting && loop.entryPacer.isDue(); isWaiting && !needsRound {
-		loop.timer.scheduleRound(loop.entryPacer.getDueTime())
-	}
-	return needsRound
 }
 
 // enqueueProposal reports whether the queue fills an entry, and the result of isWaitingLocked.
@@ -144,16 +150,13 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 			return false, false, err
 		}
 	}
-	if !g.id.IsControl() && !g.host.AreWatermarksChecked() {
-		return false, false, ErrNotLeader
-	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {
 		return false, false, ErrNotLeader
 	}
 	byteLimit := int64(maxOutstandingBytes)
-	if next.class != admission.ClassUser {
+	if next.class != scheduler.ClassUser {
 		byteLimit /= 2 // Background commands never cause the refusal of a user's.
 	}
 	if g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
@@ -162,7 +165,7 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	}
 	g.outstandingBytes.Add(int64(len(next.data)))
 	g.outstandingProposals.Add(1)
-	if next.class != admission.ClassUser {
+	if next.class != scheduler.ClassUser {
 		g.background.Push(next.class, next)
 	} else {
 		g.proposals, g.queuedBytes = append(g.proposals, next), g.queuedBytes+len(next.data)
@@ -184,13 +187,6 @@ func (g *Group) admitsBackgroundEntryLocked() bool {
 	return g.background.Len() > 0 && g.inFlight.background < maxEntriesInFlight && len(g.proposals) == 0
 }
 
-// isBackgroundBlocked reports whether a background command would have to wait for an entry in flight.
-func (g *Group) isBackgroundBlocked() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.inFlight.background >= maxEntriesInFlight
-}
-
 // ReadIndex calls done with nil once the state machine reflects every command
 // that any leader had applied before the call. That is at once under a read lease,
 // and otherwise after a quorum has confirmed the leader. It fails with ErrNotLeader
@@ -198,7 +194,7 @@ func (g *Group) isBackgroundBlocked() bool {
 //
 // done runs exactly once, possibly before ReadIndex returns, and must not block.
 func (g *Group) ReadIndex(done func(error)) {
-	if g.HasReadLease() {
+	if g.hasReadLease() {
 		done(nil)
 		return
 	}
@@ -241,7 +237,7 @@ func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users
 
 func (g *Group) takeBackgroundSliceLocked(tick int) (slice []proposal) {
 	byteLimit := backgroundSliceBytes
-	if tick-g.lastUserTick > userIdleTicks {
+	if g.hasUsers.Store(tick-g.lastUserTick <= userIdleTicks); !g.hasUsers.Load() {
 		byteLimit = maxEntryBytes
 	}
 	for byteCount := 0; g.background.Len() > 0 && byteCount < byteLimit; {
@@ -303,7 +299,7 @@ func (g *Group) endStage(proposals []proposal, ended stage.Stage) {
 
 // isUserEntry reports whether users await the entry of proposals. No entry mixes their commands with others.
 func isUserEntry(proposals []proposal) bool {
-	return len(proposals) > 0 && proposals[0].class == admission.ClassUser
+	return len(proposals) > 0 && proposals[0].class == scheduler.ClassUser
 }
 
 func (g *Group) failProposals(proposals []proposal, err error) {

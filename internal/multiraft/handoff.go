@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // HandOffLeadership prepares the host for Close, so that its groups need no election. It transfers

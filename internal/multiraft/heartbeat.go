@@ -19,7 +19,7 @@ type heartbeatFields struct {
 	appliedIndex uint64
 	baseIndex    uint64 // The entry before the first that the follower retains.
 	exportIndex  uint64 // Of the oldest snapshot that it is still sending as a former leader.
-	pressure     segmentlog.DiskPressure
+	shortage     segmentlog.Shortage
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
 	requestsLeadership bool
@@ -41,7 +41,7 @@ func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Mess
 		appliedIndex:       r.getAdvertisedIndex(),
 		baseIndex:          r.log.base.Index,
 		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
-		pressure:           r.group.host.options.Log.GetSpace().GetDiskPressure(),
+		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),
 	}
 	if message.Term == r.heartbeat.term {

@@ -12,16 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	methodFrame = transport.FirstRaftMethod + iota
+	methodFrame transport.Method = 100 + iota
 	methodOpenExport
 	methodReadExport
 	methodFetchBody
@@ -42,15 +41,13 @@ type Options struct {
 	ListBodies func(id GroupID, command []byte) []CommandBody
 	// ValidateCommand runs on the proposer's goroutine, and its error refuses the proposal. It may be nil.
 	ValidateCommand func(id GroupID, data []byte) error
-	// GetClusterVersion runs on the Raft loop and must not block. The default returns release.MaxClusterVersion.
-	GetClusterVersion func() release.ClusterVersion
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
 	// not wait for Close.
 	OnFatal   func(error)
 	Logger    *slog.Logger
-	Scheduler *admission.Scheduler
+	Scheduler *scheduler.Scheduler
 	// CheckpointBytes is the amount of log between checkpoints, which bounds the
 	// replay at the next start. The default is 128 MiB.
 	CheckpointBytes int
@@ -72,9 +69,8 @@ type Host struct {
 
 	isHandingOff atomic.Bool
 
-	// groupsLock is a semaphore for assignments and for changes of groups, which is copied on write.
-	groupsLock  chan struct{}
-	assignments []Assignment
+	// groupsMutex serializes SetGroups and Close. Readers load groups, which is copied on write.
+	groupsMutex sync.Mutex
 	groups      atomic.Pointer[map[GroupID]*Group]
 
 	areWatermarksChecked atomic.Bool
@@ -87,12 +83,9 @@ type Host struct {
 // the log ends before the row store's checkpoint.
 func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
-	options.Scheduler = cmp.Or(options.Scheduler, admission.New())
+	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.GetClusterVersion == nil {
-		options.GetClusterVersion = func() release.ClusterVersion { return release.MaxClusterVersion }
-	}
-	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}, groupsLock: make(chan struct{}, 1)}
+	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}}
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Log, options.Store)
@@ -116,7 +109,7 @@ func Open(options Options) (*Host, error) {
 	host.groups.Store(&groups)
 
 	host.ctx, host.cancel = context.WithCancel(context.Background())
-	options.Transport.Handle(methodFrame, host.loop.receiveFrame)
+	options.Transport.Handle(methodFrame, host.loop.inbox.receiveFrame)
 	host.handleBlocking(methodOpenExport, host.openExport)
 	host.handleBlocking(methodReadExport, host.readExport)
 	host.handleBlocking(methodFetchBody, host.serveBody)
@@ -131,32 +124,13 @@ func Open(options Options) (*Host, error) {
 // missing and destroys, with their data, those that are not listed. Leaders then
 // converge membership and leadership in the background.
 func (h *Host) SetGroups(assignments []Assignment) {
-	if h.lockGroups() {
-		defer h.unlockGroups()
-		h.assignments = slices.Clone(assignments)
-		h.convergeGroups()
-	}
-}
-
-// lockGroups returns false, without the lock, if the host stops first.
-func (h *Host) lockGroups() bool {
-	select {
-	case h.groupsLock <- struct{}{}:
-		return true
-	case <-h.ctx.Done():
-		return false
-	}
-}
-
-func (h *Host) unlockGroups() { <-h.groupsLock }
-
-// convergeGroups makes the replicas match assignments. The caller holds groupsLock.
-func (h *Host) convergeGroups() {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
 	if h.ctx.Err() != nil {
 		return
 	}
-	groups := make(map[GroupID]*Group, len(h.assignments))
-	for _, assignment := range h.assignments {
+	groups := make(map[GroupID]*Group, len(assignments))
+	for _, assignment := range assignments {
 		group, err := h.convergeReplica(assignment)
 		if err != nil {
 			h.fail(fmt.Errorf("create incarnation %d of group %v: %w", assignment.Incarnation, assignment.ID, err))
@@ -167,7 +141,6 @@ func (h *Host) convergeGroups() {
 		h.loop.inbox.postTask(func() {
 			replica := h.loop.replicasByID[assignment.ID]
 			replica.desiredVoters, replica.slowNodes = desired, slowNodes
-			replica.applier.replayPacer.isPreferredLeader.Store(replica.isPreferredLeader())
 		})
 	}
 	for id, group := range *h.groups.Swap(&groups) {
@@ -223,7 +196,7 @@ func (h *Host) SkipWatermarks() {
 }
 
 // AreWatermarksChecked reports whether ConfirmWatermarks has taken effect. Before that, a
-// replica may lead a group that was restored from old disks as a whole, so it accepts no proposal.
+// replica may lead a group that was restored from old disks as a whole.
 func (h *Host) AreWatermarksChecked() bool { return h.areWatermarksChecked.Load() }
 
 func (h *Host) raiseWatermarks(watermarks Watermarks) {
@@ -235,8 +208,8 @@ func (h *Host) raiseWatermarks(watermarks Watermarks) {
 // Close stops every replica and completes every outstanding callback.
 func (h *Host) Close() {
 	h.cancel()
-	h.groupsLock <- struct{}{}
-	defer h.unlockGroups()
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
 	h.workers.stop()
 	h.loop.stopReplicas()
 	h.exports.closeIf(func(*exportSession) bool { return true })

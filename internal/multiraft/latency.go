@@ -21,8 +21,6 @@ type Latencies struct {
 	Sync time.Duration `json:"sync,omitempty"`
 	// ProcessorWait is how late the ticks of the Raft loop began.
 	ProcessorWait time.Duration `json:"processor_wait,omitempty"`
-	// RunQueueWait is how long the node's threads waited in the kernel for each millisecond that they ran. A Host leaves it zero.
-	RunQueueWait time.Duration `json:"run_queue_wait,omitempty"`
 	// TrafficBytes is the load under which they were measured: the bytes that the node exchanged with other nodes for users.
 	TrafficBytes uint64 `json:"traffic_bytes,omitempty"`
 }
@@ -58,10 +56,9 @@ func (w *latencyWindow) endTick() (mean time.Duration, hasSamples bool) {
 
 // latencyMeter measures Latencies on the Raft loop.
 type latencyMeter struct {
-	roundTrips     map[topology.NodeID]*latencyWindow
-	syncs          latencyWindow
-	syncStarts     []time.Duration // Of the syncs in progress, oldest first.
-	completedSyncs uint64
+	roundTrips map[topology.NodeID]*latencyWindow
+	syncs      latencyWindow
+	syncStarts []time.Duration // Of the syncs in progress, oldest first.
 	// tickDelay is how late the current tick began. Its heartbeats leave that much later, as a request would.
 	tickDelay     time.Duration
 	tickDelays    latencyWindow
@@ -84,10 +81,9 @@ func (m *latencyMeter) addRoundTrip(peer topology.NodeID, latency time.Duration)
 
 func (m *latencyMeter) beginSync(now time.Duration) { m.syncStarts = append(m.syncStarts, now) }
 
-// endSyncs records the completion of the syncs with numbers through completedSyncs.
-func (m *latencyMeter) endSyncs(completedSyncs uint64, now time.Duration) {
-	endedCount := int(completedSyncs - m.completedSyncs)
-	m.completedSyncs = completedSyncs
+// endSyncs records the completion of all but the latest pendingCount syncs.
+func (m *latencyMeter) endSyncs(pendingCount int, now time.Duration) {
+	endedCount := len(m.syncStarts) - pendingCount
 	for _, start := range m.syncStarts[:endedCount] {
 		m.syncs.addSample(now - start)
 	}

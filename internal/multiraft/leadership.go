@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,10 +18,8 @@ const (
 	// catchUpTicks is the interval at which a leader samples its commit index. A
 	// follower is caught up once it has applied the sample before last.
 	catchUpTicks = 3
-	// olderSampleCount is by how many more samples the applied index of a slow leader's transfer target may lag.
-	olderSampleCount = 4
-	// snapshotRetryTicks is the interval at which a follower is told to fetch a snapshot.
-	snapshotRetryTicks = 5
+	// snapshotReminderTicks is the interval at which a follower is told to fetch a snapshot.
+	snapshotReminderTicks = 5
 )
 
 // leadership is the state that a replica keeps for one term as the leader.
@@ -38,16 +35,11 @@ type leadership struct {
 	readSequence       uint64
 	readBatches        []readBatch
 
-	// olderCommitSamples holds the samples that preceded commitSamples, the oldest first.
-	olderCommitSamples [olderSampleCount]uint64
-	// renewableTransferee is the target of a slow leader's transfer until its first timeout, and otherwise zero.
-	renewableTransferee topology.NodeID
-
-	commitSamples        [2]uint64 // The older first.
-	nextChangeTick       int       // The earliest tick for the next membership change.
-	nextTransferTick     int
-	followerDiskPressure segmentlog.DiskPressure
-	lastChangeIndex      uint64 // Of the latest membership change that this leader proposed.
+	commitSamples    [2]uint64 // The older first.
+	nextChangeTick   int       // The earliest tick for the next membership change.
+	nextTransferTick int
+	followerShortage segmentlog.Shortage
+	lastChangeIndex  uint64 // Of the latest membership change that this leader proposed.
 }
 
 // follower is what a leader knows of a peer.
@@ -139,22 +131,20 @@ func (r *replica) tickLeadership() {
 	r.updateGroupProgress()
 	age := r.loop.tick - leader.startTick
 	if age%catchUpTicks == 1 {
-		copy(leader.olderCommitSamples[:], leader.olderCommitSamples[1:])
-		leader.olderCommitSamples[olderSampleCount-1] = leader.commitSamples[0]
 		leader.commitSamples = [2]uint64{leader.commitSamples[1], r.hardState.Commit}
 	}
 	for node, peer := range leader.followers {
 		// The follower drives the transfer, so the leader merely repeats the request.
-		if peer.progress.State == tracker.StateSnapshot && age%snapshotRetryTicks == 0 {
+		if peer.progress.State == tracker.StateSnapshot && age%snapshotReminderTicks == 0 {
 			r.node.ReportSnapshot(uint64(node), raft.SnapshotFailure)
 		}
 	}
-	leader.followerDiskPressure = r.findFollowerDiskPressure()
+	leader.followerShortage = r.findFollowerShortage()
 	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {
 		r.convergeMembership()
 		r.convergeLeadership()
 	}
-	if published := r.group.status.Load(); published.followerDiskPressure != leader.followerDiskPressure || !slices.Equal(published.TargetVoters, r.getTargetVoters()) {
+	if published := r.group.status.Load(); published.followerShortage != leader.followerShortage || !slices.Equal(published.TargetVoters, r.getTargetVoters()) {
 		r.publishStatus()
 	}
 }
@@ -173,13 +163,11 @@ func (r *replica) isActive(node topology.NodeID) bool {
 
 // isCaughtUp reports whether node could lead, or count toward a quorum, without delaying requests.
 func (r *replica) isCaughtUp(node topology.NodeID) bool {
-	return node == r.self || r.isLogCaughtUp(node) && r.leader.getFollower(node).appliedIndex >= r.leader.commitSamples[0]
-}
-
-// isLogCaughtUp reports whether node is an active follower that has synced the commit sample before last.
-func (r *replica) isLogCaughtUp(node topology.NodeID) bool {
-	progress := &r.leader.getFollower(node).progress
-	return r.isActive(node) && progress.State == tracker.StateReplicate && progress.Match >= r.leader.commitSamples[0]
+	if node == r.self {
+		return true
+	}
+	peer, target := r.leader.getFollower(node), r.leader.commitSamples[0]
+	return r.isActive(node) && peer.progress.State == tracker.StateReplicate && min(peer.progress.Match, peer.appliedIndex) >= target
 }
 
 func (r *replica) isPreferredLeader() bool {
@@ -210,48 +198,18 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	return preferred
 }
 
-// canTransferTo reports whether node is another voter that is caught up and able to campaign.
-func (r *replica) canTransferTo(node topology.NodeID) bool {
-	appliedIndex, minAppliedIndex := r.leader.getFollower(node).appliedIndex, r.leader.commitSamples[0]
-	if r.isSlow(r.self) {
-		// Followers receive a slow leader's commit index late, so under load none has applied a recent sample.
-		minAppliedIndex = cmp.Or(cmp.Or(r.leader.olderCommitSamples[:]...), minAppliedIndex)
-	}
-	// Raft does not campaign with an unapplied membership change, and this leader would drop proposals until the transfer timed out.
-	canCampaign := appliedIndex >= r.leader.lastChangeIndex
-	current := r.applied.membership
-	return node != r.self && node != current.outgoing && current.isVoter(node) && r.isLogCaughtUp(node) && appliedIndex >= minAppliedIndex && canCampaign
-}
-
 // convergeLeadership transfers leadership to the first target that is caught up.
 func (r *replica) convergeLeadership() {
 	const retryTicks = 50
 	if r.loop.tick < r.leader.nextTransferTick {
-		r.renewTransfer()
 		return
 	}
 	for _, node := range r.listTransferTargets() {
-		if r.canTransferTo(node) {
+		if current := r.applied.membership; node != r.self && node != current.outgoing && current.isVoter(node) && r.isCaughtUp(node) {
 			r.leader.nextTransferTick = r.loop.tick + retryTicks
-			if r.isSlow(r.self) {
-				r.leader.renewableTransferee = node
-			}
 			r.node.TransferLeader(uint64(node))
 			return
 		}
-	}
-}
-
-// renewTransfer restarts a slow leader's transfer once, in the tick in which Raft aborts it, so before any new proposal.
-// The last entry of such a leader can take longer than an election timeout to reach the target.
-func (r *replica) renewTransfer() {
-	node := r.leader.renewableTransferee
-	if node == 0 || r.node.BasicStatus().LeadTransferee != raft.None {
-		return
-	}
-	r.leader.renewableTransferee = 0
-	if r.canTransferTo(node) {
-		r.node.TransferLeader(uint64(node))
 	}
 }
 

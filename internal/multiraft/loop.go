@@ -6,21 +6,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/stage"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // tickInterval is the heartbeat interval and the unit of every Raft timeout.
 const tickInterval = 100 * time.Millisecond
-
-const (
-	// maxInlineRounds bounds the rounds for which a goroutine postpones its own work.
-	maxInlineRounds = 2
-	// maxInlineBytes is the size above which a connection decrypts its next frame while the loop logs the last.
-	maxInlineBytes = 64 << 10
-)
 
 type receivedFrame struct {
 	from    topology.NodeID
@@ -51,10 +44,11 @@ func (i *inbox) enqueue(task func()) {
 	i.tasks = append(i.tasks, task)
 }
 
-func (i *inbox) enqueueFrame(frame receivedFrame) {
+func (i *inbox) receiveFrame(request *transport.Request) {
 	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.frames = append(i.frames, frame)
+	i.frames = append(i.frames, receivedFrame{request.From, request.Payload})
+	i.mutex.Unlock()
+	i.wake()
 }
 
 // swapQueues returns the queued work and keeps the capacity of the arguments for reuse.
@@ -70,17 +64,15 @@ func (i *inbox) swapQueues(frames []receivedFrame, tasks []func()) ([]receivedFr
 
 // loop is the state of the Raft loop. It works in rounds: a round consumes the
 // inbox, advances every replica, sends at most one frame per peer and lane, and
-// requests at most one sync. Rounds run one at a time, on any goroutine.
+// requests at most one sync.
 type loop struct {
 	host         *Host
 	inbox        inbox
-	roundLock    roundLock
 	outbox       outbox
 	records      recordWriter
 	backfiller   backfiller
 	checkpointer checkpointer
 	entryPacer   entryPacer
-	timer        roundTimer
 
 	replicas     []*replica
 	replicasByID map[GroupID]*replica
@@ -90,8 +82,6 @@ type loop struct {
 	requestedSyncs uint64
 	completedSyncs atomic.Uint64
 	needsSync      bool
-	syncNeededAt   time.Duration // The uptime at which needsSync was set.
-	syncDueAt      time.Duration // The uptime from which the next sync may start.
 	stages         *stage.Histograms
 	latencies      *latencyMeter
 
@@ -110,7 +100,6 @@ func newLoop(host *Host, replayStart uint32) *loop {
 	l := &loop{
 		host:         host,
 		inbox:        inbox{signal: make(chan struct{}, 1)},
-		roundLock:    newRoundLock(),
 		outbox:       outbox{host: host, frames: map[destination]*partWriter{}},
 		records:      recordWriter{log: host.options.Log},
 		backfiller:   backfiller{host: host, queue: make(chan backfill, backfillQueueLength)},
@@ -119,64 +108,28 @@ func newLoop(host *Host, replayStart uint32) *loop {
 		stages:       stage.NewHistograms(),
 		latencies:    newLatencyMeter(),
 	}
-	l.entryPacer.getUptime, l.timer.getUptime, l.timer.runRound = host.getUptime, host.getUptime, l.runRoundInline
+	l.entryPacer.getUptime, l.entryPacer.wakeLoop = host.getUptime, l.inbox.wake
 	return l
 }
 
 func (l *loop) run() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	l.runRound(false)
 	for {
-		if l.roundLock.unlock() {
-			l.inbox.wake()
-		}
 		select {
 		case <-l.inbox.signal:
-			l.roundLock.lock()
 			l.runRound(false)
 		case dueAt := <-ticker.C:
-			l.roundLock.lock()
 			l.latencies.tickDelay = time.Since(dueAt)
 			l.runRound(true)
 		case <-l.host.ctx.Done():
-			l.roundLock.lock() // No round runs from here on.
 			return
 		}
-	}
-}
-
-// runRoundInline causes a round without waiting for another goroutine. If none is running, the caller runs it,
-// because waking the loop's goroutine also wakes a thread, which costs more than a round (journal/write-path.md).
-// The caller must hold no lock.
-func (l *loop) runRoundInline() {
-	for range maxInlineRounds {
-		if !l.roundLock.lockOrRequestRound() {
-			return
-		}
-		l.runRound(false)
-		if !l.roundLock.unlock() {
-			return
-		}
-	}
-	l.inbox.wake()
-}
-
-func (l *loop) receiveFrame(request *transport.Request) {
-	l.inbox.enqueueFrame(receivedFrame{request.From, request.Payload})
-	l.causeRound(len(request.Payload))
-}
-
-// causeRound follows the arrival of a frame or a proposal of byteCount bytes.
-func (l *loop) causeRound(byteCount int) {
-	if byteCount > maxInlineBytes {
-		l.inbox.wake()
-	} else {
-		l.runRoundInline()
 	}
 }
 
 func (l *loop) runRound(isTick bool) {
+	l.host.counters.rounds.Add(1)
 	l.frames, l.tasks = l.inbox.swapQueues(l.frames, l.tasks)
 	for _, task := range l.tasks {
 		task()
@@ -188,14 +141,16 @@ func (l *loop) runRound(isTick bool) {
 		l.handleTick()
 	}
 	completedSyncs := l.completedSyncs.Load()
-	l.latencies.endSyncs(completedSyncs, l.host.getUptime())
+	l.latencies.endSyncs(int(l.requestedSyncs-completedSyncs), l.host.getUptime())
 	for _, replica := range l.replicas {
 		replica.runRound(completedSyncs)
 	}
 	l.startEntries(completedSyncs)
 	// The frames leave first, so that a leader's sync overlaps its followers'.
 	l.outbox.flushFrames()
-	l.startSyncIfDue(completedSyncs)
+	if l.needsSync {
+		l.startSync()
+	}
 	l.wakeNextFollower()
 	l.reportRefusedFrames()
 	l.startCheckpointIfDue()
@@ -203,7 +158,7 @@ func (l *loop) runRound(isTick bool) {
 
 // startEntries turns the queued proposals of every leader into entries, or arranges a round for when they are due.
 func (l *loop) startEntries(completedSyncs uint64) {
-	isDue, hasStarted, hasWaiting := l.entryPacer.isDue(), false, false
+	isDue, hasStarted, hasWaiting := l.entryPacer.getDelay() <= 0, false, false
 	for _, replica := range l.replicas {
 		if !replica.canPropose() {
 			continue
@@ -221,28 +176,21 @@ func (l *loop) startEntries(completedSyncs uint64) {
 		l.entryPacer.beginInterval()
 	}
 	if hasWaiting {
-		l.timer.scheduleRound(l.entryPacer.getDueTime())
+		l.entryPacer.wakeLoopWhenDue()
 	}
 }
 
-// startSyncIfDue keeps one sync in progress at most. Syncs are paced like entries, because several leaders
-// send entries, each at its own time.
-func (l *loop) startSyncIfDue(completedSyncs uint64) {
-	if !l.needsSync || completedSyncs < l.requestedSyncs {
-		return
-	}
-	now := l.host.getUptime()
-	if now < l.syncDueAt {
-		l.timer.scheduleRound(l.syncDueAt)
-		return
-	}
-	l.needsSync, l.syncDueAt = false, now+l.entryPacer.getInterval()/2
+func (l *loop) startSync() {
+	l.needsSync = false
 	l.requestedSyncs++
-	neededAt := l.syncNeededAt
+	start := l.host.getUptime()
+	l.latencies.beginSync(start)
+	// Several leaders send entries, each at its own time.
+	l.host.options.Log.SetCommitInterval(l.entryPacer.getInterval() / 2)
 	l.host.options.Log.Sync(func() {
 		l.completedSyncs.Add(1)
-		l.stages.Observe(stage.Sync, l.host.getUptime()-neededAt)
-		l.runRoundInline()
+		l.inbox.wake()
+		l.stages.Observe(stage.Sync, l.host.getUptime()-start)
 	})
 }
 
@@ -265,10 +213,7 @@ func (l *loop) wakeNextFollower() {
 
 // requestSync returns the number of the sync that covers the records written so far.
 func (l *loop) requestSync() uint64 {
-	if !l.needsSync {
-		l.needsSync, l.syncNeededAt = true, l.host.getUptime()
-		l.latencies.beginSync(l.syncNeededAt)
-	}
+	l.needsSync = true
 	return l.requestedSyncs + 1
 }
 
@@ -281,7 +226,7 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			return
 		}
 		replica := l.replicasByID[item.group]
-		if replica == nil || replica.state.isStale && item.kind != itemProbeReply || replica.snapshot.isInstalling {
+		if replica == nil || replica.state.isStale || replica.snapshot.isInstalling {
 			continue
 		}
 		switch item.kind {

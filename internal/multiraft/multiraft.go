@@ -1,3 +1,9 @@
+// Package multiraft hosts many Raft groups on one node, for any state machine.
+//
+// The groups share one segment log, one row store and one frame per peer and
+// round. A single goroutine, the Raft loop, owns all protocol state and never
+// waits for the disk, the network or a state machine. Each group applies its
+// committed commands on a goroutine of its own.
 package multiraft
 
 import (
@@ -43,8 +49,6 @@ type Command struct {
 	Data []byte
 	// Location is the durable position of Data in the local log.
 	Location segmentlog.Location
-	// Index is that of the Raft entry. All commands of an entry are in one call of Apply.
-	Index uint64
 	// Result is set by Apply and passed to the proposer's callback.
 	Result any
 	// IsLocal reports whether a proposer on this node awaits Result.
@@ -107,7 +111,7 @@ type Status struct {
 	// applied and synced every entry that the group had when the replica started.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`
 
-	followerDiskPressure segmentlog.DiskPressure
+	followerShortage segmentlog.Shortage
 }
 
 // EntryID identifies a Raft log entry.
@@ -115,8 +119,6 @@ type EntryID struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
 }
-
-func (e EntryID) isZero() bool { return e == EntryID{} }
 
 // isBefore reports whether a log that ends at e is less up to date than one that ends at other.
 func (e EntryID) isBefore(other EntryID) bool { return e.Compare(other) < 0 }

@@ -39,8 +39,7 @@ type receivedHeartbeat struct {
 // getUptime reads the host's monotonic clock.
 func (h *Host) getUptime() time.Duration { return time.Since(h.startTime) }
 
-// HasReadLease reports whether the state machine may be read now without ReadIndex.
-func (g *Group) HasReadLease() bool {
+func (g *Group) hasReadLease() bool {
 	return g.host.getUptime() < time.Duration(g.readLeaseExpiry.Load())
 }
 

@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -81,6 +79,7 @@ func (r *replica) handleStorageAppend(message *raftpb.Message) {
 
 func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
 	r.log.discardFrom(entries[0].Index)
+	r.salvage.lastDamagedIndex = min(r.salvage.lastDamagedIndex, entries[0].Index-1)
 	for index := range entries {
 		entry := &entries[index]
 		// A crash can keep this record and lose the next, so it covers no later entry.
@@ -131,9 +130,6 @@ func (r *replica) handleStorageApply(message *raftpb.Message) {
 		entry := r.log.getEntry(index)
 		task.entries[offset] = committedEntry{logEntry: *entry, index: index, proposals: r.takeProposals(EntryID{entry.term, index})}
 		r.applyingIndex = index
-		if task.entries[offset].isLocalBackground() {
-			r.applyingBackground = append(r.applyingBackground, index)
-		}
 	}
 	task.hasSuccessor = r.applyingIndex < r.hardState.Commit
 	r.applier.enqueue(task, r.leader != nil || r.group.id.IsControl())
@@ -142,7 +138,6 @@ func (r *replica) handleStorageApply(message *raftpb.Message) {
 // finishApply runs after the applier has committed the entries through applied.
 func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChangeV2, responses []raftpb.Message) {
 	r.applied = applied
-	r.applyingBackground = slices.DeleteFunc(r.applyingBackground, func(index uint64) bool { return index <= applied.entry.Index })
 	for _, change := range changes {
 		r.node.ApplyConfChange(change)
 	}

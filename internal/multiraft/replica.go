@@ -42,8 +42,6 @@ type replica struct {
 
 	applied       appliedState
 	applyingIndex uint64 // The last entry given to the applier.
-	// applyingBackground holds the indexes of the background entries that this node proposed and the applier has yet to finish.
-	applyingBackground []uint64
 	// evictableIndex is applyingIndex as of the previous tick.
 	evictableIndex uint64
 
@@ -126,7 +124,6 @@ func (r *replica) start() {
 		r.loop.records.writeReset(r)
 	}
 	r.saveState()
-	r.checkBaseline()
 	r.sendProbes()
 }
 
@@ -186,11 +183,7 @@ func (r *replica) handleTick() {
 		r.applier.wakeIfQueued() // Rounds were too rare for wakeNextFollower to reach it.
 	}
 	r.evictableIndex = r.applyingIndex
-	if r.snapshot.isInstalling {
-		return
-	}
-	if r.state.isStale {
-		r.tickStale()
+	if r.state.isStale || r.snapshot.isInstalling {
 		return
 	}
 	r.tickConfirmation()
@@ -267,7 +260,7 @@ func (r *replica) publishStatus() {
 		IsCatchingUp: r.isCatchingUp(),
 	}
 	if r.leader != nil {
-		status.followerDiskPressure, status.TargetVoters = r.leader.followerDiskPressure, r.getTargetVoters()
+		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()
 	}
 	if !reflect.DeepEqual(status, r.group.status.Load()) {
 		r.group.status.Store(status)

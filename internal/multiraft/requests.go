@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/epochstore/epochstore/internal/admission/stage"
+	"github.com/epochstore/epochstore/internal/scheduler/stage"
 )
 
 // maxEntryBytes bounds an entry of several commands.
@@ -54,8 +54,6 @@ type entryCounts struct{ user, background int }
 // countEntriesInFlight counts the proposed entries that further ones should wait for. Control
 // groups cross slow links and have little traffic, so they wait for none.
 func (r *replica) countEntriesInFlight() (counts entryCounts) {
-	// Otherwise background entries would commit faster than they apply, and users' entries would queue behind them.
-	counts.background = max(len(r.applyingBackground)-1, 0)
 	commitIndex := r.node.BasicStatus().Commit
 	for _, proposed := range r.proposed {
 		switch {

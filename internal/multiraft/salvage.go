@@ -14,7 +14,7 @@ import (
 // Damage to the log or the table can leave a replica with intact entries that do not connect to
 // its table. They may be the only copies of committed entries, so the replica keeps them as
 // detached entries. It fetches the missing ones from any replica that has them, which needs no
-// leader. The package comment has the argument.
+// leader. docs/replicas.md has the argument.
 
 const (
 	// salvageIntervalTicks is the time without a leader before each attempt to extend the log.
@@ -63,6 +63,8 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
+	// lastDamagedIndex bounds the replayed entries in the log that have a damaged body.
+	lastDamagedIndex uint64
 	// isRepairingAppend means that a worker holds an append from the leader.
 	isRepairingAppend bool
 	// isSuperseded means that checkpoints no longer keep the entries, because a leader has every committed one.
@@ -124,7 +126,6 @@ func (r *replica) startSalvageFetch() {
 		entries := r.fetchSuccessors(sources, previous)
 		r.repairBodies(previous, entries)
 		r.loop.inbox.postTask(func() {
-			entries = r.truncateAtUnprovenEntry(entries)
 			r.salvage.isFetching, r.salvage.isPending = false, r.salvage.isPending && len(entries) > 0
 			r.appendSalvaged(previous, entries)
 		})

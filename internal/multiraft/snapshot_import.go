@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -65,7 +65,7 @@ func (h *Host) fetchGroupData(ctx context.Context, group GroupID, to topology.No
 	lane := transport.LaneBulk
 	if group.IsControl() {
 		lane = transport.LaneControl
-	} else if admission.GetClass(ctx) != admission.ClassUser {
+	} else if scheduler.GetClass(ctx) != scheduler.ClassUser {
 		lane = transport.LaneBackground
 	}
 	return h.options.Transport.Call(ctx, to, lane, method, parts...)
@@ -74,7 +74,7 @@ func (h *Host) fetchGroupData(ctx context.Context, group GroupID, to topology.No
 // fetchSnapshotData sends one request of an import. That of a shard first acquires a credit for the peer.
 func (h *Host) fetchSnapshotData(ctx context.Context, group GroupID, source topology.NodeID, sessionID, request []byte) ([]byte, error) {
 	if !group.IsControl() {
-		ctx = admission.WithClass(ctx, admission.ClassRepair)
+		ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 		credit, err := h.options.Scheduler.GetPeer(source).Acquire(ctx, snapshot.ReplyBytes)
 		if err != nil {
 			return nil, err

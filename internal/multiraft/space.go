@@ -13,24 +13,24 @@ const (
 	maxElectionAppendBytes = 1 << 10
 )
 
-// GetDiskPressure returns the worst lack of space on this node and, on a leader, on the group's live voters.
+// GetShortage returns the worst lack of space on this node and, on a leader, on the group's live voters.
 // The proposer must refuse what it does not admit.
-func (g *Group) GetDiskPressure() segmentlog.DiskPressure {
-	return max(g.host.options.Log.GetSpace().GetDiskPressure(), g.status.Load().followerDiskPressure)
+func (g *Group) GetShortage() segmentlog.Shortage {
+	return max(g.host.options.Log.GetSpace().GetShortage(), g.status.Load().followerShortage)
 }
 
-// findFollowerDiskPressure never refuses deletes, which a quorum can commit without the follower.
-func (r *replica) findFollowerDiskPressure() (pressure segmentlog.DiskPressure) {
+// findFollowerShortage never refuses deletes, which a quorum can commit without the follower.
+func (r *replica) findFollowerShortage() (shortage segmentlog.Shortage) {
 	for node, peer := range r.leader.followers {
 		if r.isActive(node) && r.applied.membership.isVoter(node) {
-			pressure = max(pressure, min(peer.pressure, segmentlog.PressureNoEdits))
+			shortage = max(shortage, min(peer.shortage, segmentlog.ShortageNoEdits))
 		}
 	}
-	return pressure
+	return shortage
 }
 
 // hasRoomFor reports whether a shard's follower may store the entries of message. The leader
-// learns of disk pressure only with the next heartbeat, and admitted the entries of a catch-up long before.
+// learns of a shortage only with the next heartbeat, and admitted the entries of a catch-up long before.
 func (r *replica) hasRoomFor(message *raftpb.Message) bool {
 	byteCount := 0
 	for index := range message.Entries {
@@ -40,5 +40,5 @@ func (r *replica) hasRoomFor(message *raftpb.Message) bool {
 		return true
 	}
 	space := r.group.host.options.Log.GetSpace()
-	return space.HasRoomToCatchUp(byteCount) || byteCount <= maxDeleteAppendBytes && space.GetDiskPressure().AdmitsDelete()
+	return space.HasRoomToCatchUp(byteCount) || byteCount <= maxDeleteAppendBytes && space.GetShortage().AdmitsDelete()
 }

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -40,10 +40,7 @@ func (n *Node) startErasure() error {
 }
 
 func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id topology.ShardID) (*operator.ShardCompaction, error) {
-	if err := n.control.AuditStep(ctx, "compact"); err != nil {
-		return nil, err
-	}
-	ctx, group := admission.WithClass(ctx, admission.ClassMaintenance), n.host.GetGroup(multiraft.GroupID(id))
+	ctx, group := scheduler.WithClass(ctx, scheduler.ClassMaintenance), n.host.GetGroup(multiraft.GroupID(id))
 	if group == nil || !group.GetStatus().IsLeader {
 		return nil, nil
 	}
@@ -61,7 +58,7 @@ func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id top
 	if err != nil {
 		return nil, err
 	}
-	totals, err := replica.GetPackTable().GetTotals()
+	totals, err := replica.GetPackTotals()
 	return &operator.ShardCompaction{
 		PackCount: totals.PackCount, BodyBytes: totals.BodyBytes, LiveBytes: totals.LiveBytes,
 		IsShipped: isShipped, ErasureNumber: replica.GetErasure().Number,
@@ -95,10 +92,7 @@ func (n *Node) waitUntilShipped(ctx context.Context, replica *shard.Shard) (bool
 }
 
 func (n *Node) handleCompactNode(ctx context.Context, _ topology.NodeID, erasureNumbers map[topology.ShardID]uint64) (none struct{}, err error) {
-	if err := n.control.AuditStep(ctx, "compact"); err != nil {
-		return none, err
-	}
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	err = errors.Join(n.waitUntilErasuresApplied(ctx, erasureNumbers), n.erasure.EraseNow(ctx))
 	if n.fragments != nil {
 		err = errors.Join(err, n.fragments.CollectNow(ctx))

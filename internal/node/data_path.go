@@ -6,7 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
-	"github.com/epochstore/epochstore/internal/pack/packing"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/replication/healing"
 	"github.com/epochstore/epochstore/internal/replication/restore"
@@ -15,20 +15,18 @@ import (
 
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
-	shardClient := shardrpc.NewClient(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Now: n.options.Now})
+	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now})
 	n.stopLater(server.Close)
-	n.uploadLimits = &server.UploadLimits
-	n.startGovernor(shardClient.Router, server)
-	n.startFragmentMaintenance(shardClient.Router, server)
-	n.startHealing(shardClient)
+	n.startFragmentMaintenance(router, server)
+	n.startHealing(router)
 
 	service := replication.Start(replication.Options{
 		IsShippingUrgent: n.control.IsShippingUrgent,
 		Packs:            n.packs,
 		Scheduler:        n.scheduler,
 		Transport:        n.transport,
-		ShardClient:      shardClient,
+		Router:           router,
 		Server:           server,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
@@ -37,10 +35,9 @@ func (n *Node) startDataPath() error {
 	n.replication.Store(service)
 	n.stopLater(service.Close)
 	n.stopLater(restore.Start(restore.Options{
-		Scheduler:        n.scheduler,
 		Packs:            n.packs,
 		Cluster:          n.options.ID.GetSite(),
-		ShardClient:      shardClient,
+		Router:           router,
 		Server:           server,
 		Host:             n.host,
 		GetConfiguration: n.control.GetConfiguration,
@@ -60,22 +57,21 @@ func (n *Node) startDataPath() error {
 	n.stopLater(n.maintenance.Load().Close)
 
 	n.gateway = gateway.New(gateway.Options{
-		Packs:       n.packs,
-		Node:        n.options.ID,
-		Control:     n.control,
-		ShardClient: shardClient,
-		Server:      server,
-		Now:         n.options.Now,
-		Stages:      n.host.GetStages(),
-		Scheduler:   n.scheduler,
+		Packs:   n.packs,
+		Node:    n.options.ID,
+		Control: n.control,
+		Router:  router,
+		Server:  server,
+		Now:     n.options.Now,
+		Stages:  n.host.GetStages(),
 	})
 	return nil
 }
 
-func (n *Node) startHealing(shardClient *shardrpc.Client) {
+func (n *Node) startHealing(router *shardrpc.Router) {
 	n.stopLater(healing.Start(healing.Options{
 		Cluster:          n.options.ID.GetSite(),
-		ShardClient:      shardClient,
+		Router:           router,
 		Host:             n.host,
 		Rows:             n.store,
 		Packs:            n.packs,

@@ -6,21 +6,21 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/pack/packing"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -34,15 +34,14 @@ type Node struct {
 	peerTLS   *pki.Reloader
 	s3TLS     *pki.Reloader // Nil without HTTPS.
 
-	corruption   *corruptionMonitor
-	scheduler    *admission.Scheduler
-	uploadLimits *admission.UploadLimits
-	log          *segmentlog.Log
-	store        *rowstore.Store
-	transport    *transport.Transport
-	control      *controlrpc.Client
-	host         *multiraft.Host
-	erasure      *erasure.Service
+	corruption *corruptionMonitor
+	scheduler  *scheduler.Scheduler
+	log        *segmentlog.Log
+	store      *rowstore.Store
+	transport  *transport.Transport
+	control    *controlrpc.Client
+	host       *multiraft.Host
+	erasure    *erasure.Service
 
 	// These are nil on the witness. The Raft loop reads the atomic ones, and starts before they are set.
 	replication atomic.Pointer[replication.Service]
@@ -80,12 +79,12 @@ func Start(options Options) (*Node, error) {
 }
 
 func startComponents(options Options, self config.Node) (*Node, error) {
-	n := &Node{options: options, self: self, scheduler: admission.New(), directory: options.Config.GetDataDirectory(options.ID)}
+	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.startErasure, n.joinPeers, n.startRevivedBucketDeletion, n.serveS3, n.serveAdmin}
+	steps := []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startPackStore, n.startDataPath, n.startPacking, n.startErasure, n.joinPeers, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startErasure, n.joinPeers, n.serveAdmin}
+		steps = []func() error{n.loadCertificates, n.openStorage, n.openRaftHost, n.startErasure, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {

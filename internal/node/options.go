@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,15 +36,11 @@ type Options struct {
 	DialPeer     transport.DialFunc
 	ListenClient transport.ListenFunc // For the S3 and admin addresses.
 	Now          func() time.Time     // The wall clock.
-	// ThreadDirectory is /proc/self/task if the node has its process to itself, and otherwise nil.
-	ThreadDirectory fs.FS
 
 	// SegmentSize and MemoryBytes override the defaults of segmentlog.Options and rowstore.Options.
 	SegmentSize int
 	MemoryBytes int
-	// ProcessorCount overrides GOMAXPROCS in admission.Limits.
-	ProcessorCount int
-	MinCellSize    int // Overrides the default of packstore.Options.
+	MinCellSize int // Overrides the default of packstore.Options.
 }
 
 func (o *Options) getIdentity() identity {
@@ -75,14 +69,10 @@ func (o *Options) newInitialConfiguration() (*control.Configuration, error) {
 func (o *Options) applyDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.SegmentSize = cmp.Or(o.SegmentSize, o.Config.SegmentSize)
-	o.ProcessorCount = cmp.Or(o.ProcessorCount, runtime.GOMAXPROCS(0))
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, o.Config.IndexMemoryBytes)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP
-	}
-	if o.DialPeer == nil {
-		o.DialPeer = transport.DialTCP
 	}
 	if o.Now == nil {
 		o.Now = time.Now

@@ -5,20 +5,18 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packing"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 func (n *Node) startPacking() error {
 	n.packing = packing.Start(packing.Options{
 		Cluster:          n.options.ID.GetSite(),
-		Transport:        n.transport,
 		Host:             n.host,
 		Log:              n.log,
 		Packs:            n.packs,
 		Scheduler:        n.scheduler,
-		UploadLimits:     n.uploadLimits,
 		GetConfiguration: n.control.GetConfiguration,
 		Now:              n.options.Now,
 		PackAge:          time.Duration(n.options.Config.PackAgeSeconds) * time.Second,

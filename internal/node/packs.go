@@ -2,12 +2,9 @@ package node
 
 import (
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/control/operator"
-	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 // startPackStore opens the pack disks and serves them to the cluster. No disk can prevent the start.
@@ -33,7 +30,7 @@ func (n *Node) startPackStore() error {
 	return nil
 }
 
-func (n *Node) startFragmentMaintenance(router *routing.Router, server *shardrpc.Server) {
+func (n *Node) startFragmentMaintenance(router *shardrpc.Router, server *shardrpc.Server) {
 	n.fragments = fragments.Start(fragments.Options{
 		Transport: n.transport,
 		Router:    router,
@@ -46,6 +43,4 @@ func (n *Node) startFragmentMaintenance(router *routing.Router, server *shardrpc
 		Logger:    n.options.Logger,
 	})
 	n.stopLater(n.fragments.Close)
-	transport.HandleJSON(n.transport, operator.MethodScrubDisk, transport.AccessOperator, n.handleScrubDisk)
-	transport.HandleJSON(n.transport, operator.MethodCountBlockingFragments, transport.AccessOperator, n.handleCountBlockingFragments)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
@@ -56,7 +55,6 @@ func (n *Node) openRaftHost() error {
 		NewStateMachine:    n.newStateMachine,
 		ListBodies:         listCommandBodies,
 		ValidateCommand:    n.validateCommand,
-		GetClusterVersion:  n.getClusterVersion,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,
@@ -87,11 +85,7 @@ func (n *Node) validateCommand(id multiraft.GroupID, data []byte) error {
 	if id.IsControl() {
 		return nil
 	}
-	return shard.ValidateCommand(data, n.getClusterVersion())
-}
-
-func (n *Node) getClusterVersion() release.ClusterVersion {
-	return n.control.GetConfiguration().ClusterVersion
+	return shard.ValidateCommand(data, n.control.GetConfiguration().ClusterVersion)
 }
 
 func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
@@ -106,13 +100,12 @@ func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {
 // joinPeers starts to renew the lease and accepts peer connections.
 func (n *Node) joinPeers() error {
 	n.stopLater(coordinator.Start(coordinator.Options{
-		Node:            n.options.ID,
-		Client:          n.control,
-		Host:            n.host,
-		ThreadDirectory: n.options.ThreadDirectory,
-		GetDiskUsage:    n.getDiskUsage,
-		Now:             n.options.Now,
-		Logger:          n.options.Logger,
+		Node:         n.options.ID,
+		Client:       n.control,
+		Host:         n.host,
+		GetDiskUsage: n.getDiskUsage,
+		Now:          n.options.Now,
+		Logger:       n.options.Logger,
 	}).Close)
 	return n.transport.Listen(n.self.GetListenAddresses().Peer)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 const (

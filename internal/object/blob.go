@@ -22,6 +22,3 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // ComputeCRC returns the CRC-32C that accompanies an inline body or a chunk
 // from the gateway to the disks of both clusters.
 func ComputeCRC(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
-
-// UpdateCRC extends crc, the result of ComputeCRC for some bytes, over the data that follows them.
-func UpdateCRC(crc uint32, data []byte) uint32 { return crc32.Update(crc, castagnoliTable, data) }

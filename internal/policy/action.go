@@ -52,8 +52,6 @@ const (
 	GetLifecycleConfiguration
 	PutLifecycleConfiguration
 	GetBucketObjectLockConfiguration
-	GetBucketTagging
-	PutBucketTagging
 
 	allActions    Action = 1<<iota - 1
 	objectActions        = ListBucket - 1
@@ -82,8 +80,6 @@ var actionsByName = map[string]Action{
 	"GetBucketOwnershipControls": GetBucketOwnershipControls, "PutBucketOwnershipControls": PutBucketOwnershipControls,
 	"GetLifecycleConfiguration": GetLifecycleConfiguration, "PutLifecycleConfiguration": PutLifecycleConfiguration,
 	"GetBucketObjectLockConfiguration": GetBucketObjectLockConfiguration,
-
-	"GetBucketTagging": GetBucketTagging, "PutBucketTagging": PutBucketTagging,
 }
 
 // GetVersionAction returns the action that replaces a in a request with a version ID.
@@ -94,14 +90,14 @@ func (a Action) GetVersionAction() Action {
 }
 
 // parseActions returns the actions that names select. Case is ignored.
-func (p *parser) parseActions(names []string) (Action, error) {
+func parseActions(names []string) (Action, error) {
 	var actions Action
 	for _, name := range names {
 		var selected Action
 		selector := pattern(wildcardEncoder.Replace(strings.ToLower(name)))
 		for candidate, action := range actionsByName {
 			if selector.matchesText("s3:" + strings.ToLower(candidate)) {
-				selected |= action &^ p.unknownActions
+				selected |= action
 			}
 		}
 		if selected == 0 {

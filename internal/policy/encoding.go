@@ -24,20 +24,8 @@ func (p *Policy) UnmarshalJSON(encoded []byte) error {
 	if err := json.Unmarshal(encoded, &p.source); err != nil {
 		return err
 	}
-	return (&parser{policy: p, findUser: findNoUser}).parseDocument()
+	return (&parser{policy: p, findUser: func(UserReference) object.UserID { return "" }}).parseDocument()
 }
-
-// IsValidWithout reports whether a release that lacks actions can decode p, which may be nil.
-func (p *Policy) IsValidWithout(actions Action) bool {
-	if p == nil {
-		return true
-	}
-	decoded := &Policy{source: p.source}
-	decoded.source.Users = maps.Clone(p.source.Users)
-	return (&parser{policy: decoded, findUser: findNoUser, unknownActions: actions}).parseDocument() == nil
-}
-
-func findNoUser(UserReference) object.UserID { return "" }
 
 // Equal reports whether two policies of one bucket have the same source. Either may be nil.
 func (p *Policy) Equal(other *Policy) bool {

@@ -27,10 +27,9 @@ type UserReference struct {
 }
 
 type parser struct {
-	unknownActions Action // They are treated as unsupported.
-	policy         *Policy
-	findUser       func(UserReference) object.UserID
-	hasVariables   bool
+	policy       *Policy
+	findUser     func(UserReference) object.UserID
+	hasVariables bool
 }
 
 // Parse returns the policy that document describes for the named bucket, or an error if any
@@ -93,7 +92,7 @@ func (p *parser) parseStatement(value any) (s statement, err error) {
 	if s.resources, err = p.parseResources(members); err != nil {
 		return s, err
 	}
-	if s.actions, err = p.parseActionElement(members); err != nil {
+	if s.actions, err = parseActionElement(members); err != nil {
 		return s, err
 	}
 	if s.actions &= s.resources.getActions(); s.actions == 0 {
@@ -105,7 +104,7 @@ func (p *parser) parseStatement(value any) (s statement, err error) {
 	return s, err
 }
 
-func (p *parser) parseActionElement(members jsonObject) (Action, error) {
+func parseActionElement(members jsonObject) (Action, error) {
 	value, isNegated, err := members.getNegatable("Action")
 	if err != nil {
 		return 0, err
@@ -114,9 +113,9 @@ func (p *parser) parseActionElement(members jsonObject) (Action, error) {
 	if err != nil {
 		return 0, err
 	}
-	actions, err := p.parseActions(names)
+	actions, err := parseActions(names)
 	if isNegated {
-		actions ^= allActions &^ p.unknownActions
+		actions ^= allActions
 	}
 	return actions, err
 }

@@ -10,17 +10,16 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// A small body travels with its offer, a medium one is an inline body of the content pipeline, and a large one has chunks.
+// A thumbnail travels with its offer, a photo is an inline body of the content pipeline, and a video has chunks.
 const (
-	smallBodySize  = 4 << 10
-	mediumBodySize = 256 << 10
-	largeBodySize  = 2*object.ChunkSize + 8
+	thumbnailSize = 4 << 10
+	photoSize     = 256 << 10
+	videoSize     = 2*object.ChunkSize + 8
 )
 
 func makeKey(name string) object.Key { return object.Key{Bucket: 1, Name: name} }
@@ -30,7 +29,7 @@ func (h *harness) sendWrite(name string, write shard.Write, body []byte) shardrp
 	configuration, sequence := h.configuration.Load(), h.requestCount.Add(1)
 	write.Key, write.Epoch, write.Time = cmp.Or(write.Key, makeKey(name)), configuration.Epoch, time.Now().UnixMilli()
 	write.Request = shard.RequestID{Sequence: sequence, OldestPending: sequence}
-	reply, err := h.clients[configuration.GetPrimary()].Write(h.t.Context(), routing.Address{Cluster: configuration.GetPrimary()}, &write, body)
+	reply, err := h.clients[configuration.GetPrimary()].Write(h.t.Context(), shardrpc.Address{Cluster: configuration.GetPrimary()}, &write, body)
 	h.requireNoError(err)
 	return reply
 }
@@ -58,7 +57,7 @@ func (h *harness) uploadObject(name string, size int) object.Version {
 	primary := h.configuration.Load().GetPrimary()
 	for index, chunk := range slices.Collect(slices.Chunk(body, object.ChunkSize)) {
 		command := &shard.StageChunk{Blob: blob, Anchor: blob, Index: uint32(index), CRC: object.ComputeCRC(chunk)}
-		h.requireNoError(h.clients[primary].StageChunk(h.t.Context(), routing.Address{Cluster: primary}, command, chunk))
+		h.requireNoError(h.clients[primary].StageChunk(h.t.Context(), shardrpc.Address{Cluster: primary}, command, chunk))
 	}
 	record.Content.Parts = []object.Part{{Blob: blob, Size: int64(size)}}
 	return h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Record: record}, nil)
@@ -82,7 +81,7 @@ func (h *harness) revokeGrants(name string) object.Version {
 
 // readObject is a user's read, which may pull.
 func (h *harness) readObject(site topology.Site, name string) shardrpc.ObjectReply {
-	return require.Value(h.clients[site].ReadObject(h.t.Context(), routing.Address{Cluster: site}, makeKey(name), object.ChunkSize))
+	return require.Value(h.clients[site].ReadObject(h.t.Context(), shardrpc.Address{Cluster: site}, makeKey(name), object.ChunkSize))
 }
 
 // hasVersion reports whether the record of name on site has reached version. It does not pull.

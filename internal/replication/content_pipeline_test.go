@@ -6,22 +6,21 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/sender"
 )
 
 func TestSupersededContentStaysOffTheLink(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.cutLink()
-		names := append(h.uploadObjects("photo", 4, mediumBodySize), h.uploadObjects("video", 2, largeBodySize)...)
+		names := append(h.uploadObjects("photo", 4, photoSize), h.uploadObjects("video", 2, videoSize)...)
 		h.failOver()
 		for index, name := range names {
 			if h.deleteObject(name); index%2 == 0 {
-				h.uploadObject(name, mediumBodySize)
+				h.uploadObject(name, photoSize)
 			}
 		}
 		h.network.Heal()
 		h.requireConvergence()
-		h.requireLinkBytesBelow(mediumBodySize)
+		h.requireLinkBytesBelow(photoSize)
 	})
 }
 
@@ -31,9 +30,9 @@ func TestContentSupersededInTheQueueStaysOffTheLink(t *testing.T) {
 		count, size, maxLinkBytes int
 		isReverseBlocked          bool
 	}{
-		"photos":                   {32, mediumBodySize, 3 * object.ChunkSize, false},
+		"photos":                   {32, photoSize, 3 * object.ChunkSize, false},
 		"videos":                   {3, 6 * object.ChunkSize, 4 * object.ChunkSize, false},
-		"a lacks the later writes": {sender.MinContentWindow/object.ChunkSize + 8, object.ChunkSize, sender.MinContentWindow + 3*object.ChunkSize, true},
+		"a lacks the later writes": {maxContentBytesInFlight/object.ChunkSize + 8, object.ChunkSize, maxContentBytesInFlight + 3*object.ChunkSize, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runHarness(t, func(h *harness) {
@@ -46,7 +45,7 @@ func TestContentSupersededInTheQueueStaysOffTheLink(t *testing.T) {
 				h.linkRate.SetLimit(object.ChunkSize)
 				h.network.Heal()
 				h.waitUntil("the transfer runs", func() bool { return h.linkByteCount.Load() > object.ChunkSize })
-				h.uploadObjects("key", test.count, mediumBodySize)
+				h.uploadObjects("key", test.count, photoSize)
 				h.waitUntil("a has drained", func() bool { return h.getBacklog(clusterA) == 0 })
 				h.setDisksFull(clusterA, false)
 				h.requireConvergence()
@@ -58,38 +57,22 @@ func TestContentSupersededInTheQueueStaysOffTheLink(t *testing.T) {
 
 func TestDeletesAndRevocationsOvertakeQueuedBodies(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.uploadObjects("shipped", 2, mediumBodySize)
+		h.uploadObjects("shipped", 2, photoSize)
 		h.requireConvergence()
-		h.linkRate.SetLimit(2 * mediumBodySize)
-		queued := h.uploadObjects("queued", 48, mediumBodySize) // They take 24 s.
+		h.linkRate.SetLimit(2 * photoSize)
+		queued := h.uploadObjects("queued", 48, photoSize) // They take 24 s.
 		time.Sleep(2 * time.Second)
 
 		h.requireShippedWithin(time.Second, "shipped0", h.deleteObject("shipped0"))
 		h.requireShippedWithin(time.Second, "shipped1", h.revokeGrants("shipped1"))
 		h.requireShippedWithin(time.Second, queued[47], h.deleteObject(queued[47]))
 		// These revocations can be merged only with their content.
-		h.uploadObject("new", mediumBodySize)
+		h.uploadObject("new", photoSize)
 		for _, name := range append(queued[44:47:47], "new") {
 			h.requireShippedWithin(3*time.Second, name, h.revokeGrants(name))
 		}
 		if h.getBacklog(clusterA) < 10 {
 			h.t.Errorf("only %d bodies are still queued", h.getBacklog(clusterA))
-		}
-		h.requireConvergence()
-	})
-}
-
-func TestDeletesOvertakeBodiesThatHaveRevocations(t *testing.T) {
-	runHarness(t, func(h *harness) {
-		h.cutLink()
-		for _, name := range h.uploadObjects("revoked", 48, mediumBodySize) {
-			h.revokeGrants(name)
-		}
-		h.linkRate.SetLimit(2 * mediumBodySize)
-		h.network.Heal()
-		time.Sleep(5 * time.Second)
-		for range 5 {
-			h.requireShippedWithin(time.Second, "deleted", h.deleteObject("deleted"))
 		}
 		h.requireConvergence()
 	})
@@ -121,19 +104,9 @@ func TestHotKeyHasBoundedEntriesAndDelaysNoOther(t *testing.T) {
 
 func TestRepairShipsRecordWithoutDirtyEntry(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		version := object.Version{Epoch: 1, Sequence: 1}
+		sender, version := h.getWorker(clusterA), object.Version{Epoch: 1, Sequence: 1}
 		h.mergeTombstone(clusterA, "key", version)
-		h.requireNoError(h.getService(clusterA).Repair(h.t.Context(), 0, makeKey("key")))
+		h.requireNoError(sender.Repair(h.t.Context(), 0, makeKey("key")))
 		h.requireShippedWithin(0, "key", version)
-	})
-}
-
-func TestPrimarysMediumBodyOvertakesALargeOne(t *testing.T) {
-	runHarness(t, func(h *harness) {
-		h.linkRate.SetLimit(20 * object.ChunkSize)
-		h.uploadObject("video", 40*object.ChunkSize)
-		time.Sleep(200 * time.Millisecond)
-		h.requireShippedWithin(time.Second, "photo", h.uploadObject("photo", mediumBodySize))
-		h.requireConvergence()
 	})
 }

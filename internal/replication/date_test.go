@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/peer"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -17,7 +16,7 @@ func TestWrongClockOfTheSenderDatesNoObject(t *testing.T) {
 		offer.Record.SetVersions(object.AllRegisters, object.Version{Epoch: 1, Sequence: 1})
 		offer.Record.SetDate(object.Date{Time: now, Epoch: 1, Conflict: now})
 		merge := &shard.Merge{Epoch: 2, Time: time.Now().AddDate(1, 0, 0).UnixMilli(), Offers: []shard.Offer{offer}}
-		_, err := h.getWorker(clusterB).receiver.ReceiveOffers(h.t.Context(), &peer.Header{}, shard.EncodeCommand(merge))
+		_, err := h.getWorker(clusterB).receiveOffers(h.t.Context(), &header{}, shard.EncodeCommand(merge))
 		h.requireNoError(err)
 		if date, expected := h.readObject(clusterB, "photo").Record.GetLastModified(), object.GetNextSecond(now); date != expected {
 			h.t.Errorf("the date is %d, expected %d", date, expected)

@@ -1,35 +1,30 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
-	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
-	"github.com/epochstore/epochstore/internal/tools/rafttest"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -51,30 +46,22 @@ type harness struct {
 	network       *transporttest.Network
 	configuration atomic.Pointer[control.Configuration]
 	nodes         []*testNode
-	clients       map[topology.Site]*shardrpc.Client
+	clients       map[topology.Site]*shardrpc.Router
 	requestCount  atomic.Uint64
-	grantedRate   atomic.Int64 // The admission.Rate of every flow; zero is no limit.
-	flushDelay    atomic.Int64 // Of each flush of an index, in nanoseconds.
 
 	// These apply to the requests that cluster a sends to b.
 	linkRate      *rate.Limiter
 	linkByteCount atomic.Int64
-	limitsReplies atomic.Bool   // They also apply to its replies.
-	heldProbeLock chan struct{} // See startStalledDrain.
 
-	corruptPack     atomic.Pointer[func(data []byte)] // Before the sender encodes it.
 	beforePackWrite atomic.Pointer[func() error]
 }
 
 type testNode struct {
 	*Service
-	id       topology.NodeID
-	files    *vfs.MemFS
-	log      *segmentlog.Log
-	packs    *packstore.Store
-	disks    *disk.Set
-	rows     *rowstore.Store
-	linkRate *rate.Limiter // Of the requests that it sends to b.
+	id    topology.NodeID
+	files *vfs.MemFS
+	log   *segmentlog.Log
+	packs *packstore.Store
 }
 
 func listReplicas(site topology.Site) (ids []topology.NodeID) {
@@ -87,8 +74,8 @@ func listReplicas(site topology.Site) (ids []topology.NodeID) {
 func runHarness(t *testing.T, test func(*harness)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Client{}, linkRate: rate.NewLimiter(rate.Inf, packetSize)}
-		configuration := &control.Configuration{Epoch: 1, ClusterVersion: release.MaxClusterVersion, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
+		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Router{}, linkRate: rate.NewLimiter(rate.Inf, packetSize)}
+		configuration := &control.Configuration{Epoch: 1, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
 		var ids []topology.NodeID
 		for _, site := range topology.Clusters {
 			configuration.Clusters[site] = &control.Cluster{Placement: [][]topology.NodeID{listReplicas(site)}}
@@ -101,34 +88,26 @@ func runHarness(t *testing.T, test func(*harness)) {
 			for _, id := range listReplicas(site) {
 				h.nodes = append(h.nodes, h.startNode(id))
 			}
-			h.clients[site] = shardrpc.NewClient(h.network.StartTransport(topology.NewNodeID(site, replicaCount)), h.configuration.Load)
+			h.clients[site] = shardrpc.NewRouter(h.network.StartTransport(topology.NewNodeID(site, replicaCount)), h.configuration.Load)
 		}
 		time.Sleep(5 * time.Second) // For the elections.
-		for _, site := range topology.Clusters {
-			h.requireNoError(h.getWorker(site).Commit(t.Context(), new(shard.SummarizeVersions)))
-		}
 		test(h)
 	})
 }
 
 func (h *harness) startNode(id topology.NodeID) *testNode {
-	node := &testNode{id: id, files: vfs.NewMem(), linkRate: rate.NewLimiter(rate.Inf, packetSize)}
+	node := &testNode{id: id, files: vfs.NewMem()}
 	node.setAvailableBytes(diskBytes)
-	logger, nodeScheduler := slog.New(slog.DiscardHandler), admission.New()
-	endpoint := h.newTransport(id, node.linkRate)
-	delayedFiles := errorfs.Wrap(node.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, "flush.sst") {
-			time.Sleep(time.Duration(h.flushDelay.Load()))
-		}
-		return nil
-	}))
+	logger, nodeScheduler, onFatal := slog.New(slog.DiscardHandler), scheduler.New(), func(err error) { h.t.Errorf("node %s: %v", id, err) }
+	endpoint := h.newTransport(id)
+	node.log = require.Value(segmentlog.Open(segmentlog.Options{FS: node.files, Directory: "log", OnFatal: onFatal, SegmentSize: 4 << 20, ReserveBytes: reserveBytes}))
+	rows := require.Value(rowstore.Open(rowstore.Options{FS: node.files, Directory: "index", Log: node.log, Logger: logger, OnFatal: onFatal, MemoryBytes: 4 << 20}))
 
 	disks := disk.NewSet(disk.Options{
 		FS: node.files, Node: id, DeploymentID: "test", Now: time.Now, Scheduler: nodeScheduler, Logger: logger,
 		GetReserveBytes: func(uint64) (uint64, uint64) { return 1, 1 },
 	})
 	require.Value(disks.Open("/packs", true))
-	node.disks = disks
 	node.packs = packstore.New(packstore.Options{Transport: endpoint, Disks: disks, Scheduler: nodeScheduler, Logger: logger})
 	replicas, members := listReplicas(id.GetSite()), packstore.Members{RepairDelay: time.Hour}
 	for _, replica := range replicas {
@@ -136,24 +115,20 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	}
 	node.packs.SetMembers(members)
 
-	raft := rafttest.Open(h.t, rafttest.Options{
-		Transport: endpoint, FS: delayedFiles, Log: segmentlog.Options{SegmentSize: 4 << 20, ReserveBytes: reserveBytes},
+	host := require.Value(multiraft.Open(multiraft.Options{
+		Node: id, Log: node.log, Store: rows, Transport: endpoint, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(multiraft.GroupID) multiraft.StateMachine {
 			return shard.New(id.GetSite()).WithPackReader(node.packs)
 		},
-	})
-	node.log, node.rows = raft.Log, raft.Store
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: raft.Host, Now: time.Now})
+	}))
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: endpoint, Host: host, Scheduler: nodeScheduler, Now: time.Now})
 	node.Service = Start(Options{
-		Transport: endpoint, ShardClient: shardrpc.NewClient(endpoint, h.configuration.Load), Server: server, Host: raft.Host,
+		Transport: endpoint, Router: shardrpc.NewRouter(endpoint, h.configuration.Load), Server: server, Host: host,
 		Scheduler: nodeScheduler, Packs: interceptedPackStore{node.packs, h}, GetConfiguration: h.configuration.Load, Logger: logger,
 		IsShippingUrgent: func() bool { return false },
 	})
-	go nodeScheduler.RunReports(h.t.Context(), id.GetSite(), func(_ context.Context, _ topology.Site, report admission.Report) (admission.Grant, error) {
-		granted := cmp.Or(admission.Rate(h.grantedRate.Load()), admission.Unlimited)
-		return admission.Grant{Rates: slices.Repeat([]admission.Rate{granted}, len(report.Demands)), InitialRate: granted}, nil
-	})
-	raft.StartGroups(replicas)
+	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
+	host.ConfirmWatermarks(nil)
 	h.requireNoError(endpoint.Listen(id.String()))
 	h.t.Cleanup(func() {
 		node.Close()
@@ -161,26 +136,21 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 		server.Close()
 		node.packs.Close()
 		disks.Close()
-		raft.Close()
+		host.Close()
+		_, _ = rows.Close(), node.log.Close()
 	})
 	return node
 }
 
-func (h *harness) newTransport(id topology.NodeID, nodeRate *rate.Limiter) *transport.Transport {
+func (h *harness) newTransport(id topology.NodeID) *transport.Transport {
 	options := h.network.NewOptions(id)
 	dial := options.Dial
 	options.Dial = func(ctx context.Context, node topology.Node) (net.Conn, error) {
 		dialed, err := dial(ctx, node)
 		if err == nil && id.GetSite() == clusterA && node.ID.GetSite() == clusterB {
-			return linkConnection{dialed, h, nodeRate}, nil
+			return linkConnection{dialed, h}, nil
 		}
 		return dialed, err
-	}
-	if listen := options.Listen; id.GetSite() == clusterA {
-		options.Listen = func(address string) (net.Listener, error) {
-			listener, err := listen(address)
-			return replyListener{listener, linkConnection{nil, h, nodeRate}}, err
-		}
 	}
 	return require.Value(transport.New(options))
 }
@@ -188,14 +158,12 @@ func (h *harness) newTransport(id topology.NodeID, nodeRate *rate.Limiter) *tran
 // linkConnection counts its writes and limits their rate.
 type linkConnection struct {
 	net.Conn
-	harness  *harness
-	nodeRate *rate.Limiter
+	harness *harness
 }
 
 func (c linkConnection) Write(data []byte) (int, error) {
 	for packet := range slices.Chunk(data, packetSize) {
 		time.Sleep(c.harness.linkRate.ReserveN(time.Now(), len(packet)).Delay())
-		time.Sleep(c.nodeRate.ReserveN(time.Now(), len(packet)).Delay())
 		if _, err := c.Conn.Write(packet); err != nil {
 			return 0, err
 		}
@@ -209,24 +177,13 @@ type interceptedPackStore struct {
 	harness *harness
 }
 
-func (s interceptedPackStore) interceptWrite(write func() (pack.Layout, error)) (pack.Layout, error) {
+func (s interceptedPackStore) Write(ctx context.Context, id pack.ID, data []byte, strength pack.Strength) (pack.Layout, error) {
 	if intercept := s.harness.beforePackWrite.Load(); intercept != nil {
 		if err := (*intercept)(); err != nil {
 			return pack.Layout{}, err
 		}
 	}
-	return write()
-}
-
-func (s interceptedPackStore) Write(ctx context.Context, id pack.ID, data []byte, redundancy pack.Redundancy) (pack.Layout, error) {
-	return s.interceptWrite(func() (pack.Layout, error) { return s.Store.Write(ctx, id, data, redundancy) })
-}
-
-func (s interceptedPackStore) WriteRemote(ctx context.Context, id pack.ID, data []byte, targets packstore.Targets) (pack.Layout, error) {
-	if corrupt := s.harness.corruptPack.Load(); corrupt != nil {
-		(*corrupt)(data)
-	}
-	return s.interceptWrite(func() (pack.Layout, error) { return s.Store.WriteRemote(ctx, id, data, targets) })
+	return s.Store.Write(ctx, id, data, strength)
 }
 
 func (n *testNode) setAvailableBytes(byteCount uint64) {
@@ -285,11 +242,6 @@ func (h *harness) findLeader(site topology.Site) (leader *testNode, current *wor
 func (h *harness) getWorker(site topology.Site) *worker {
 	_, current := h.findLeader(site)
 	return current
-}
-
-func (h *harness) getService(site topology.Site) *Service {
-	leader, _ := h.findLeader(site)
-	return leader.Service
 }
 
 // replaceLeader isolates the leader of site until the network heals, and waits for its successor.

@@ -8,15 +8,13 @@ import (
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/pull"
-	"github.com/epochstore/epochstore/internal/replication/sender"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // deferredBodySize keeps an object out of the offer pipeline.
-const deferredBodySize = sender.MaxAttachedBodySize + 8
+const deferredBodySize = maxAttachedBodySize + 8
 
 // startReads reads one of names after each interval, and requires each read to pull its object.
 func (h *harness) startReads(names []string, interval time.Duration) (waitForLongest func() time.Duration) {
@@ -44,7 +42,7 @@ func (h *harness) transferLeadership(site topology.Site) {
 	slices.Reverse(replicas)
 	for _, node := range h.nodes {
 		if node.id.GetSite() == site {
-			node.Options.Host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: listReplicas(site)}})
+			node.options.Host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: listReplicas(site)}})
 		}
 	}
 	h.waitUntil("the leadership has moved", func() bool {
@@ -88,17 +86,17 @@ func (p stubPuller) StartPull(object.Key, *object.Record) func() shardrpc.PullRe
 // A paused leader resumes with its pull timed out and its read lease expired, and does not know that it is being replaced.
 func TestNextLeaderRepeatsPullOfPausedLeader(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		var mediumVersion object.Version
-		h.startSlowDrain(func() { mediumVersion = h.uploadObject("photo", mediumBodySize) })
+		var photo object.Version
+		h.startSlowDrain(func() { photo = h.uploadObject("photo", photoSize) })
 		leader, _ := h.findLeader(clusterB)
-		leader.Options.Server.SetPullerLookup(func(topology.ShardID) shardrpc.Puller {
+		leader.options.Server.SetPullerLookup(func(topology.ShardID) shardrpc.Puller {
 			return stubPuller(func() shardrpc.PullResult {
 				h.network.Partition([]topology.NodeID{leader.id}, listReplicas(clusterB))
 				time.Sleep(500 * time.Millisecond)
 				return shardrpc.PullIncomplete
 			})
 		})
-		h.requireRead("photo", mediumVersion, shardrpc.PullMerged, pull.MaxPullWait)
+		h.requireRead("photo", photo, shardrpc.PullMerged, maxPullWait)
 	})
 }
 
@@ -106,7 +104,7 @@ func TestNextLeaderRepeatsPullOfPausedLeader(t *testing.T) {
 func TestPullsTakeOneRoundTripAndQueueBeyondTheirLimit(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var names []string
-		h.startSlowDrain(func() { names = h.uploadObjects("photo", 3*pull.MaxPullsInFlight, deferredBodySize) })
+		h.startSlowDrain(func() { names = h.uploadObjects("photo", 3*maxPullsInFlight, deferredBodySize) })
 		// The first batch fits the limit and the window of one connection.
 		for roundTripCount, batch := range map[int][]string{1: names[:100], 3: names[100:]} {
 			if longest := h.startReads(batch, 0)(); longest > time.Duration(roundTripCount)*linkRoundTrip {
@@ -118,8 +116,8 @@ func TestPullsTakeOneRoundTripAndQueueBeyondTheirLimit(t *testing.T) {
 
 func TestPullWithoutFilterAppliesPurge(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		clean := h.uploadObject("clean", largeBodySize)
-		h.uploadObject("album/0", smallBodySize)
+		clean := h.uploadObject("clean", videoSize)
+		h.uploadObject("album/0", thumbnailSize)
 		h.requireConvergence()
 		h.startSlowDrain(func() {})
 		// Without a dirty entry, this purge stands for one that has not shipped.
@@ -127,8 +125,29 @@ func TestPullWithoutFilterAppliesPurge(t *testing.T) {
 		offer := shard.Offer{Key: makeKey("album/").MakePrefixKey(), Record: object.NewTombstone(purge)}
 		h.requireNoError(h.getWorker(clusterA).Commit(h.t.Context(), &shard.Merge{Offers: []shard.Offer{offer}}))
 		for name, expected := range map[string]object.Version{"album/0": purge, "clean": clean, "absent": {}} {
-			h.getWorker(clusterB).pull.Puller.Store(nil)
+			h.getWorker(clusterB).puller.Store(nil)
 			h.requireRead(name, expected, shardrpc.PullMerged, maxPullDuration)
 		}
 	})
+}
+
+func TestRequestsDoNotWaitForPeerShardWithoutLeader(t *testing.T) {
+	monitor, replicas := newPeerMonitor(), listReplicas(clusterA)
+	runRounds := func(roundCount int, reachable []topology.NodeID, isExpectedAvailable bool) {
+		t.Helper()
+		for range roundCount {
+			monitor.beginRound()
+			for _, node := range reachable {
+				monitor.recordReply(node, probeReply{})
+			}
+		}
+		if monitor.isAvailable(0, replicas) != isExpectedAvailable {
+			t.Errorf("after %d rounds in which %v replied, expected availability %t", roundCount, reachable, isExpectedAvailable)
+		}
+	}
+	runRounds(1, replicas, false) // The cluster is starting.
+	monitor.recordReply(replicas[0], probeReply{LedShards: []topology.ShardID{0}})
+	runRounds(silentRoundCount, replicas[2:], false)
+	runRounds(1, replicas[1:], true)
+	runRounds(electionRoundCount, replicas, false)
 }

@@ -11,7 +11,7 @@ import (
 
 // stallPulls occupies the primary's pull slots, as a peer does that answers probes but has a hung disk.
 func (h *harness) stallPulls() (resume func()) {
-	slots := h.getWorker(clusterB).pull.Puller.Load().Slots
+	slots := h.getWorker(clusterB).puller.Load().slots
 	for range cap(slots) {
 		slots <- struct{}{}
 	}
@@ -26,17 +26,13 @@ func TestRequestsStopWaitingForPeerThatAnswersOnlyProbes(t *testing.T) {
 	const interval, readCount = 10 * time.Millisecond, 300
 	runHarness(t, func(h *harness) {
 		var names []string
-		h.startStalledDrain(func() { names = h.uploadObjects("photo", 20, deferredBodySize) })
+		h.startSlowDrain(func() { names = h.uploadObjects("photo", 20, deferredBodySize) })
 		resume := h.stallPulls()
 		var reads sync.WaitGroup
 		var delayedCount atomic.Int64
 		for index := range readCount {
 			reads.Go(func() {
-				start := time.Now()
-				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Record == nil && reply.Pull != shardrpc.PullIncomplete {
-					h.t.Errorf("read %d is stale with pull result %d, expected PullIncomplete", index, reply.Pull)
-				}
-				if time.Since(start) > interval && time.Duration(index)*interval > time.Second {
+				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Pull != shardrpc.PullNone && time.Duration(index)*interval > time.Second {
 					delayedCount.Add(1)
 				}
 			})

@@ -9,8 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/pull"
-	"github.com/epochstore/epochstore/internal/replication/sender"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/require"
@@ -20,31 +18,23 @@ import (
 // startSlowDrain fails over to b, and returns when it can pull. The changes of buildBacklog
 // that need the content pipeline are queued behind 40 s of other bodies.
 func (h *harness) startSlowDrain(buildBacklog func()) {
-	const fillerSize = sender.MaxAttachedBodySize + 8
+	const fillerSize = maxAttachedBodySize + 8
 	h.cutLink()
-	h.uploadObjects("filler", 2*sender.MaxShipmentsInFlight, fillerSize)
+	h.uploadObjects("filler", 2*maxShipmentsInFlight, fillerSize)
 	buildBacklog()
 	h.failOver()
-	h.linkRate.SetLimit(sender.MaxShipmentsInFlight * fillerSize / 20)
+	h.linkRate.SetLimit(maxShipmentsInFlight * fillerSize / 20)
 	time.Sleep(2 * epochInterval)
 	h.network.Heal()
 	h.waitUntilPulling(clusterB)
-}
-
-// startStalledDrain is startSlowDrain, but a only serves filters and pulls until finishDrain.
-func (h *harness) startStalledDrain(buildBacklog func()) {
-	h.heldProbeLock = h.getWorker(clusterA).ProbeLock
-	h.heldProbeLock <- struct{}{}
-	time.Sleep(2 * sender.RoundInterval)
-	h.startSlowDrain(buildBacklog)
 }
 
 func (h *harness) waitUntilPulling(site topology.Site) {
 	h.t.Helper()
 	start := time.Now()
 	h.waitUntil("the filter has arrived", func() bool {
-		current := h.getWorker(site).pull.Puller.Load()
-		return current != nil && current.IsReady()
+		current := h.getWorker(site).puller.Load()
+		return current != nil && !current.keys.needsFilter() && current.worker.isPeerAvailable()
 	})
 	if time.Since(start) > 2*time.Second {
 		h.t.Errorf("the filter took %v to arrive", time.Since(start))
@@ -53,9 +43,6 @@ func (h *harness) waitUntilPulling(site topology.Site) {
 
 func (h *harness) finishDrain() {
 	h.t.Helper()
-	if h.heldProbeLock != nil {
-		<-h.heldProbeLock
-	}
 	h.linkRate.SetLimit(rate.Inf)
 	h.requireConvergence()
 }
@@ -82,47 +69,45 @@ const maxTransferDuration = 250 * time.Millisecond
 
 func TestReadPullsOnceThroughTheLog(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		var mediumVersion, shared object.Version
-		h.startSlowDrain(func() {
-			mediumVersion, shared = h.uploadObject("photo", object.ChunkSize), h.uploadObject("shared", mediumBodySize)
-		})
+		var photo, shared object.Version
+		h.startSlowDrain(func() { photo, shared = h.uploadObject("photo", object.ChunkSize), h.uploadObject("shared", photoSize) })
 		time.Sleep(2 * time.Second)
-		h.requireRead("photo", mediumVersion, shardrpc.PullMerged, maxTransferDuration)
-		h.requireRead("photo", mediumVersion, shardrpc.PullNone, 0)
+		h.requireRead("photo", photo, shardrpc.PullMerged, maxTransferDuration)
+		h.requireRead("photo", photo, shardrpc.PullNone, 0)
 		if reply := h.readObject(clusterB, "photo"); len(reply.Body) != object.ChunkSize {
 			h.t.Errorf("the log holds %d bytes of the pulled body; its pack address is %v", len(reply.Body), reply.Packed)
 		}
 
 		h.linkRate.SetLimit(rate.Inf)
 		var reads sync.WaitGroup
-		for range 2 * pull.MaxPullsInFlight {
+		for range 2 * maxPullsInFlight {
 			reads.Go(func() { h.requireRead("shared", shared, shardrpc.PullMerged, maxPullDuration) })
 		}
-		if reads.Wait(); h.getService(clusterB).GetStatistics().Pulls != 2 {
-			h.t.Errorf("two objects took %d pulls", h.getService(clusterB).GetStatistics().Pulls)
+		if reads.Wait(); h.getWorker(clusterB).GetStatistics().Pulls != 2 {
+			h.t.Errorf("two objects took %d pulls", h.getWorker(clusterB).GetStatistics().Pulls)
 		}
 		backlogBytes := h.getWorker(clusterA).Shard.GetBacklogBytes() + require.Value(h.getWorker(clusterA).Shard.GetStatus()).Counters[0].SettledBytes
 		h.finishDrain()
-		if sent := h.getService(clusterA).GetStatistics().BodyBytesSent; sent != uint64(backlogBytes) {
+		if sent := h.getWorker(clusterA).GetStatistics().BodyBytesSent; sent != uint64(backlogBytes) {
 			h.t.Errorf("a has sent %d bytes of bodies for a backlog of %d", sent, backlogBytes)
 		}
-		h.waitUntil("the puller is removed", func() bool { return h.getWorker(clusterB).pull.Puller.Load() == nil })
+		h.waitUntil("the puller is removed", func() bool { return h.getWorker(clusterB).puller.Load() == nil })
 	})
 }
 
 func TestCurrentKeysAreNotPulled(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		versions := map[string]object.Version{"clean": h.uploadObject("clean", mediumBodySize), "absent": {}}
-		if h.requireConvergence(); h.getWorker(clusterA).pull.Puller.Load() != nil || h.getWorker(clusterB).pull.Puller.Load() != nil {
+		versions := map[string]object.Version{"clean": h.uploadObject("clean", photoSize), "absent": {}}
+		if h.requireConvergence(); h.getWorker(clusterA).puller.Load() != nil || h.getWorker(clusterB).puller.Load() != nil {
 			h.t.Error("a puller exists while no epoch is undrained")
 		}
 		h.startSlowDrain(func() {
 			time.Sleep(time.Second) // The earlier changes are read before the epoch ends.
 			versions["drained"] = h.deleteObject("drained")
-			h.uploadObject("overwritten", mediumBodySize)
+			h.uploadObject("overwritten", photoSize)
 			h.requireNoError(h.getWorker(clusterA).AdvanceEpoch(h.t.Context(), 2)) // These two are read after it.
 		})
-		versions["overwritten"] = h.uploadObject("overwritten", smallBodySize)
+		versions["overwritten"] = h.uploadObject("overwritten", thumbnailSize)
 		h.requireShippedWithin(5*time.Second, "drained", versions["drained"])
 		for name, version := range versions {
 			h.requireRead(name, version, shardrpc.PullNone, 0)
@@ -134,9 +119,9 @@ func TestCurrentKeysAreNotPulled(t *testing.T) {
 func TestOfferReadBeforeTheEpochEndedDoesNotPreventPull(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.cutLink()
-		first, last := h.uploadObject("key", smallBodySize), object.Version{}
-		time.Sleep(2 * sender.RoundInterval)
-		h.startSlowDrain(func() { last = h.uploadObject("key", mediumBodySize) })
+		first, last := h.uploadObject("key", thumbnailSize), object.Version{}
+		time.Sleep(2 * roundInterval)
+		h.startSlowDrain(func() { last = h.uploadObject("key", photoSize) })
 		h.requireShippedWithin(time.Second, "key", first)
 		h.requireRead("key", last, shardrpc.PullMerged, maxTransferDuration)
 	})
@@ -144,11 +129,12 @@ func TestOfferReadBeforeTheEpochEndedDoesNotPreventPull(t *testing.T) {
 
 func TestPurgeAppliesWithTheFilter(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.uploadObjects("album/", 2, smallBodySize)
+		h.uploadObjects("album/", 2, thumbnailSize)
 		h.requireConvergence()
 		var purge, upload object.Version
-		h.startStalledDrain(func() {
-			purge, upload = h.applyWrite("album/", shard.Write{Operation: shard.OperationDeletePrefix}, nil), h.uploadObject("album/1", mediumBodySize)
+		h.startSlowDrain(func() {
+			h.uploadObjects("thumbnail", 1000, thumbnailSize) // They precede the purge in the offer pipeline.
+			purge, upload = h.applyWrite("album/", shard.Write{Operation: shard.OperationDeletePrefix}, nil), h.uploadObject("album/1", photoSize)
 		})
 		h.requireRead("album/0", purge, shardrpc.PullNone, 0)
 		h.requireRead("album/1", upload, shardrpc.PullMerged, maxTransferDuration)
@@ -158,9 +144,9 @@ func TestPurgeAppliesWithTheFilter(t *testing.T) {
 
 func TestOnlyDependentWritesPull(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.uploadObject("key2", smallBodySize)
+		h.uploadObject("key2", thumbnailSize)
 		h.requireConvergence()
-		h.startSlowDrain(func() { h.uploadObjects("key", 4, mediumBodySize) })
+		h.startSlowDrain(func() { h.uploadObjects("key", 4, photoSize) })
 		creation := shard.Write{Operation: shard.OperationPut, Record: new(object.Record), Condition: &shard.Condition{IfAbsent: true}}
 		selfCopy := shard.Write{Operation: shard.OperationEdit, Record: new(object.Record), Registers: object.HeadersRegister}
 		for name, test := range map[string]struct {
@@ -183,11 +169,11 @@ func TestOnlyDependentWritesPull(t *testing.T) {
 	})
 }
 
-func TestPulledLargeBodyMovesToTheFront(t *testing.T) {
+func TestPulledVideoMovesToTheFront(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.cutLink()
-		const largeBodyCount = 10
-		names := h.uploadObjects("video", largeBodyCount, largeBodySize)
+		const videoCount = 10
+		names := h.uploadObjects("video", videoCount, videoSize)
 		h.failOver()
 		h.linkRate.SetLimit(object.ChunkSize)
 		h.network.Heal()
@@ -201,7 +187,7 @@ func TestPulledLargeBodyMovesToTheFront(t *testing.T) {
 			name := names[index]
 			names = slices.Delete(names, index, index+1)
 			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
-			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
+			h.requireRead(name, object.Version{}, shardrpc.PullNone, 0)
 			h.waitUntil(name+" has shipped", func() bool { return h.hasVersion(clusterB, name, object.Version{}) })
 			time.Sleep(maxTransferDuration) // An offer that is in flight arrives.
 		}
@@ -210,7 +196,7 @@ func TestPulledLargeBodyMovesToTheFront(t *testing.T) {
 		if len(others) > 1 {
 			h.t.Errorf("%q have shipped before the pulled videos", others)
 		}
-		h.requireLinkBytesBelow(largeBodyCount * largeBodySize * 3 / 4)
+		h.requireLinkBytesBelow(videoCount * videoSize * 3 / 4)
 		h.finishDrain()
 	})
 }
@@ -219,46 +205,43 @@ func TestRequestsStopWaitingForUnreachablePeer(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var last object.Version
 		h.startSlowDrain(func() {
-			h.uploadObject("first", mediumBodySize)
-			last = h.uploadObject("last", mediumBodySize)
+			h.uploadObject("first", photoSize)
+			last = h.uploadObject("last", photoSize)
 		})
 		time.Sleep(2 * time.Second)
 		h.cutLink()
 		time.Sleep(linkRoundTrip)
 		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 2*maxPullDuration+maxTransferDuration)
-		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 0)
-		h.requireRead("last", object.Version{}, shardrpc.PullIncomplete, 0)
-		h.requireRead("absent", object.Version{}, shardrpc.PullNone, 0)
+		h.requireRead("first", object.Version{}, shardrpc.PullNone, 0)
+		h.requireRead("last", object.Version{}, shardrpc.PullNone, 0)
 		time.Sleep(time.Minute)
 		h.network.Heal()
 		time.Sleep(4 * time.Second)
-		h.requireRead("last", last, shardrpc.PullMerged, pull.MaxPullWait)
+		h.requireRead("last", last, shardrpc.PullMerged, maxPullWait)
 		h.requireRead("first", last.GetPrevious(), shardrpc.PullMerged, maxTransferDuration)
 	})
 }
 
 func TestPullsContinueAfterLeaderChange(t *testing.T) {
 	runOnBothSides(t, func(h *harness, site topology.Site) {
-		var mediumVersion, largeVersion object.Version
-		h.startSlowDrain(func() {
-			mediumVersion, largeVersion = h.uploadObject("photo", mediumBodySize), h.uploadObject("video", object.ChunkSize+8)
-		})
+		var photo, video object.Version
+		h.startSlowDrain(func() { photo, video = h.uploadObject("photo", photoSize), h.uploadObject("video", object.ChunkSize+8) })
 		h.replaceLeader(site)
 		h.waitUntilPulling(clusterB)
 		time.Sleep(2 * time.Second)
 		h.readObject(clusterB, "absent") // The client finds the leader.
-		h.requireRead("photo", mediumVersion, shardrpc.PullMerged, pull.MaxPullWait)
-		h.requireRead("video", object.Version{}, shardrpc.PullIncomplete, pull.MaxPullWait)
-		h.requireShippedWithin(8*time.Second, "video", largeVersion)
+		h.requireRead("photo", photo, shardrpc.PullMerged, maxPullWait)
+		h.requireRead("video", object.Version{}, shardrpc.PullIncomplete, maxPullWait)
+		h.requireShippedWithin(8*time.Second, "video", video)
 		h.finishDrain()
 	})
 }
 
 func TestSecondFailoverReversesPulls(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		h.startSlowDrain(func() { h.uploadObject("of a", mediumBodySize) })
+		h.startSlowDrain(func() { h.uploadObject("of a", photoSize) })
 		h.setDisksFull(clusterA, true) // The content pipeline of b then retries with a growing backoff.
-		version := h.uploadObject("of b", mediumBodySize)
+		version := h.uploadObject("of b", photoSize)
 		time.Sleep(8 * time.Second)
 		h.setDisksFull(clusterA, false)
 		h.failOver()

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/peer"
-	"github.com/epochstore/epochstore/internal/replication/sender"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -15,11 +13,11 @@ import (
 
 // The second change of each key falls at another point between the claim, the reads and the acknowledgement of the first.
 func TestChangeAtAnyStepOfAShipmentShips(t *testing.T) {
-	for _, size := range []int{smallBodySize, 2 * sender.MaxAttachedBodySize, object.ChunkSize + 8} {
+	for _, size := range []int{thumbnailSize, 2 * maxAttachedBodySize, object.ChunkSize + 8} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			runHarness(t, func(h *harness) {
 				changes := []func(string) object.Version{
-					h.revokeGrants, h.deleteObject, func(name string) object.Version { return h.uploadObject(name, min(size, mediumBodySize)) },
+					h.revokeGrants, h.deleteObject, func(name string) object.Version { return h.uploadObject(name, min(size, photoSize)) },
 				}
 				for step := range 36 {
 					name := fmt.Sprint("key", step)
@@ -35,22 +33,22 @@ func TestChangeAtAnyStepOfAShipmentShips(t *testing.T) {
 
 func TestEntryStaysDirtyUntilItsReplyArrives(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		for _, size := range []int{smallBodySize, mediumBodySize, largeBodySize} {
+		for _, size := range []int{thumbnailSize, photoSize, videoSize} {
 			h.linkByteCount.Store(0)
 			name := fmt.Sprint("key", size)
 			h.requireShippedWithin(time.Second, name, h.uploadObject(name, size))
-			receivedCount := h.getService(clusterB).GetStatistics().OffersReceived
+			receivedCount := h.getWorker(clusterB).GetStatistics().OffersReceived
 			h.cutLink()
 			h.resetLink()
 			if time.Sleep(10 * time.Second); h.getBacklog(clusterA) != 1 {
 				h.t.Fatalf("the backlog is %d after the reply for %q was lost, expected 1", h.getBacklog(clusterA), name)
 			}
 			h.network.Heal()
-			if h.requireConvergence(); h.getService(clusterB).GetStatistics().OffersReceived == receivedCount {
+			if h.requireConvergence(); h.getWorker(clusterB).GetStatistics().OffersReceived == receivedCount {
 				h.t.Errorf("the offer of %q was not repeated", name)
 			}
 		}
-		h.requireLinkBytesBelow(largeBodySize + mediumBodySize) // The repeated offer needs no chunk.
+		h.requireLinkBytesBelow(videoSize + photoSize) // The repeated offer needs no chunk.
 		if counters := require.Value(h.getWorker(clusterA).Shard.GetStatus()).Counters[0]; counters.SettledObjects != 3 || counters.SupersededObjects != 0 {
 			h.t.Errorf("the counters are %+v, expected 3 applied objects", counters)
 		}
@@ -59,20 +57,20 @@ func TestEntryStaysDirtyUntilItsReplyArrives(t *testing.T) {
 
 func TestDuplicateOfferDoesNotUndoLaterDelete(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		source := h.getWorker(clusterA)
-		h.uploadObject("key", smallBodySize)
-		record, body, err := source.Shard.ReadObject(h.t.Context(), makeKey("key"), func(*object.Record) bool { return true })
+		sender := h.getWorker(clusterA)
+		h.uploadObject("key", thumbnailSize)
+		record, body, err := sender.Shard.ReadObject(h.t.Context(), makeKey("key"), func(*object.Record) bool { return true })
 		h.requireNoError(err)
 		h.deleteObject("key")
 		h.requireConvergence()
 		duplicate := &shard.Merge{Offers: []shard.Offer{{Key: makeKey("key"), Record: *record, HasBody: true}}}
-		if outcomes := require.Value(source.SendOffers(h.t.Context(), peer.Request{}, duplicate, [][]byte{body})); outcomes[0] == shard.OutcomeNeedContent {
+		if outcomes := require.Value(sender.sendOffers(h.t.Context(), request{}, duplicate, [][]byte{body})); outcomes[0] == shard.OutcomeNeedContent {
 			h.t.Error("the receiver asks for the deleted content")
 		}
 		h.requireConvergence()
 
 		body[0]++
-		if _, err := source.SendOffers(h.t.Context(), peer.Request{}, duplicate, [][]byte{body}); err == nil {
+		if _, err := sender.sendOffers(h.t.Context(), request{}, duplicate, [][]byte{body}); err == nil {
 			h.t.Error("the receiver accepted a body that does not match its checksum")
 		}
 	})
@@ -81,17 +79,17 @@ func TestDuplicateOfferDoesNotUndoLaterDelete(t *testing.T) {
 func TestStableVersionWaitsForBothClusters(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		h.cutLink()
-		unshipped := h.uploadObject("old", mediumBodySize)
+		unshipped := h.uploadObject("old", photoSize)
 		h.failOver()
 		latest := h.deleteObject("new")
-		h.linkRate.SetLimit(mediumBodySize / 8)
+		h.linkRate.SetLimit(photoSize / 8)
 		h.network.Heal()
 		h.waitUntil("b has shipped", func() bool { return h.getBacklog(clusterB) == 0 })
-		time.Sleep(2 * peer.HeartbeatInterval)
-		if stable := require.Value(h.getService(clusterB).GetStableVersion(0)); !unshipped.After(stable) {
+		time.Sleep(2 * heartbeatInterval)
+		if stable := require.Value(h.getWorker(clusterB).GetStableVersion(0)); !unshipped.After(stable) {
 			h.t.Errorf("the stable version is %v while %v is unshipped", stable, unshipped)
 		}
-		h.waitUntil("the delete is stable", func() bool { return require.Value(h.getService(clusterB).GetStableVersion(0)) == latest })
+		h.waitUntil("the delete is stable", func() bool { return require.Value(h.getWorker(clusterB).GetStableVersion(0)) == latest })
 	})
 }
 
@@ -105,8 +103,8 @@ func runOnBothSides(t *testing.T, test func(*harness, topology.Site)) {
 func TestLeaderChangesDuringPackWrite(t *testing.T) {
 	runOnBothSides(t, func(h *harness, site topology.Site) {
 		h.cutLink()
-		h.uploadObjects("thumbnail", 300, smallBodySize)
-		h.uploadObjects("photo", 20, mediumBodySize)
+		h.uploadObjects("thumbnail", 300, thumbnailSize)
+		h.uploadObjects("photo", 20, photoSize)
 		started, resumed := make(chan struct{}), make(chan struct{})
 		h.beforePackWrite.Store(new(func() error {
 			if h.beforePackWrite.Swap(nil) != nil {

@@ -8,12 +8,12 @@ import (
 
 func TestOnlyBodiesOfABacklogBypassTheLog(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		const roundBytes = 100*smallBodySize + 2*mediumBodySize + largeBodySize
+		const roundBytes = 100*thumbnailSize + 2*photoSize + videoSize
 		receiver, _ := h.findLeader(clusterB)
 		uploadRound := func(prefix string) {
-			h.uploadObjects(prefix+"thumbnail", 100, smallBodySize)
-			h.uploadObjects(prefix+"photo", 2, mediumBodySize)
-			h.uploadObject(prefix+"video", largeBodySize)
+			h.uploadObjects(prefix+"thumbnail", 100, thumbnailSize)
+			h.uploadObjects(prefix+"photo", 2, photoSize)
+			h.uploadObject(prefix+"video", videoSize)
 		}
 		uploadRound("steady")
 		h.requireConvergence()
@@ -29,7 +29,7 @@ func TestOnlyBodiesOfABacklogBypassTheLog(t *testing.T) {
 		}
 		h.network.Heal()
 		h.requireConvergence()
-		if logBytes := receiver.log.GetStatistics().WrittenBytes - steadyLogBytes; logBytes > mediumBodySize {
+		if logBytes := receiver.log.GetStatistics().WrittenBytes - steadyLogBytes; logBytes > photoSize {
 			h.t.Errorf("a backlog of %d bytes wrote %d bytes of log", len(prefixes)*roundBytes, logBytes)
 		}
 	})
@@ -46,19 +46,19 @@ func TestDeletesMergeWhileBodiesCannotBeStored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runHarness(t, func(h *harness) {
-				h.uploadObjects("shipped", 2, smallBodySize)
+				h.uploadObjects("shipped", 2, thumbnailSize)
 				h.requireConvergence()
 				setFailing(h, true)
 				h.cutLink()
-				bodyCount := len(h.uploadObjects("video", 2, largeBodySize)) + len(h.uploadObjects("photo", 2, mediumBodySize))
+				bodyCount := len(h.uploadObjects("video", 2, videoSize)) + len(h.uploadObjects("photo", 2, photoSize))
 				deletion := h.deleteObject("shipped0")
-				bodyCount += len(h.uploadObjects("thumbnail", 10, smallBodySize))
+				bodyCount += len(h.uploadObjects("thumbnail", 10, thumbnailSize))
 				revocation := h.revokeGrants("shipped1")
 				h.network.Heal()
 				h.requireShippedWithin(2*time.Second, "shipped0", deletion)
 				h.requireShippedWithin(2*time.Second, "shipped1", revocation)
 				time.Sleep(30 * time.Second)
-				if statistics := h.getService(clusterA).GetStatistics(); h.getBacklog(clusterA) != int64(bodyCount) || statistics.ShippingFailures < uint64(bodyCount) {
+				if statistics := h.getWorker(clusterA).GetStatistics(); h.getBacklog(clusterA) != int64(bodyCount) || statistics.ShippingFailures < uint64(bodyCount) {
 					h.t.Errorf("the backlog is %d, expected the %d bodies; the statistics are %+v", h.getBacklog(clusterA), bodyCount, statistics)
 				}
 				setFailing(h, false)

@@ -1,59 +1,109 @@
+// Package replication ships each shard's changes to the same shard of the other
+// cluster, and merges what that shard ships. Both directions always run,
+// whatever the roles, so a drain after a failover is ordinary replication.
+//
+// The leader of a shard runs a worker with two pipelines. The offer pipeline goes
+// through the dirty list in order and settles every object that needs no large
+// body. It defers the others to the content pipeline. During a drain, the primary's
+// worker also pulls the objects that users ask for.
 package replication
 
 import (
 	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/codec"
+	"golang.org/x/time/rate"
+
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/replication/peer"
-	"github.com/epochstore/epochstore/internal/replication/pull"
-	"github.com/epochstore/epochstore/internal/replication/sender"
-	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // Options configures a Service.
-type Options = peer.Options
+type Options struct {
+	Transport        *transport.Transport
+	Router           *shardrpc.Router
+	Server           *shardrpc.Server
+	Host             *multiraft.Host
+	Scheduler        *scheduler.Scheduler
+	Packs            packwriter.Store
+	GetConfiguration func() *control.Configuration
+	IsShippingUrgent func() bool // Whether requests wait for replication.
+	Logger           *slog.Logger
+}
 
 // Service is the replication of one node.
 type Service struct {
-	*peer.Node
-	senders *sender.Service
-	pulls   *pull.Service
-	runner  *maintenance.Runner[*worker]
+	options    Options
+	cluster    topology.Site
+	link       *scheduler.Resource // To the other cluster.
+	drainFloor *rate.Limiter       // Received offers that are merged however busy the node is.
+	retrySlots chan struct{}       // One element per deferred entry that awaits a retry.
+	peers      *peerMonitor
+	counters   counters
+
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	mutex      sync.RWMutex // Orders startGoroutine and Close.
+	runner     *maintenance.Runner[*worker]
 }
 
 // Start registers the handlers and runs a worker for each shard that the node leads.
 func Start(options Options) *Service {
-	node := peer.NewNode(options)
-	s := &Service{Node: node, senders: sender.NewService(node), pulls: pull.StartService(node)}
+	s := &Service{
+		options:    options,
+		cluster:    options.Transport.GetSelf().GetSite(),
+		link:       options.Scheduler.NewResource(),
+		drainFloor: rate.NewLimiter(control.DefaultMinDrainRate, control.DefaultMinDrainRate),
+		peers:      newPeerMonitor(),
+		retrySlots: make(chan struct{}, maxRetryingEntries),
+	}
+	s.context, s.cancel = context.WithCancel(context.Background())
 	// A worker serves one term and one incarnation of the peer, so none of its memory can be outdated.
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
 		Host:       options.Host,
 		Logger:     options.Logger,
 		NewWorker:  s.newWorker,
-		IsOutdated: func(w *worker) bool { return w.Identity != s.GetIdentity(w.Leader) },
+		IsOutdated: func(w *worker) bool { return w.identity != s.getIdentity(w.Leader) },
 	})
-	s.registerHandler(peer.MethodOffer, func(w *worker) peer.Handler { return w.receiver.ReceiveOffers })
-	s.registerHandler(peer.MethodFindChunks, func(w *worker) peer.Handler { return w.receiver.FindChunks })
-	s.registerHandler(peer.MethodStageChunk, func(w *worker) peer.Handler { return w.receiver.StageChunk })
-	s.registerHandler(peer.MethodReservePack, func(w *worker) peer.Handler { return w.receiver.ReservePack })
-	s.registerHandler(peer.MethodPackCommand, func(w *worker) peer.Handler { return w.receiver.ServePackCommand })
-	s.registerHandler(peer.MethodGetFilter, func(w *worker) peer.Handler { return w.sender.ServeFilter })
-	s.registerHandler(peer.MethodPull, func(w *worker) peer.Handler { return w.sender.ServePull })
-	options.Transport.Handle(peer.MethodProbe, s.serveProbe)
+	s.registerHandler(methodOffer, (*worker).receiveOffers)
+	s.registerHandler(methodFindChunks, (*worker).findChunks)
+	s.registerHandler(methodStageChunk, (*worker).stageChunk)
+	s.registerHandler(methodGetFilter, (*worker).serveFilter)
+	s.registerHandler(methodPull, (*worker).servePull)
+	options.Transport.Handle(methodProbe, s.serveProbe)
 	options.Server.SetPullerLookup(s.findPuller)
+	s.goroutines.Go(s.runPeerMonitor)
 	return s
+}
+
+// startGoroutine runs function on a goroutine that Close waits for. It reports false after Close.
+func (s *Service) startGoroutine(function func()) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.context.Err() != nil {
+		return false
+	}
+	s.goroutines.Go(function)
+	return true
 }
 
 // Close stops every worker and waits for it.
 func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
 	s.runner.Close()
-	s.Node.Close()
+	s.goroutines.Wait()
 }
 
 // NotifyLeadershipChange makes the workers follow the node's leaderships. It does not block.
@@ -66,7 +116,17 @@ func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Ke
 	if w == nil {
 		return multiraft.ErrNotLeader
 	}
-	return w.sender.Repair(ctx, key)
+	_, _, err := w.shipObject(ctx, &shipment{key: key, restoresMissing: true})
+	return err
+}
+
+// getIdentity takes the own incarnation from the Raft group, which follows the configuration with a delay.
+func (s *Service) getIdentity(leader *maintenance.Leader) header {
+	clusters := s.options.GetConfiguration().Clusters
+	return header{
+		SenderIncarnation:   max(clusters[s.cluster].Incarnation, leader.Group.GetStatus().GetIncarnation()),
+		ReceiverIncarnation: clusters[s.cluster.GetPeer()].GetShardIncarnation(leader.ID),
+	}
 }
 
 // Statistics holds the counters of a Service since it started.
@@ -75,81 +135,25 @@ type Statistics struct {
 	OffersReceived   uint64
 	OffersSuperseded uint64 // Received, and settled without a log write.
 	BodyBytesSent    uint64
-	DirectPacks      uint64 // Sent as fragments.
-	RelayedPacks     uint64 // Sent as plain bodies.
 	Pulls            uint64 // Objects requested from the other cluster ahead of its drain.
 	ShippingFailures uint64 // Failed attempts to ship a deferred object.
 	// RetryingObjects is the number of objects whose last attempt failed. They stay in the backlog.
 	RetryingObjects int
 }
 
+type counters struct {
+	offersSent, offersReceived, offersSuperseded, bodyBytesSent, pulls, shippingFailures atomic.Uint64
+}
+
 // GetStatistics returns the current counters.
 func (s *Service) GetStatistics() Statistics {
 	return Statistics{
-		OffersSent:       s.Counters.OffersSent.Load(),
-		OffersReceived:   s.Counters.OffersReceived.Load(),
-		OffersSuperseded: s.Counters.OffersSuperseded.Load(),
-		BodyBytesSent:    s.Counters.BodyBytesSent.Load(),
-		DirectPacks:      s.Counters.DirectPacks.Load(),
-		RelayedPacks:     s.Counters.RelayedPacks.Load(),
-		Pulls:            s.Counters.Pulls.Load(),
-		ShippingFailures: s.Counters.ShippingFailures.Load(),
-		RetryingObjects:  s.senders.CountRetryingObjects(),
+		OffersSent:       s.counters.offersSent.Load(),
+		OffersReceived:   s.counters.offersReceived.Load(),
+		OffersSuperseded: s.counters.offersSuperseded.Load(),
+		BodyBytesSent:    s.counters.bodyBytesSent.Load(),
+		Pulls:            s.counters.pulls.Load(),
+		ShippingFailures: s.counters.shippingFailures.Load(),
+		RetryingObjects:  len(s.retrySlots),
 	}
-}
-
-// MeasureProgress returns the Progress of a shard whose current counters are given.
-// It is zero unless the node leads the shard.
-func (s *Service) MeasureProgress(id topology.ShardID, counters []shard.EpochCounters) sender.Progress {
-	w := s.runner.GetWorker(id)
-	if w == nil {
-		return sender.Progress{}
-	}
-	return w.sender.MeasureProgress(counters)
-}
-
-// registerHandler serves each request of method on a goroutine of its own. The senders'
-// windows bound their number.
-func (s *Service) registerHandler(method transport.Method, selectHandler func(*worker) peer.Handler) {
-	s.Options.Server.Handle(method, func(call shardrpc.Request) {
-		w := s.runner.GetOrStartWorker(call.ID)
-		serve := func() {
-			if reply, err := w.ServeRequest(s.Context, call.Payload, selectHandler(w)); err != nil {
-				call.ReplyError(err)
-			} else {
-				call.Reply(reply)
-				call.ReleasePayload() // After an error, a proposal may still refer to it.
-			}
-		}
-		if w == nil || !s.StartGoroutine(serve) {
-			call.ReplyError(multiraft.ErrNotLeader)
-		}
-	})
-}
-
-// serveProbe also lists a shard that has yet to log the current epoch, because a pull makes it do so.
-func (s *Service) serveProbe(call *transport.Request) {
-	var reply peer.ProbeReply
-	for _, group := range s.Options.Host.ListGroups() {
-		if group.GetID().IsControl() || !group.GetStatus().IsLeader {
-			continue
-		}
-		if w := s.runner.GetOrStartWorker(topology.ShardID(group.GetID())); w != nil && w.MayOffer() {
-			reply.LedShards = append(reply.LedShards, w.ID)
-		}
-	}
-	call.Reply(codec.Encode(&reply))
-}
-
-// findPuller is the node's shardrpc.PullerLookup. It also serves the first request of a term.
-func (s *Service) findPuller(id topology.ShardID) shardrpc.Puller {
-	if !s.pulls.MayPull(s.Options.GetConfiguration()) {
-		return nil
-	}
-	if w := s.runner.GetOrStartWorker(id); w != nil {
-		if p := w.pull.UpdatePuller(); p != nil {
-			return p
-		}
-	}
-	return nil
 }

@@ -12,6 +12,12 @@ func (s *Service) GetStableVersion(id topology.ShardID) (object.Version, error) 
 	if w == nil {
 		return object.Version{}, nil
 	}
-	shipped, err := w.GetShippedVersion()
-	return object.MinVersion(shipped, w.GetPeerShippedVersion()), err
+	shipped, err := w.getShippedVersion()
+	return object.MinVersion(shipped, w.getPeerShippedVersion()), err
+}
+
+func (w *worker) getPeerShippedVersion() object.Version {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.peerShipped
 }

@@ -3,48 +3,93 @@ package replication
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/epochstore/epochstore/internal/maintenance"
-	"github.com/epochstore/epochstore/internal/replication/peer"
-	"github.com/epochstore/epochstore/internal/replication/pull"
-	"github.com/epochstore/epochstore/internal/replication/receiver"
-	"github.com/epochstore/epochstore/internal/replication/sender"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
-const epochInterval = 500 * time.Millisecond
+const (
+	// retryDelay separates attempts that failed because a leader or the peer was unavailable.
+	retryDelay    = 100 * time.Millisecond
+	epochInterval = 500 * time.Millisecond
+)
 
-// worker replicates one shard during one term of leadership.
+// worker replicates one shard during one term of leadership. All its progress
+// is committed to the shard's log, so the next leader resumes where it stopped.
 type worker struct {
-	*peer.Session
-	sender   *sender.Worker
-	receiver *receiver.Worker
-	pull     *pull.Worker
+	*Service
+	*maintenance.Leader
+	identity header
+
+	contentBytes [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
+	blobLocks    blobLocks
+	packs        packCollector
+	shipments    *shipmentTable
+	progress     *progressMeter
+	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
+	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
+	promotions   chan object.Key                    // Objects that the peer has pulled without their bodies.
+	puller       atomic.Pointer[puller]             // Nil unless the peer has an undrained epoch.
+
+	mutex         sync.Mutex
+	isPeerDown    bool
+	peerShipped   object.Version       // The highest that the peer has reported.
+	settledBuffer []shard.SettledEntry // Shipped by the content pipeline, not yet proposed.
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
-	session := s.NewSession(leader)
-	merger := receiver.NewWorker(session)
-	return &worker{Session: session, sender: s.senders.NewWorker(session), receiver: merger, pull: s.pulls.NewWorker(merger)}
+	identity := s.getIdentity(leader)
+	return &worker{
+		Service:      s,
+		Leader:       leader,
+		identity:     identity,
+		contentBytes: [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
+		blobLocks:    blobLocks{held: map[object.BlobID]chan struct{}{}},
+		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
+		peerProbe:    make(chan struct{}, 1),
+		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		promotions:   make(chan object.Key, maxQueuedPromotions),
+		shipments:    newShipmentTable(),
+		progress:     newProgressMeter(),
+	}
 }
 
-// Run runs the sender and the periodic tasks.
+// Run runs the pipelines and the periodic tasks.
 func (w *worker) Run(ctx context.Context) {
-	ctx = admission.WithClass(ctx, admission.ClassIngest)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { w.runOfferPipeline(ctx) })
+	tasks.Go(func() { w.runPromotions(ctx) })
+	for priority := range shard.Priority(shard.PriorityCount) {
+		tasks.Go(func() { w.runContentPipeline(ctx, priority) })
+	}
 	for _, task := range []maintenance.Task{
-		{Description: "report the shipped version", Interval: peer.HeartbeatInterval, Run: w.SendHeartbeat},
+		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
+		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
-		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.pull.UpdateFilter},
+		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updateFilter},
+		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })
 	}
-	w.sender.Run(ctx)
+}
+
+func (w *worker) applySettings(context.Context) error {
+	floor := w.options.GetConfiguration().Settings.MinDrainRate
+	w.drainFloor.SetLimit(rate.Limit(floor))
+	w.drainFloor.SetBurst(floor)
+	return nil
 }
 
 // logEpoch logs the current epoch, which ends the older ones on this shard.
 func (w *worker) logEpoch(ctx context.Context) error {
-	return w.AdvanceEpoch(ctx, w.Options.GetConfiguration().Epoch)
+	return w.AdvanceEpoch(ctx, w.options.GetConfiguration().Epoch)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/auth"
 )
 
-// ownerActions belong to the owner of a bucket whatever its policy says, so that no policy is irrevocable and nobody else can remove a Deny.
+// ownerActions cannot be denied to the owner of a bucket, so that no policy is irrevocable.
 const ownerActions = policy.GetBucketPolicy | policy.PutBucketPolicy | policy.DeleteBucketPolicy
 
 // access is one action for which a request needs permission.
@@ -32,19 +32,9 @@ type access struct {
 	isPrefix, isPreliminary bool
 }
 
-// isAllowed decides every access. If a pull has left a record pending, that must permit it too. It is safe for concurrent use.
+// isAllowed decides every access: a public access block or a Deny statement refuses it, and otherwise
+// it needs an Allow statement, ownership of the bucket or a grant. It is safe for concurrent use.
 func (r *request) isAllowed(bucket gateway.Bucket, needed access) bool {
-	if merged := needed; needed.record != nil {
-		if merged.record = r.pulls.FindPending(bucket, needed.key, needed.versionID); merged.record != nil && !r.isAllowedForRecord(bucket, merged) {
-			return false
-		}
-	}
-	return r.isAllowedForRecord(bucket, needed)
-}
-
-// isAllowedForRecord reports false if a public access block or a Deny statement refuses the access.
-// Otherwise that needs an Allow statement, ownership of the bucket or a grant.
-func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool {
 	if !bucket.IsVersioned() { // The version ID null is only another name of the object.
 		needed.versionID = object.CurrentVersionID
 	} else if needed.versionID != object.CurrentVersionID {
@@ -54,13 +44,10 @@ func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool 
 		return false
 	}
 	isOwner := r.identity.User == bucket.Owner
-	if needed.action&ownerActions != 0 {
-		return isOwner
-	}
 	if bucket.Policy != nil {
 		switch decision := bucket.Policy.EvaluateRequest(r.makePolicyRequest(bucket, needed)); {
 		case decision == policy.Deny:
-			return false
+			return isOwner && needed.action&ownerActions != 0
 		case decision == policy.Allow && (!bucket.PublicAccessBlock.RestrictsBuckets || !bucket.Policy.IsPublic()):
 			return true
 		}

@@ -64,7 +64,7 @@ func putObjectACL(r *request) error {
 	if err := r.authorizeGrants(needed, grants); err != nil {
 		return err
 	}
-	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants, Authority: r.findAuthority(needed)}, condition)
+	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants}, condition)
 	return err
 }
 
@@ -168,7 +168,7 @@ func (r *request) appendGrant(grants []object.Grant, kind, value string, permiss
 			return nil, s3error.New(s3error.InvalidArgument, "The group %q is neither %sAllUsers nor %[2]sAuthenticatedUsers.", value, groupURIPrefix)
 		}
 	case "emailaddress":
-		return nil, s3error.NewNotImplemented("A grant to an email address")
+		return nil, newNotImplementedError("A grant to an email address")
 	default:
 		return nil, s3error.New(s3error.InvalidArgument, "A grantee must be given by id or uri, not by %q.", kind)
 	}

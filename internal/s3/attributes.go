@@ -8,7 +8,6 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -29,9 +28,9 @@ func getObjectAttributes(r *request) error {
 	if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
 		return err
 	}
-	content, conditions := &record.Content, conditional.ParseHeaders(r.Headers, "if-")
+	content, conditions := &record.Content, parseReadConditions(r.Headers, "if-")
 	r.discardAmbiguousDates(&conditions, record, content.GetETag(), configuration)
-	isModified, err := conditions.EvaluateRecord(record, content.GetETag())
+	isModified, err := conditions.evaluateRecord(record, content.GetETag())
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
-	"github.com/epochstore/epochstore/internal/s3/httpconn"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -33,7 +32,7 @@ type bodyReader struct {
 	digests     gateway.Digests
 
 	// These are here only so that they are pooled.
-	socket      httpconn.BodyReader
+	socket      socketReader
 	payload     auth.Payload
 	reusableMD5 hash.Hash
 	probe       [1]byte
@@ -41,9 +40,6 @@ type bodyReader struct {
 
 func (b *bodyReader) reset() {
 	b.payload.Release()
-	if b.md5 != nil {
-		b.md5.Reset()
-	}
 	*b = bodyReader{payload: b.payload, reusableMD5: b.reusableMD5}
 }
 
@@ -54,12 +50,12 @@ func (r *request) openBody() error {
 	if length < gateway.UnknownSize { // Neither Content-Length nor Transfer-Encoding.
 		length = 0
 	}
-	b.socket = httpconn.BodyReader{Stream: r.http.RequestBodyStream(), Timeout: r.server.options.ClientTimeout}
+	b.socket = socketReader{stream: r.http.RequestBodyStream(), timeout: r.server.options.ClientTimeout}
 	if length == gateway.UnknownSize || length > prefetchedBodySize {
-		b.socket.Connection = r.http.Conn()
+		b.socket.connection = r.http.Conn()
 	}
-	if length == gateway.UnknownSize || length > httpconn.BulkSliceSize {
-		b.socket.Throttle = r.server.connections.Throttle
+	if length == gateway.UnknownSize || length > bulkSliceSize {
+		b.socket.throttle = r.server.throttle
 	}
 	if err := b.payload.Reset(&r.Request, &r.identity, &b.socket, length); err != nil {
 		return err
@@ -82,9 +78,10 @@ func (b *bodyReader) expectDigests(headers auth.Fields) (err error) {
 
 func (b *bodyReader) enableMD5() {
 	if b.reusableMD5 == nil {
-		b.reusableMD5 = &pipelinedHash{Hash: md5.New()}
+		b.reusableMD5 = md5.New()
 	}
 	b.md5 = b.reusableMD5
+	b.md5.Reset()
 }
 
 // getContent returns b as the body of an object or a part.

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -26,16 +25,16 @@ func completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
+	var completion gateway.Completion
+	if completion.Condition, err = parseWriteCondition(r.Headers); err != nil {
+		return err
+	}
 	document, err := r.readDocument("CompleteMultipartUpload", completionSchema, maxLargeDocumentSize, selectContentMD5(r.Headers))
 	if err != nil {
 		return err
 	}
 	if document == nil || len(document.Children) == 0 {
-		return s3error.NewMalformedXML("<CompleteMultipartUpload> lists no parts")
-	}
-	var completion gateway.Completion
-	if completion.Condition, err = r.readWriteCondition(r.Headers); err != nil {
-		return err
+		return newMalformedXMLError("<CompleteMultipartUpload> lists no parts")
 	}
 	if completion.Parts, err = parsePartReferences(document.Children); err != nil {
 		return err
@@ -67,7 +66,7 @@ func parsePartReferences(elements []s3xml.Element) ([]gateway.PartReference, err
 			return nil, err
 		}
 		etag := element.GetText("ETag")
-		digest, err := hex.DecodeString(conditional.UnquoteETag(etag))
+		digest, err := hex.DecodeString(unquoteETag(etag))
 		if err != nil || len(digest) != md5.Size {
 			return nil, s3error.New(s3error.InvalidPart, "The ETag %q of part %d is not an MD5.", etag, number)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -43,12 +42,12 @@ func (r *request) checkCondition(header object.Pair) error {
 		return nil
 	}
 	if !isEvaluated {
-		return s3error.NewNotImplemented("%s with the header %s", r.operation.name, header.Name)
+		return newNotImplementedError("%s with the header %s", r.operation.name, header.Name)
 	}
 	if !r.operation.isWrite() { // RFC 9110 requires a read to ignore a malformed date.
 		return nil
 	}
-	if _, isDate := conditional.ParseSeconds(header.Value); header.Value == "" || strings.HasSuffix(header.Name, "-since") && !isDate {
+	if _, isDate := parseSeconds(header.Value); header.Value == "" || strings.HasSuffix(header.Name, "-since") && !isDate {
 		return s3error.New(s3error.InvalidArgument, "The condition %s has the invalid value %q.", header.Name, header.Value)
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -21,7 +20,7 @@ var errSelfCopyChangesNothing = s3error.New(s3error.InvalidRequest, "A copy of a
 // copySource is the object that a copy reads, and the conditions on it.
 type copySource struct {
 	bucketName, key string
-	conditions      conditional.Headers
+	conditions      readConditions
 	versionID       string
 	hasVersionID    bool
 }
@@ -73,11 +72,17 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", r.bucket); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	edit, sourceAccess := options.makeEdit(source), access{action: policy.GetObject, key: r.key}
-	if r.bucket.Policy != nil || r.authorizeAccess(sourceAccess) != nil || source.conditions != (conditional.Headers{}) || options.algorithm != nil {
+	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
+	edit.IsBound = source.hasVersionID || source.conditions.namesContent()
+	if options.replacesTags {
+		edit.Registers |= object.TagsRegister
+		edit.Tags = options.metadata.Tags
+	}
+	sourceAccess := access{action: policy.GetObject, key: r.key}
+	if r.bucket.Policy != nil || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
-			err = source.conditions.CheckRecord(record)
+			err = source.conditions.checkRecord(record)
 		}
 		if err != nil {
 			return gateway.WriteResult{}, err
@@ -88,29 +93,17 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 			}
 		}
 		if options.algorithm != nil && options.algorithm.Name != record.Content.Checksum.Algorithm {
-			return gateway.WriteResult{}, s3error.NewNotImplemented("Changing the checksum algorithm by copying an object onto itself")
+			return gateway.WriteResult{}, newNotImplementedError("Changing the checksum algorithm by copying an object onto itself")
 		}
 		if err := options.verifyDigest(record.Content.Checksum.Digest); err != nil {
 			return gateway.WriteResult{}, err
 		}
-		options.condition.Observed, sourceAccess.record = record, record
-		edit.Authority = r.findAuthority(sourceAccess)
+		options.condition.Observed = record
 	}
 	if err := r.authorizeNewObject(r.Headers, options.metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
 	return r.editObject(edit, options.condition)
-}
-
-// makeEdit returns the edit that a self-copy makes.
-func (o *copyOptions) makeEdit(source *copySource) gateway.Edit {
-	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: o.metadata.Headers, Grants: o.metadata.Grants}
-	edit.IsBound = source.hasVersionID || source.conditions.NamesContent()
-	if o.replacesTags {
-		edit.Registers |= object.TagsRegister
-		edit.Tags = o.metadata.Tags
-	}
-	return edit
 }
 
 func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
@@ -132,8 +125,8 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
-	err = r.copyRange(stored, conditional.Range{Offset: 0, Length: record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
-		result, err = r.reportWrite(r.putCopy(source, options, record, body, metadata))
+	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
+		result, err = r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition))
 		return err
 	})
 	return result, err
@@ -152,7 +145,7 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	selected, err := conditional.ParseCopyRange(r.Headers, stored.Record.Content.Size)
+	selected, err := parseCopyRange(r.Headers, stored.Record.Content.Size)
 	if err != nil {
 		return err
 	}
@@ -180,18 +173,17 @@ func copyPart(r *request) error {
 
 // copyRange passes a range of stored to write. It has its own bodyReader, so
 // that a copy can be attempted again, unlike a write of the HTTP body.
-func (r *request) copyRange(stored *gateway.Object, selected conditional.Range, claim checksumClaim, write func(gateway.Body) error) error {
-	reader := &bodyReader{expectedSize: selected.Length, claim: claim}
-	defer reader.reset()
+func (r *request) copyRange(stored *gateway.Object, selected byteRange, claim checksumClaim, write func(gateway.Body) error) error {
+	reader := &bodyReader{expectedSize: selected.length, claim: claim}
 	body, err := reader.getContent()
 	if err != nil {
-		return s3error.New(s3error.InvalidRequest, "The copy source has %d bytes; the limit is %d. Use a multipart copy.", selected.Length, gateway.MaxBodySize)
+		return s3error.New(s3error.InvalidRequest, "The copy source has %d bytes; the limit is %d. Use a multipart copy.", selected.length, gateway.MaxBodySize)
 	}
-	if content := &stored.Record.Content; content.Upload == nil && selected.Length == content.Size {
+	if content := &stored.Record.Content; content.Upload == nil && selected.length == content.Size {
 		// MD5 is the slowest step of a copy, and the source's bytes are verified by their CRCs.
 		reader.md5, reader.digests.MD5 = nil, content.MD5
 	}
-	source, err := stored.OpenRange(r.server.ctx, selected.Offset, selected.Length)
+	source, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
 	if err != nil {
 		return err
 	}
@@ -217,20 +209,20 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if err != nil {
 		return nil, false, err
 	}
-	if stored, err = r.readObject(bucket, source.key, id, gateway.SelectWholeBody); err != nil {
+	if stored, err = r.readObject(bucket, source.key, id); err != nil {
 		return nil, false, err
 	}
 	if bucket.IsVersioned() {
 		r.http.Response.Header.Set("x-amz-copy-source-version-id", bucket.FormatVersionID(source.key, stored.Record.GetVersionID()))
 	}
-	return stored, r.mayReadTags(bucket, source.key, id, &stored.Record), source.conditions.CheckRecord(&stored.Record)
+	return stored, r.mayReadTags(bucket, source.key, id, &stored.Record), source.conditions.checkRecord(&stored.Record)
 }
 
 func parseCopySource(headers auth.Fields) (copySource, error) {
 	header := headers.Get(copySourceHeader)
 	rawPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
 	path, err := url.PathUnescape(rawPath)
-	source := copySource{conditions: conditional.ParseHeaders(headers, copySourceHeader+"-if-"), versionID: versionID, hasVersionID: hasVersionID}
+	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-"), versionID: versionID, hasVersionID: hasVersionID}
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {
 		return source, s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key.", copySourceHeader, header)
@@ -251,7 +243,7 @@ func (r *request) parseCopyOptions() (options copyOptions, err error) {
 	if options.replacesTags, err = parseDirective(r.Headers, "x-amz-tagging-directive"); err != nil {
 		return options, err
 	}
-	if options.condition, err = r.readWriteCondition(r.Headers); err != nil {
+	if options.condition, err = parseWriteCondition(r.Headers); err != nil {
 		return options, err
 	}
 	options.checksumClaim, err = parseChecksumClaim(r.Headers)
@@ -264,4 +256,20 @@ func parseDirective(headers auth.Fields, name string) (isReplace bool, err error
 		return false, s3error.New(s3error.InvalidArgument, "%s %q is neither COPY nor REPLACE.", name, directive)
 	}
 	return directive == "REPLACE", nil
+}
+
+// parseCopyRange is stricter than parseRange: both ends must be given and lie within the source.
+func parseCopyRange(headers auth.Fields, size int64) (byteRange, error) {
+	header, found := headers.Lookup("x-amz-copy-source-range")
+	if !found {
+		return byteRange{0, size}, nil
+	}
+	specification, hasUnit := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, hasFirst := parseOffset(firstText)
+	last, hasLast := parseOffset(lastText)
+	if !hasUnit || !hasFirst || !hasLast || first > last || last >= size {
+		return byteRange{}, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=first-last within the source's %d bytes.", header, size)
+	}
+	return byteRange{first, last - first + 1}, nil
 }

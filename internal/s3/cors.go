@@ -50,7 +50,7 @@ func putBucketCORS(r *request) error {
 		return err
 	}
 	if count := len(document.Children); count == 0 || count > maxCORSRuleCount {
-		return s3error.NewMalformedXML("<CORSConfiguration> has %d rules; expected 1 to %d", count, maxCORSRuleCount)
+		return newMalformedXMLError("<CORSConfiguration> has %d rules; expected 1 to %d", count, maxCORSRuleCount)
 	}
 	rules := make([]control.CORSRule, len(document.Children))
 	for index := range rules {
@@ -102,7 +102,7 @@ func parseCORSRule(element *s3xml.Element) (control.CORSRule, error) {
 		}
 	}
 	if len(rule.AllowedOrigins) == 0 || len(rule.AllowedMethods) == 0 {
-		return rule, s3error.NewMalformedXML("a <CORSRule> lacks <AllowedOrigin> or <AllowedMethod>")
+		return rule, newMalformedXMLError("a <CORSRule> lacks <AllowedOrigin> or <AllowedMethod>")
 	}
 	return rule, nil
 }

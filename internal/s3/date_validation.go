@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 )
 
 // primaryReadTimeout bounds how long the standby waits for the primary to confirm a date.
@@ -15,27 +14,26 @@ const primaryReadTimeout = 500 * time.Millisecond
 
 // discardAmbiguousDates removes from conditions each date that could name another content than
 // that of record. It reports whether a part of the body may be served. configuration is from before record was read.
-func (r *request) discardAmbiguousDates(conditions *conditional.Headers, record *object.Record, etag string, configuration *control.Configuration) (allowsRange bool) {
+func (r *request) discardAmbiguousDates(conditions *readConditions, record *object.Record, etag string, configuration *control.Configuration) (allowsRange bool) {
 	modifiedAt := record.GetLastModified() / 1000
 	isAmbiguous := func(text string) bool {
-		seconds, isDate := conditional.ParseSeconds(text)
+		seconds, isDate := parseSeconds(text)
 		return isDate && seconds >= modifiedAt && !r.newDateValidator(configuration).IdentifiesContent(record, seconds)
 	}
-	if conditions.IfNoneMatch == "" && isAmbiguous(conditions.IfModifiedSince) {
-		conditions.IfModifiedSince = ""
+	if conditions.ifNoneMatch == "" && isAmbiguous(conditions.ifModifiedSince) {
+		conditions.ifModifiedSince = ""
 	}
-	if validator, found := r.Headers.Lookup("if-range"); found && conditional.UnquoteETag(validator) != etag {
-		seconds, isDate := conditional.ParseSeconds(validator)
+	if validator, found := r.Headers.Lookup("if-range"); found && unquoteETag(validator) != etag {
+		seconds, isDate := parseSeconds(validator)
 		return isDate && seconds == modifiedAt && !isAmbiguous(validator)
 	}
-	return conditions.IfMatch != "" || !isAmbiguous(conditions.IfUnmodifiedSince)
+	return conditions.ifMatch != "" || !isAmbiguous(conditions.ifUnmodifiedSince)
 }
 
 func (r *request) newDateValidator(configuration *control.Configuration) *control.DateValidator {
 	validator := &control.DateValidator{
 		Configuration:        configuration,
 		Cluster:              r.bucket.Cluster,
-		PredecessorDate:      r.bucket.PredecessorDate,
 		Now:                  r.server.options.Now(),
 		SelectsAmongVersions: r.bucket.IsVersioned() && r.versionID == object.CurrentVersionID,
 		ReadPrimary: func() *object.Record {

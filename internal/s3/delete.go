@@ -7,7 +7,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -17,12 +16,12 @@ const maxDeletionCount = 1000
 var deleteSchema = s3xml.Schema{"Delete": {"Object", "Quiet"}, "Object": {"Key", "VersionId", "ETag"}}
 
 func deleteObject(r *request) error {
-	condition, err := r.readWriteCondition(r.Headers)
+	condition, err := parseWriteCondition(r.Headers)
 	if err != nil {
 		return err
 	}
 	if condition.IfAbsent {
-		return s3error.NewNotImplemented("DELETE with If-None-Match")
+		return newNotImplementedError("DELETE with If-None-Match")
 	}
 	deletion := gateway.Deletion{Name: r.key, VersionID: r.versionID, Owner: r.identity.User, Condition: condition}
 	if _, err := r.reportWrite(r.server.gateway.DeleteVersion(r.server.ctx, r.bucket, deletion)); err != nil {
@@ -95,9 +94,6 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 	for index, deletion := range deletions {
 		results[index].Err = r.authorizeAccess(access{action: policy.DeleteObject, key: deletion.Name, versionID: deletion.VersionID})
 		if results[index].Err == nil {
-			results[index].Err = r.authorizeIfMatch(deletion.Name, deletion.VersionID, deletion.Condition.IfMatch)
-		}
-		if results[index].Err == nil {
 			permitted, indexes = append(permitted, deletion), append(indexes, index)
 		}
 	}
@@ -127,16 +123,16 @@ func (r *request) parseDeletions(elements []s3xml.Element) ([]gateway.Deletion, 
 		deletions = append(deletions, deletion)
 	}
 	if len(deletions) == 0 || len(deletions) > maxDeletionCount {
-		return nil, s3error.NewMalformedXML("<Delete> has %d objects; expected 1 to %d", len(deletions), maxDeletionCount)
+		return nil, newMalformedXMLError("<Delete> has %d objects; expected 1 to %d", len(deletions), maxDeletionCount)
 	}
 	return deletions, nil
 }
 
 // parseDeletion refuses an empty or repeated condition, which would otherwise be lost.
 func (r *request) parseDeletion(element *s3xml.Element) (gateway.Deletion, error) {
-	deletion := gateway.Deletion{Name: element.GetText("Key"), Condition: gateway.Condition{IfMatch: conditional.UnquoteETag(element.GetText("ETag"))}}
+	deletion := gateway.Deletion{Name: element.GetText("Key"), Condition: gateway.Condition{IfMatch: unquoteETag(element.GetText("ETag"))}}
 	deletion.Owner = r.identity.User
-	if err := s3xml.CheckRepetitions(element); err != nil {
+	if err := checkRepetitions(element); err != nil {
 		return deletion, err
 	}
 	for index := range element.Children {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/s3/httpconn"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -55,7 +54,7 @@ func (s *Server) handleExpectation(http *fasthttp.RequestCtx) int {
 	if err == nil {
 		return fasthttp.StatusContinue
 	}
-	httpconn.GetConnection(http).HasUnreadBody.Store(true)
+	getConnection(http).hasUnreadBody.Store(true)
 	r.finishResponse(err)
 	return http.Response.StatusCode()
 }
@@ -69,11 +68,11 @@ func (s *Server) handleParseError(http *fasthttp.RequestCtx, cause error) {
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
 		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "The request line and headers exceed %d bytes.", maxHeaderSize)
 	} else if errors.Is(cause, os.ErrDeadlineExceeded) {
-		err = httpconn.NewTimeoutError(s.options.ClientTimeout)
+		err = newTimeoutError(s.options.ClientTimeout)
 	} else if errors.Is(cause, io.ErrUnexpectedEOF) {
 		err = s3error.New(s3error.IncompleteBody, "The body ends early.")
 	}
-	httpconn.GetConnection(http).HasUnreadBody.Store(err.Code != s3error.RequestTimeout)
+	getConnection(http).hasUnreadBody.Store(err.Code != s3error.RequestTimeout)
 	r.sendError(err)
 	r.addCommonHeaders()
 }
@@ -130,9 +129,9 @@ func (r *request) runOperation() error {
 	if err := r.authorizeBucket(); err != nil {
 		return err
 	}
-	connection := httpconn.GetConnection(r.http)
-	connection.IsBusy.Store(r.identity.User != "" || !r.operation.isWrite())
-	defer connection.IsBusy.Store(false)
+	connection := getConnection(r.http)
+	connection.isBusy.Store(r.identity.User != "" || !r.operation.isWrite())
+	defer connection.isBusy.Store(false)
 	if r.operation.isWrite() {
 		if r.server.control.HoldForwarding() {
 			defer r.server.control.ReleaseForwarding()
@@ -155,13 +154,12 @@ func (r *request) finishResponse(err error) {
 	}
 	if length := r.http.Request.Header.ContentLength(); !r.body.isAtEnd && (length == -1 || length > maxDiscardedBodySize) {
 		r.http.SetConnectionClose()
-		httpconn.GetConnection(r.http).HasUnreadBody.Store(true)
+		getConnection(r.http).hasUnreadBody.Store(true)
 	}
 	if r.server.isShuttingDown.Load() {
 		r.http.SetConnectionClose()
 	}
 	r.addCORSHeaders()
-	r.addRouteHint()
 	r.addCommonHeaders()
 	if strings.HasPrefix(r.Path, healthPathPrefix) && r.HostBucket == "" {
 		return
@@ -185,9 +183,6 @@ func (r *request) answerHealthCheck(check string) error {
 	cluster := r.server.options.Node.GetSite()
 	health := r.server.control.GetConfiguration().Clusters[cluster].Health
 	switch unavailable := health.UnavailableShards; {
-	case !r.http.IsGet() && !r.http.IsHead() && !r.http.IsOptions():
-		// A 200 for CONNECT would open a tunnel through a proxy, in which the client sets X-Forwarded-For.
-		return newMethodError(r.Method)
 	case check != "live" && check != "primary" && check != "shards":
 		return s3error.New(s3error.NoSuchKey, "The health checks are %slive, %[1]sprimary and %[1]sshards.", healthPathPrefix)
 	case check == "shards" && len(unavailable) > 0:

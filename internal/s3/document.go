@@ -3,6 +3,9 @@ package s3
 import (
 	"bytes"
 	"io"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
@@ -38,7 +41,7 @@ func (r *request) readDocument(root string, schema s3xml.Schema, maxSize int64, 
 	}
 	document, err := s3xml.Parse(text, root, schema)
 	if err != nil {
-		return nil, s3error.NewMalformedXML("%v", err)
+		return nil, newMalformedXMLError("%v", err)
 	}
 	r.document = &document
 	return r.document, nil
@@ -55,11 +58,11 @@ func (r *request) readText(maxSize int64) (string, error) {
 	}
 	if size > object.MaxSmallBodySize {
 		connections := &r.server.connections
-		if err := connections.CheckMemory(size); err != nil {
+		if err := connections.checkMemory(size); err != nil {
 			return "", err
 		}
-		connections.AddBufferedBytes(size)
-		defer connections.AddBufferedBytes(-size)
+		connections.bufferedBytes.Add(size)
+		defer connections.bufferedBytes.Add(-size)
 	}
 	if _, err := text.ReadFrom(io.LimitReader(&r.body, maxSize+1)); err != nil {
 		return "", err
@@ -79,7 +82,40 @@ func newDocumentSizeError(maxSize int64) error {
 func (r *request) readRequiredDocument(root string, schema s3xml.Schema, maxSize int64) (*s3xml.Element, error) {
 	document, err := r.readDocument(root, schema, maxSize, r.Headers)
 	if err == nil && document == nil {
-		err = s3error.NewMalformedXML("the body is empty; expected <%s>", root)
+		err = newMalformedXMLError("the body is empty; expected <%s>", root)
 	}
 	return document, err
+}
+
+// checkRepetitions refuses a repeated descendant of element, other than those in repeatableNames.
+func checkRepetitions(element *s3xml.Element, repeatableNames ...string) error {
+	for index := range element.Children {
+		child := &element.Children[index]
+		if !slices.Contains(repeatableNames, child.Name) && child != element.FindChild(child.Name) {
+			return newMalformedXMLError("<%s> has more than one <%s>", element.Name, child.Name)
+		}
+		if err := checkRepetitions(child, repeatableNames...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parseBooleanElement returns false if parent lacks the named child.
+func parseBooleanElement(parent *s3xml.Element, name string) (bool, error) {
+	text := strings.ToLower(strings.TrimSpace(parent.GetText(name)))
+	if text != "true" && text != "false" && parent.FindChild(name) != nil {
+		return false, newMalformedXMLError("<%s> is %q; expected true or false", name, text)
+	}
+	return text == "true", nil
+}
+
+// parseIntegerElement parses a child that parent must have.
+func parseIntegerElement[T int | int64](parent *s3xml.Element, name string, minimum, maximum T) (T, error) {
+	text := strings.TrimSpace(parent.GetText(name))
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || value < int64(minimum) || value > int64(maximum) {
+		return 0, s3error.New(s3error.InvalidArgument, "<%s> in <%s> is %q; expected an integer from %d to %d.", name, parent.Name, text, minimum, maximum)
+	}
+	return T(value), nil
 }

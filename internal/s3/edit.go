@@ -5,17 +5,15 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 )
 
 // authorizeEdit checks the permission and the conditional headers of a metadata edit,
 // and returns the condition under which that decision holds. A user who may
 // edit any object usually needs no read. Anyone else edits only the record that permitted it.
 func (r *request) authorizeEdit(needed access) (gateway.Condition, error) {
-	conditions := conditional.ParseHeaders(r.Headers, "if-")
-	if conditions == (conditional.Headers{IfMatch: conditions.IfMatch}) && !strings.Contains(conditions.IfMatch, ",") && r.authorizeAccess(needed) == nil {
-		return r.readWriteCondition(r.Headers)
+	conditions := parseReadConditions(r.Headers, "if-")
+	if conditions == (readConditions{ifMatch: conditions.ifMatch}) && !strings.Contains(conditions.ifMatch, ",") && r.authorizeAccess(needed) == nil {
+		return parseWriteCondition(r.Headers)
 	}
 	record, err := r.readForEdit(needed)
 	return gateway.Condition{Observed: record}, err
@@ -24,9 +22,9 @@ func (r *request) authorizeEdit(needed access) (gateway.Condition, error) {
 // readForEdit returns the record of the request's object if it permits
 // the needed access and the conditional headers hold.
 func (r *request) readForEdit(needed access) (*object.Record, error) {
-	conditions := conditional.ParseHeaders(r.Headers, "if-")
-	if conditions.IfMatch == "" && r.Headers.Has("if-match") {
-		return nil, conditional.ErrEmptyIfMatch
+	conditions := parseReadConditions(r.Headers, "if-")
+	if conditions.ifMatch == "" && r.Headers.Has("if-match") {
+		return nil, errEmptyIfMatch
 	}
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return nil, err
@@ -35,19 +33,14 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if conditions.NamesContent() { // Their result reveals the ETag or the date.
-		if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
-			return nil, err
-		}
-	}
-	return record, conditions.CheckRecord(record)
+	return record, conditions.checkRecord(record)
 }
 
 // editObject applies a metadata edit to the request's object. A precondition on
 // the content binds the edit to the content that satisfied it.
 func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
-	conditions := conditional.ParseHeaders(r.Headers, "if-")
-	edit.IsBound = edit.IsBound || conditions.NamesContent() || r.versionID == object.NullVersionID // No other version changes its content.
+	conditions := parseReadConditions(r.Headers, "if-")
+	edit.IsBound = edit.IsBound || conditions.namesContent() || r.versionID == object.NullVersionID // No other version changes its content.
 	edit.VersionID = r.versionID
 	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
 	if err == nil {

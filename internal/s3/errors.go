@@ -102,6 +102,10 @@ func (r *request) sendError(err error) {
 	_ = r.sendXML()
 }
 
-func newMethodError(method string) error {
-	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", method)
+func newNotImplementedError(format string, arguments ...any) error {
+	return s3error.New(s3error.NotImplemented, format+" is not implemented.", arguments...)
+}
+
+func newMalformedXMLError(format string, arguments ...any) error {
+	return s3error.New(s3error.MalformedXML, "The XML document is invalid: "+format+".", arguments...)
 }

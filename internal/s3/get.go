@@ -11,13 +11,12 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // selection is the part of an object that a GET or HEAD asks for.
 type selection struct {
-	conditional.Range
+	byteRange
 	etag       string
 	isModified bool // If false, the answer is 304.
 	isPartial  bool
@@ -26,44 +25,26 @@ type selection struct {
 
 func getObject(r *request) error {
 	configuration := r.server.control.GetConfiguration()
-	stored, err := r.readObject(r.bucket, r.key, r.versionID, r.selectNeededRange)
+	stored, err := r.readObject(r.bucket, r.key, r.versionID)
 	if err != nil {
 		return err
 	}
 	selected, err := r.selectContent(&stored.Record, configuration)
-	switch body, isSmall := stored.GetSmallRange(selected.Offset, selected.Length); {
+	switch body, isSmall := stored.GetSmallBody(); {
 	case err != nil:
 		return err
-	case !selected.isModified || selected.Length == 0:
+	case !selected.isModified || selected.length == 0:
 	case isSmall:
-		r.http.Response.SetBodyRaw(body)
+		r.http.Response.SetBodyRaw(body[selected.offset:][:selected.length])
 	default:
-		reader, err := stored.OpenRange(r.server.ctx, selected.Offset, selected.Length)
+		reader, err := stored.OpenRange(r.server.ctx, selected.offset, selected.length)
 		if err != nil {
 			return err
 		}
-		r.http.SetBodyStream(reader, int(selected.Length)) // fasthttp closes it.
+		r.http.SetBodyStream(reader, int(selected.length)) // fasthttp closes it.
 	}
 	r.addObjectHeaders(&stored.Record, &selected)
 	return nil
-}
-
-// selectNeededRange is a gateway.RangeSelector whose result contains that of selectContent. It has no
-// effect on the response, and leaves dates to selectContent, which may have to ask the primary about them.
-func (r *request) selectNeededRange(record *object.Record) (offset, length int64) {
-	content := &record.Content
-	if r.Headers.Get("if-none-match") != "" {
-		conditions := conditional.ParseHeaders(r.Headers, "if-")
-		if isModified, _ := conditions.EvaluateRecord(record, content.GetETag()); !isModified {
-			return 0, 0
-		}
-	}
-	validator, hasValidator := r.Headers.Lookup("if-range")
-	if hasValidator && conditional.UnquoteETag(validator) != content.GetETag() || r.Headers.Has("if-unmodified-since") {
-		return 0, content.Size
-	}
-	selected, _, _ := conditional.ParseRange(r.Headers.Get("range"), content.Size) // Empty after an error, which selectContent reports.
-	return selected.Offset, selected.Length
 }
 
 func headObject(r *request) error {
@@ -77,7 +58,7 @@ func headObject(r *request) error {
 		return err
 	}
 	r.addObjectHeaders(record, &selected)
-	r.http.Response.Header.SetContentLength(int(selected.Length))
+	r.http.Response.Header.SetContentLength(int(selected.length))
 	return nil
 }
 
@@ -89,9 +70,9 @@ func (r *request) selectContent(record *object.Record, configuration *control.Co
 	}
 	content := &record.Content
 	selected.etag = content.GetETag()
-	conditions := conditional.ParseHeaders(r.Headers, "if-")
+	conditions := parseReadConditions(r.Headers, "if-")
 	allowsRange := r.discardAmbiguousDates(&conditions, record, selected.etag, configuration)
-	if selected.isModified, err = conditions.EvaluateRecord(record, selected.etag); !selected.isModified {
+	if selected.isModified, err = conditions.evaluateRecord(record, selected.etag); !selected.isModified {
 		return selected, err
 	}
 	rangeHeader := r.Headers.Get("range")
@@ -99,7 +80,7 @@ func (r *request) selectContent(record *object.Record, configuration *control.Co
 		if rangeHeader != "" {
 			return selected, s3error.New(s3error.InvalidRequest, "A request cannot have both Range and partNumber.")
 		}
-		if !allowsRange && conditions.IfUnmodifiedSince != "" { // The whole body is no answer to partNumber.
+		if !allowsRange && conditions.ifUnmodifiedSince != "" { // The whole body is no answer to partNumber.
 			return selected, gateway.ErrPreconditionFailed
 		}
 		return selected, r.selectPart(content, &selected)
@@ -107,7 +88,7 @@ func (r *request) selectContent(record *object.Record, configuration *control.Co
 	if !allowsRange {
 		rangeHeader = ""
 	}
-	if selected.Range, selected.isPartial, err = conditional.ParseRange(rangeHeader, content.Size); err != nil {
+	if selected.byteRange, selected.isPartial, err = parseRange(rangeHeader, content.Size); err != nil {
 		r.addHeader("Content-Range", "bytes */"+strconv.FormatInt(content.Size, 10))
 	}
 	return selected, err
@@ -127,15 +108,15 @@ func (r *request) selectPart(content *object.Content, selected *selection) error
 	if int(number) > partCount {
 		return s3error.New(s3error.InvalidPartNumber, "partNumber is %d, but the object has %d parts.", number, partCount)
 	}
-	selected.Length = content.Size
+	selected.length = content.Size
 	if content.Upload != nil {
 		for _, part := range content.Parts[:number-1] {
-			selected.Offset += part.Size
+			selected.offset += part.Size
 		}
 		selected.part = &content.Parts[number-1]
-		selected.Length = selected.part.Size
+		selected.length = selected.part.Size
 	}
-	selected.isPartial = selected.Length > 0
+	selected.isPartial = selected.length > 0
 	return nil
 }
 
@@ -177,7 +158,7 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 	content := &record.Content
 	if selected.isPartial {
 		r.http.SetStatusCode(fasthttp.StatusPartialContent)
-		r.addHeader("Content-Range", selected.FormatContentRange(content.Size))
+		r.addHeader("Content-Range", selected.formatContentRange(content.Size))
 	}
 	if selected.part != nil {
 		r.addHeader("x-amz-mp-parts-count", strconv.Itoa(len(content.Parts)))
@@ -187,7 +168,7 @@ func (r *request) addObjectHeaders(record *object.Record, selected *selection) {
 		if selected.part != nil && content.Checksum.Algorithm != "" {
 			r.addDigestHeader(content.Checksum.Algorithm, encodeDigest(selected.part.Checksum))
 			r.addHeader("x-amz-checksum-type", getChecksumType(content.Checksum))
-		} else if selected.Length == content.Size {
+		} else if selected.length == content.Size {
 			r.addChecksumHeaders(content.Checksum, len(content.Parts))
 		}
 	}

@@ -7,76 +7,29 @@ import (
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/auth"
-	"github.com/epochstore/epochstore/internal/s3/lifecyclexml"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
-)
-
-const (
-	transitionMinimumHeader   = "x-amz-transition-default-minimum-object-size"
-	fixedTransitionMinimum    = "all_storage_classes_128K"
-	variableTransitionMinimum = "varies_by_storage_class"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
 
 func getBucketLifecycle(r *request) error {
 	if len(r.bucket.Lifecycle) == 0 {
 		return s3error.New(s3error.NoSuchLifecycleConfiguration, "The bucket has no lifecycle configuration.")
 	}
-	r.addTransitionMinimumHeader(r.bucket.Lifecycle)
-	lifecyclexml.AddRules(r.startXML(lifecyclexml.Root), r.bucket.Lifecycle)
+	addLifecycleRules(r.startXML(lifecycleRoot), r.bucket.Lifecycle)
 	return r.sendXML()
 }
 
 func putBucketLifecycle(r *request) error {
-	document, err := r.readRequiredDocument(lifecyclexml.Root, lifecyclexml.Schema, lifecyclexml.MaxDocumentSize)
+	document, err := r.readRequiredDocument(lifecycleRoot, lifecycleSchema, maxLifecycleDocumentSize)
 	if err != nil {
 		return err
 	}
-	rules, err := lifecyclexml.ParseRules(document)
+	rules, err := parseLifecycleRules(document)
 	if err != nil {
 		return err
 	}
-	if err := r.authorizeExpiry(rules); err != nil {
-		return err
-	}
-	storesSyntax := r.server.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
-	for index := range rules {
-		rules[index].Syntax.VariesByStorageClass = r.Headers.Get(transitionMinimumHeader) == variableTransitionMinimum
-		if !storesSyntax {
-			rules[index].Syntax = lifecycle.Syntax{}
-		}
-	}
-	if err := r.setLifecycleRules(rules); err != nil {
-		return err
-	}
-	r.addTransitionMinimumHeader(rules)
-	return nil
-}
-
-func (r *request) addTransitionMinimumHeader(rules lifecycle.Rules) {
-	if rules[0].Syntax.VariesByStorageClass {
-		r.addHeader(transitionMinimumHeader, variableTransitionMinimum)
-	} else {
-		r.addHeader(transitionMinimumHeader, fixedTransitionMinimum)
-	}
-}
-
-// authorizeExpiry refuses rules that could delete what a Deny forbids the user to delete.
-// The owner of the bucket is exempt, because it can remove the Deny.
-func (r *request) authorizeExpiry(rules lifecycle.Rules) error {
-	if r.identity.User == r.bucket.Owner {
-		return nil
-	}
-	for _, prefix := range rules.ListPrefixes() {
-		for _, id := range []object.VersionID{object.CurrentVersionID, object.NullVersionID} {
-			if !r.isAllowed(r.bucket, access{action: policy.DeleteObject, key: prefix, versionID: id, isPrefix: true, isImplied: true}) {
-				return errAccessDenied
-			}
-		}
-	}
-	return nil
+	return r.setLifecycleRules(rules)
 }
 
 func deleteBucketLifecycle(r *request) error {
@@ -96,6 +49,73 @@ func (r *request) setLifecycleRules(rules lifecycle.Rules) error {
 		return err
 	}
 	return r.server.gateway.FenceSettings(r.server.ctx, r.bucket, configuration)
+}
+
+func addLifecycleRules(xml *s3xml.Writer, rules lifecycle.Rules) {
+	for _, rule := range rules {
+		xml.OpenElement("Rule")
+		xml.AddString("ID", rule.ID)
+		addLifecycleFilter(xml, &rule.Filter)
+		if rule.IsEnabled {
+			xml.AddString("Status", "Enabled")
+		} else {
+			xml.AddString("Status", "Disabled")
+		}
+		addLifecycleActions(xml, &rule)
+		xml.CloseElement()
+	}
+}
+
+func addLifecycleActions(xml *s3xml.Writer, rule *lifecycle.Rule) {
+	// A rule whose only action is ExpiredObjectDeleteMarker false still needs an element.
+	if rule.HasExpiration() || rule.NoncurrentDays == 0 && rule.UploadDays == 0 {
+		xml.OpenElement("Expiration")
+		switch {
+		case rule.Days != 0:
+			xml.AddInteger("Days", int64(rule.Days))
+		case rule.Date != 0:
+			xml.AddTime("Date", rule.Date)
+		default:
+			xml.AddBoolean("ExpiredObjectDeleteMarker", rule.RemovesLoneMarkers)
+		}
+		xml.CloseElement()
+	}
+	if rule.NoncurrentDays != 0 {
+		xml.OpenElement("NoncurrentVersionExpiration")
+		xml.AddInteger("NoncurrentDays", int64(rule.NoncurrentDays))
+		if rule.RetainedVersionCount != 0 {
+			xml.AddInteger("NewerNoncurrentVersions", int64(rule.RetainedVersionCount))
+		}
+		xml.CloseElement()
+	}
+	if rule.UploadDays != 0 {
+		xml.OpenElement("AbortIncompleteMultipartUpload")
+		xml.AddInteger("DaysAfterInitiation", int64(rule.UploadDays))
+		xml.CloseElement()
+	}
+}
+
+func addLifecycleFilter(xml *s3xml.Writer, filter *lifecycle.Filter) {
+	if filter.IsBarePrefix {
+		xml.AddString("Prefix", filter.Prefix)
+		return
+	}
+	xml.OpenElement("Filter")
+	defer xml.CloseElement()
+	if filter.CountPredicates() > 1 {
+		xml.OpenElement("And")
+		defer xml.CloseElement()
+	}
+	if filter.Prefix != "" || filter.CountPredicates() == 0 {
+		xml.AddString("Prefix", filter.Prefix)
+	}
+	addTagElements(xml, filter.Tags)
+	if filter.SizeGreaterThan != nil {
+		xml.AddInteger("ObjectSizeGreaterThan", *filter.SizeGreaterThan)
+	}
+	if filter.SizeLessThan != nil {
+		xml.AddInteger("ObjectSizeLessThan", *filter.SizeLessThan)
+	}
 }
 
 // addExpirationHeader reports when record, the current version of the request's object, expires.

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
-	"github.com/epochstore/epochstore/internal/s3/tagset"
 )
 
 const (
@@ -47,7 +46,7 @@ func (r *request) parseMetadata(headers auth.Fields) (metadata gateway.Metadata,
 	if metadata.Headers, err = selectStoredHeaders(headers); err != nil {
 		return metadata, err
 	}
-	if metadata.Tags, err = tagset.ParseHeader(headers.Get("x-amz-tagging")); err != nil {
+	if metadata.Tags, err = parseTagHeader(headers.Get("x-amz-tagging")); err != nil {
 		return metadata, err
 	}
 	metadata.Grants, _, err = r.parseACLHeaders(headers, r.bucket.Owner)

@@ -95,9 +95,6 @@ var operations = []operation{
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", needsAction, policy.GetLifecycleConfiguration, addBucketRefresh(getBucketLifecycle), nil},
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, putBucketLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", needsAction, policy.PutLifecycleConfiguration, deleteBucketLifecycle, nil},
-	{"GetBucketTagging", "GET", onBucket, "tagging", needsAction, policy.GetBucketTagging, addBucketRefresh(getBucketTagging), nil},
-	{"PutBucketTagging", "PUT", onBucket, "tagging", needsAction, policy.PutBucketTagging, putBucketTagging, nil},
-	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", needsAction, policy.PutBucketTagging, deleteBucketTagging, nil},
 
 	{"ListObjectsV2", "GET", onBucket, "list-type", needsAction, policy.ListBucket, listObjectsV2, listParameters("max-keys", "continuation-token", "start-after", "fetch-owner")},
 	{"ListObjectVersions", "GET", onBucket, "versions", needsAction, policy.ListBucketVersions, listObjectVersions, listParameters("max-keys", "key-marker", "version-id-marker")},
@@ -121,24 +118,12 @@ var operations = []operation{
 	{"ListBuckets", "GET", onService, "", needsUser, 0, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
-// ListOperationNames returns the names of the S3 operations that are served.
-func ListOperationNames() (names []string) {
-	for index := range operations {
-		names = append(names, operations[index].name)
-	}
-	return names
-}
-
 // preflightOperation is apart from operations because it ignores the query,
 // which belongs to the request that the browser will send next.
 var preflightOperation = operation{name: "Preflight", method: "OPTIONS", access: checkedByHandler, handle: answerPreflight}
 
 func (o *operation) isWrite() bool {
 	return o.method == "PUT" || o.method == "POST" || o.method == "DELETE"
-}
-
-func (o *operation) storesObject() bool {
-	return o.action == policy.PutObject || o.name == "PostObject"
 }
 
 func (o *operation) isCopy() bool { return o.name == "CopyObject" || o.name == "UploadPartCopy" }
@@ -164,9 +149,9 @@ func (r *request) selectOperation() error {
 		}
 	}
 	if len(r.Query) > 0 {
-		return s3error.NewNotImplemented("%s with the query parameter %q", r.Method, r.Query[0].Name)
+		return newNotImplementedError("%s with the query parameter %q", r.Method, r.Query[0].Name)
 	}
-	return newMethodError(r.Method)
+	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", r.Method)
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,
@@ -174,7 +159,7 @@ func (r *request) selectOperation() error {
 func checkHeaders(headers []object.Pair) error {
 	for _, header := range headers {
 		if name, isAmazon := strings.CutPrefix(header.Name, "x-amz-"); isAmazon && !isSupportedHeader(name, header.Value) {
-			return s3error.NewNotImplemented("The feature that the header %s requests", header.Name)
+			return newNotImplementedError("The feature that the header %s requests", header.Name)
 		}
 	}
 	return nil
@@ -197,8 +182,6 @@ func isSupportedHeader(name, value string) bool {
 		return true // No object has annotations, so copying and excluding them are the same.
 	case "storage-class":
 		return value == storageClass
-	case "transition-default-minimum-object-size":
-		return value == fixedTransitionMinimum || value == variableTransitionMinimum
 	case "object-ownership":
 		return control.ObjectOwnership(value).IsValid()
 	case "bucket-object-lock-enabled":

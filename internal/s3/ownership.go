@@ -30,11 +30,11 @@ func putOwnershipControls(r *request) error {
 		return err
 	}
 	if len(document.Children) != 1 || len(document.Children[0].Children) != 1 {
-		return s3error.NewMalformedXML("<OwnershipControls> must hold one <Rule> with one <ObjectOwnership>")
+		return newMalformedXMLError("<OwnershipControls> must hold one <Rule> with one <ObjectOwnership>")
 	}
 	ownership := control.ObjectOwnership(strings.TrimSpace(document.Children[0].GetText("ObjectOwnership")))
 	if !ownership.IsValid() {
-		return s3error.NewMalformedXML("<ObjectOwnership> is %q; expected ObjectWriter, BucketOwnerPreferred or BucketOwnerEnforced", ownership)
+		return newMalformedXMLError("<ObjectOwnership> is %q; expected ObjectWriter, BucketOwnerPreferred or BucketOwnerEnforced", ownership)
 	}
 	return r.setObjectOwnership(ownership)
 }

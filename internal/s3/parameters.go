@@ -3,8 +3,6 @@ package s3
 import (
 	"slices"
 	"strings"
-
-	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
 // subresources lists the query parameters that select an operation in Amazon S3.
@@ -33,7 +31,7 @@ func (r *request) checkParameters(operation *operation) error {
 		case strings.HasPrefix(name, "x-"), strings.HasPrefix(name, "X-"): // Signatures, headers and tracing.
 		case name == "AWSAccessKeyId", name == "Signature", name == "Expires", name == "content-type", name == "content-md5":
 		case operation.isWrite(), slices.Contains(subresources[operation.resource], name):
-			return s3error.NewNotImplemented("%s with the query parameter %q", r.Method, name)
+			return newNotImplementedError("%s with the query parameter %q", r.Method, name)
 		}
 	}
 	return nil

@@ -17,10 +17,8 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
-	"github.com/epochstore/epochstore/internal/s3/httpconn"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
-	"github.com/epochstore/epochstore/internal/s3/tagset"
 )
 
 // maxFormPrefixSize bounds what a form may send before its file, and so before
@@ -45,7 +43,7 @@ func postObject(r *request) error {
 	if err := r.authorizeAccess(access{action: policy.PutObject, key: r.key, isPreliminary: true}); err != nil {
 		return err
 	}
-	httpconn.GetConnection(r.http).IsBusy.Store(true)
+	getConnection(r.http).isBusy.Store(true)
 	headers := convertFormToHeaders(form, r.Headers)
 	condition, err := r.parseFormCondition(headers)
 	if err != nil {
@@ -59,7 +57,6 @@ func postObject(r *request) error {
 		return err
 	}
 	reader := &bodyReader{source: &formFile{part: file, permit: permit}, expectedSize: gateway.UnknownSize}
-	defer reader.reset()
 	if err := reader.expectDigests(headers); err != nil {
 		return err
 	}
@@ -141,7 +138,7 @@ func (r *request) parseFormCondition(headers auth.Fields) (gateway.Condition, er
 	if err := cmp.Or(err, checkExpectedOwner(headers, expectedOwnerHeader, r.bucket)); err != nil {
 		return gateway.Condition{}, err
 	}
-	return r.readWriteCondition(headers)
+	return parseWriteCondition(headers)
 }
 
 func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, error) {
@@ -150,11 +147,11 @@ func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, erro
 	if err != nil || tagging == "" {
 		return metadata, err
 	}
-	document, err := s3xml.Parse(tagging, "Tagging", tagset.Schema)
+	document, err := s3xml.Parse(tagging, "Tagging", taggingSchema)
 	if err != nil {
-		return metadata, s3error.NewMalformedXML("%v", err)
+		return metadata, newMalformedXMLError("%v", err)
 	}
-	metadata.Tags, err = tagset.ParseDocument(&document, tagset.MaxObjectTagCount)
+	metadata.Tags, err = parseTagDocument(&document)
 	return metadata, err
 }
 

@@ -31,12 +31,12 @@ func putPublicAccessBlock(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s3xml.CheckRepetitions(document); err != nil {
+	if err := checkRepetitions(document); err != nil {
 		return err
 	}
 	block := control.PublicAccessBlock{IsConfigured: true}
 	for index, flag := range listPublicAccessFlags(&block) {
-		if *flag, err = s3xml.ParseBoolean(document, publicAccessElements[index]); err != nil {
+		if *flag, err = parseBooleanElement(document, publicAccessElements[index]); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ func putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	condition, err := r.readWriteCondition(r.Headers)
+	condition, err := parseWriteCondition(r.Headers)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (r *request) preparePut() (gateway.Body, gateway.Metadata, error) {
 // openContent returns the HTTP body as the content of an object or a part.
 func (r *request) openContent() (gateway.Body, error) {
 	if r.Headers.Has("content-range") {
-		return gateway.Body{}, s3error.NewNotImplemented("A write with Content-Range")
+		return gateway.Body{}, newNotImplementedError("A write with Content-Range")
 	}
 	if !r.Headers.Has("content-length") && r.http.Request.Header.ContentLength() != gateway.UnknownSize {
 		return gateway.Body{}, s3error.New(s3error.MissingContentLength, "The request has neither Content-Length nor Transfer-Encoding.")

@@ -3,13 +3,13 @@ package s3
 import (
 	"bufio"
 	"errors"
+	"net"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
@@ -104,8 +104,45 @@ func FuzzRouteRequest(f *testing.F) {
 		if (r.operation.resource == onObject) != (r.key != "") || len(r.key) > MaxKeyLength || !utf8.ValidString(r.key) {
 			t.Fatalf("%s has the key %q", r.operation.name, r.key)
 		}
-		if selected, _, err := conditional.ParseRange(r.Headers.Get("range"), 10); err == nil && (selected.Offset < 0 || selected.Length < 1 || selected.Offset+selected.Length > 10) {
+		if selected, _, err := parseRange(r.Headers.Get("range"), 10); err == nil && (selected.offset < 0 || selected.length < 1 || selected.offset+selected.length > 10) {
 			t.Fatalf("range %+v lies outside 10 bytes", selected)
 		}
 	})
+}
+
+func TestParseRange(t *testing.T) {
+	whole := byteRange{0, 10}
+	for header, expected := range map[string]byteRange{
+		"bytes=2-4": {2, 3}, "bytes=2-": {2, 8}, "bytes=-3": {7, 3}, "bytes=-30": whole, "bytes=9-99999999999999999999": {9, 1},
+		"": whole, "bytes=4-2": whole, "bytes=0-1,3-4": whole, "items=1-2": whole, "bytes=-": whole,
+		"bytes=10-": {}, "bytes=-0": {},
+	} {
+		if actual, _, err := parseRange(header, 10); actual != expected || (err != nil) != (expected == byteRange{}) {
+			t.Errorf("parseRange(%q) = %+v with error %v, expected %+v", header, actual, err, expected)
+		}
+	}
+}
+
+func TestFullConnectionSetEvictsOldestIdleConnection(t *testing.T) {
+	var set connectionSet
+	connections := make([]*clientConnection, 5)
+	for index := range connections {
+		local, _ := net.Pipe()
+		connections[index] = &clientConnection{Conn: local, set: &set}
+	}
+	for _, connection := range connections[:3] {
+		set.addConnection(connection, 3)
+	}
+	connections[0].isBusy.Store(true)
+	if !set.addConnection(connections[3], 3) {
+		t.Fatal("a connection was refused although two were idle")
+	}
+	if _, isMember := set.members[connections[1]]; isMember || set.countConnections() != 3 {
+		t.Fatalf("the oldest idle connection is still among the %d members", set.countConnections())
+	}
+	connections[2].isBusy.Store(true)
+	connections[3].isBusy.Store(true)
+	if set.addConnection(connections[4], 3) {
+		t.Fatal("a connection was admitted although all three were busy")
+	}
 }

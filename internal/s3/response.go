@@ -106,7 +106,7 @@ func (r *request) sendXML() error {
 	if r.operation.isWrite() { // It has taken effect, so it cannot be refused.
 		return nil
 	}
-	return r.server.connections.CheckMemory(int64(len(document)))
+	return r.server.connections.checkMemory(int64(len(document)))
 }
 
 func (r *request) sendNoContent() error {

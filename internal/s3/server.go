@@ -20,27 +20,30 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/accesslog"
 	"github.com/epochstore/epochstore/internal/s3/auth"
-	"github.com/epochstore/epochstore/internal/s3/httpconn"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	defaultRegion        = "us-east-1"
 	defaultClientTimeout = 30 * time.Second
-	bulkSlotsPerThread   = 2
-	maxHeaderSize        = 16 << 10
-	writeBufferSize      = 8 << 10
+	// idleTimeout exceeds that of common clients, so that they close first and
+	// never send a request on a connection that is being closed.
+	idleTimeout        = 5 * time.Minute
+	maxConnectionCount = 8192
+	maxHeaderSize      = 16 << 10
+	writeBufferSize    = 8 << 10
 )
 
 // Options configures a Server.
 type Options struct {
 	Gateway *gateway.Gateway
-	Control Control
+	Control *controlrpc.Client
 	Node    topology.NodeID
 	// Region is what GetBucketLocation reports. Signatures may name any region.
 	Region string
@@ -64,7 +67,7 @@ type Options struct {
 type Server struct {
 	options   Options
 	gateway   *gateway.Gateway
-	control   Control
+	control   *controlrpc.Client
 	verifier  *auth.Verifier
 	http      *fasthttp.Server
 	accessLog slog.Handler // Nil without Options.AccessLog.
@@ -75,7 +78,8 @@ type Server struct {
 	cancel context.CancelFunc
 
 	isShuttingDown atomic.Bool
-	connections    httpconn.Set
+	connections    connectionSet
+	throttle       scheduler.Throttle
 	requests       sync.Pool // Of *request.
 	lastRequestID  atomic.Uint64
 	counters       map[*operation]*operationCounters
@@ -90,8 +94,7 @@ func NewServer(options Options) *Server {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters()}
-	s.connections = httpconn.Set{Timeout: options.ClientTimeout, Throttle: admission.NewThrottle(bulkSlotsPerThread), Logger: options.Logger}
+	s := &Server{options: options, gateway: options.Gateway, control: options.Control, counters: newOperationCounters(), throttle: scheduler.NewThrottle(bulkSlotsPerThread)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.verifier = auth.NewVerifier(s.findCredential, options.Now)
 	if options.AccessLog != nil {
@@ -108,11 +111,11 @@ func NewServer(options Options) *Server {
 		SecureErrorLogMessage: true,
 
 		Name:                         "epochstore",
-		Concurrency:                  2 * httpconn.MaxCount, // The listener enforces the limit.
+		Concurrency:                  2 * maxConnectionCount, // The listener enforces the limit.
 		ReadBufferSize:               maxHeaderSize,
 		WriteBufferSize:              writeBufferSize,
 		ReadTimeout:                  options.ClientTimeout,
-		IdleTimeout:                  httpconn.IdleTimeout,
+		IdleTimeout:                  idleTimeout,
 		StreamRequestBody:            true,
 		DisablePreParseMultipartForm: true,
 		NoDefaultContentType:         true,
@@ -123,7 +126,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections on listener until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = s.connections.WrapListener(s.ctx, listener)
+	listener = &clientListener{Listener: listener, server: s}
 	// Shutdown may have run before fasthttp knew the listener.
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	if s.options.TLSConfig != nil {
@@ -143,7 +146,7 @@ func (s *Server) AnnounceShutdown() { s.isShuttingDown.Store(true) }
 func (s *Server) Shutdown(ctx context.Context) error {
 	err := s.http.ShutdownWithContext(ctx)
 	s.cancel()
-	s.connections.CloseAll()
+	s.connections.closeAll()
 	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}

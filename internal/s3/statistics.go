@@ -77,7 +77,7 @@ func (c *operationCounters) recordRequest(status int, latency time.Duration, rec
 
 // GetStatistics returns the current counters.
 func (s *Server) GetStatistics() Statistics {
-	statistics := Statistics{OpenConnections: s.connections.CountConnections()}
+	statistics := Statistics{OpenConnections: s.connections.countConnections()}
 	if s.options.AccessLog != nil {
 		statistics.DroppedAccessLogLines = s.options.AccessLog.CountDroppedLines()
 	}

@@ -1,12 +1,24 @@
 package s3
 
 import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
-	"github.com/epochstore/epochstore/internal/s3/tagset"
+	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
+
+const (
+	maxTagCount       = 10
+	maxTagKeyLength   = 128
+	maxTagValueLength = 256
+)
+
+var taggingSchema = s3xml.Schema{"Tagging": {"TagSet"}, "TagSet": {"Tag"}, "Tag": {"Key", "Value"}}
 
 func getObjectTagging(r *request) error {
 	record, err := r.readRecord(r.makeAccess())
@@ -14,18 +26,27 @@ func getObjectTagging(r *request) error {
 		return err
 	}
 	r.addRecordVersionHeaders(record)
-	return r.sendTags(record.Tags.Values)
-}
-
-func (r *request) sendTags(tags auth.Fields) error {
 	xml := r.startXML("Tagging")
 	xml.OpenElement("TagSet")
-	tagset.AddElements(xml, tags.Sorted())
+	addTagElements(xml, auth.Fields(record.Tags.Values).Sorted())
 	return r.sendXML()
 }
 
+func addTagElements(xml *s3xml.Writer, tags []object.Pair) {
+	for _, tag := range tags {
+		xml.OpenElement("Tag")
+		xml.AddString("Key", tag.Name)
+		xml.AddString("Value", tag.Value)
+		xml.CloseElement()
+	}
+}
+
 func putObjectTagging(r *request) error {
-	tags, err := r.readTags(tagset.MaxObjectTagCount)
+	document, err := r.readRequiredDocument("Tagging", taggingSchema, maxSmallDocumentSize)
+	if err != nil {
+		return err
+	}
+	tags, err := parseTagDocument(document)
 	if err != nil {
 		return err
 	}
@@ -50,37 +71,44 @@ func deleteObjectTagging(r *request) error {
 	return r.sendNoContent()
 }
 
-func getBucketTagging(r *request) error {
-	if len(r.bucket.Tags) == 0 {
-		return s3error.New(s3error.NoSuchTagSet, "The bucket has no tags.")
+func parseTagDocument(document *s3xml.Element) ([]object.Pair, error) {
+	if len(document.Children) != 1 {
+		return nil, newMalformedXMLError("<Tagging> must hold one <TagSet>")
 	}
-	return r.sendTags(r.bucket.Tags)
+	elements := document.Children[0].Children
+	tags := make([]object.Pair, len(elements))
+	for index, element := range elements {
+		tags[index] = object.Pair{Name: element.GetText("Key"), Value: element.GetText("Value")}
+	}
+	return tags, validateTags(tags)
 }
 
-func putBucketTagging(r *request) error {
-	tags, err := r.readTags(tagset.MaxBucketTagCount)
+// parseTagHeader parses x-amz-tagging, which has the form of a URL query.
+func parseTagHeader(header string) ([]object.Pair, error) {
+	tags, err := auth.ParseQuery(nil, header)
 	if err != nil {
-		return err
+		return nil, s3error.New(s3error.InvalidArgument, "x-amz-tagging is not a percent-encoded list of key=value pairs.")
 	}
-	return r.setBucketTags(tags)
+	return tags, validateTags(tags)
 }
 
-func deleteBucketTagging(r *request) error { return r.setBucketTags(nil) }
-
-func (r *request) setBucketTags(tags []object.Pair) error {
-	if err := r.prepareBucketChange(); err != nil {
-		return err
+func validateTags(tags auth.Fields) error {
+	if len(tags) > maxTagCount {
+		return s3error.New(s3error.InvalidTag, "The object has %d tags; the limit is %d.", len(tags), maxTagCount)
 	}
-	if err := r.server.control.SetBucketTags(r.server.ctx, r.bucket.Bucket, tags); err != nil {
-		return err
+	for index, tag := range tags {
+		switch {
+		case tag.Name == "" || !isValidTagText(tag.Name, maxTagKeyLength):
+			return s3error.New(s3error.InvalidTag, "A tag key must have 1 to %d characters, none of them a control character.", maxTagKeyLength)
+		case !isValidTagText(tag.Value, maxTagValueLength):
+			return s3error.New(s3error.InvalidTag, "The value of tag %q must have at most %d characters, none of them a control character.", tag.Name, maxTagValueLength)
+		case tags[:index].Has(tag.Name):
+			return s3error.New(s3error.InvalidTag, "The tag key %q occurs twice.", tag.Name)
+		}
 	}
-	return r.sendNoContent()
+	return nil
 }
 
-func (r *request) readTags(maxCount int) ([]object.Pair, error) {
-	document, err := r.readRequiredDocument("Tagging", tagset.Schema, maxSmallDocumentSize)
-	if err != nil {
-		return nil, err
-	}
-	return tagset.ParseDocument(document, maxCount)
+func isValidTagText(text string, maxLength int) bool {
+	return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/policy"
-	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/s3/conditional"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -32,11 +29,11 @@ func putBucketVersioning(r *request) error {
 		return err
 	}
 	if setting := strings.TrimSpace(document.GetText("MfaDelete")); setting != "" && setting != "Disabled" {
-		return s3error.NewNotImplemented("MFA delete")
+		return newNotImplementedError("MFA delete")
 	}
 	status := control.VersioningStatus(strings.TrimSpace(document.GetText("Status")))
 	if status != control.VersioningEnabled && status != control.VersioningSuspended {
-		return s3error.NewMalformedXML("<Status> is %q; expected Enabled or Suspended", status)
+		return newMalformedXMLError("<Status> is %q; expected Enabled or Suspended", status)
 	}
 	if err := r.prepareBucketChange(); err != nil {
 		return err
@@ -114,7 +111,8 @@ func (r *request) describeDeleteMarker(err error) error {
 	return s3error.New(s3error.MethodNotAllowed, "Version %s is a delete marker, which can only be deleted.", marker.VersionID)
 }
 
-// copyVersionOntoItself adds a version, as in Amazon S3. It edits in place only if the copy would replace its own source.
+// copyVersionOntoItself adds a version, as in Amazon S3. It edits in place only if the copy would replace its own
+// source, or if the source may be stale: its bytes must not rise above an upload that has yet to drain.
 func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
 	if !source.hasVersionID && !options.replacesHeaders {
 		return gateway.WriteResult{}, errSelfCopyChangesNothing
@@ -122,35 +120,17 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	isSuspended := r.bucket.Versioning == control.VersioningSuspended
-	editsStaleSource := r.server.control.GetConfiguration().ClusterVersion < release.VersionKeyUnits
-	if isSuspended || editsStaleSource {
+	configuration, isSuspended := r.server.control.GetConfiguration(), r.bucket.Versioning == control.VersioningSuspended
+	if isSuspended || !source.hasVersionID && configuration.HasUndrainedEpoch() {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
 		if err != nil && !errors.Is(err, gateway.ErrNoSuchKey) {
 			return gateway.WriteResult{}, err
 		}
 		replacesSource := isSuspended && current.GetVersionID() == object.NullVersionID && (!source.hasVersionID || source.versionID == nullVersionID)
-		if err == nil && (replacesSource || editsStaleSource && r.copiesStaleVersion(source, &current)) {
+		mayBeStale := !source.hasVersionID && configuration.HasUndrainedEpoch() && current.Content.Version.Epoch < configuration.Epoch
+		if err == nil && (replacesSource || mayBeStale) {
 			return r.copyOntoItself(source, options)
 		}
 	}
 	return r.copyToOtherKey(source, options)
-}
-
-// copiesStaleVersion reports whether the request is a self-copy of record, the current version, above which an upload may yet drain in.
-func (r *request) copiesStaleVersion(source *copySource, record *object.Record) bool {
-	configuration := r.server.control.GetConfiguration()
-	return source.bucketName == r.bucketName && source.key == r.key && !source.hasVersionID &&
-		configuration.HasUndrainedEpoch() && record.Content.GetOrigin().Epoch < configuration.Epoch
-}
-
-// putCopy stores a copy of record. Bytes that may be stale never rise above an upload that has yet to drain.
-func (r *request) putCopy(source *copySource, options *copyOptions, record *object.Record, body gateway.Body, metadata gateway.Metadata) (gateway.WriteResult, error) {
-	if !r.copiesStaleVersion(source, record) || r.server.control.GetConfiguration().ClusterVersion < release.VersionKeyUnits {
-		return r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition)
-	}
-	edit, conditions := options.makeEdit(source), conditional.ParseHeaders(r.Headers, "if-")
-	edit.IsBound = edit.IsBound || conditions.NamesContent()
-	edit.Authority = r.findAuthority(access{action: policy.GetObject, key: r.key, record: record})
-	return r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, record, edit, body, metadata, options.condition)
 }

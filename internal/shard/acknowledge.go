@@ -2,9 +2,6 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -13,15 +10,11 @@ import (
 // EntryResult says what became of the registers that a dirty entry stood for.
 type EntryResult struct {
 	Applied, Superseded object.Registers
-	Change              Change
 }
 
 // ResultOverwritten means that the peer's later writes arrived first and replaced every change,
 // and that nothing shows which registers had changed. That is the case for a delete.
-var ResultOverwritten = EntryResult{Superseded: object.ContentRegister, Change: Change{Kind: ChangeDelete}}
-
-// IsOverwritten reports whether r has the registers of ResultOverwritten.
-func (r EntryResult) IsOverwritten() bool { return r.encode() == ResultOverwritten.encode() }
+var ResultOverwritten = EntryResult{Superseded: object.ContentRegister}
 
 func (r EntryResult) encode() byte { return byte(r.Applied | r.Superseded<<object.RegisterCount) }
 
@@ -55,16 +48,13 @@ func (s *Shard) ComputeResult(entry *DirtyEntry, record *object.Record, outcome 
 	}
 	changed := entry.FindChanges(record)
 	applied := changed &^ outcome.GetSuperseded()
-	if entry.Key.GetNamespace() == object.NamespaceKeyEdits {
-		return EntryResult{Applied: applied, Superseded: changed &^ applied}
-	}
 	// The record no longer shows the changes that the peer's writes have replaced here.
 	if changed.Has(object.ContentRegister) || entry.Size > 0 {
 		changed = object.AllRegisters
 	} else if changed |= s.findOverwrittenChanges(entry, record); changed == 0 {
 		return ResultOverwritten
 	}
-	return EntryResult{Applied: applied, Superseded: changed &^ applied, Change: entry.describeChange(record, changed)}
+	return EntryResult{Applied: applied, Superseded: changed &^ applied}
 }
 
 // findOverwrittenChanges returns the registers of entry that only a retained copy still shows.
@@ -92,20 +82,10 @@ type Acknowledge struct {
 	Deferred []DeferredEntry
 	// AddResult and AddCoalesced set the other fields.
 	Counters  CounterUpdate
-	Results   []byte // The registers of an EntryResult for each position from From on; zero if it has none.
+	Results   []byte // An EntryResult for each position from From on; zero if it has none.
 	Coalesced []CoalescedEntry
 	// FirstDeferred is the oldest change of Deferred, or zero in a command of release 1.0.0.
 	FirstDeferred object.Version
-	Changes       []Change // Of each result, or none in a command of an earlier release.
-	ClaimsAll     bool     // It claims the other entries even if claimed ones remain.
-}
-
-// GetClusterVersion implements release.VersionedCommand.
-func (a *Acknowledge) GetClusterVersion() release.ClusterVersion {
-	if a.ClaimsAll {
-		return release.VersionKeyUnits
-	}
-	return release.VersionInitial
 }
 
 // CoalescedEntry says that the deferred entry at Into also stands for the changes of the entry at Position.
@@ -120,9 +100,8 @@ func (a *Acknowledge) AddResult(entry *DirtyEntry, result EntryResult) {
 	a.Counters.addResult(entry, result)
 	if index >= len(a.Results) {
 		a.Results = append(a.Results, make([]byte, index+1-len(a.Results))...)
-		a.Changes = append(a.Changes, make([]Change, index+1-len(a.Changes))...)
 	}
-	a.Results[index], a.Changes[index] = result.encode(), result.Change
+	a.Results[index] = result.encode()
 }
 
 // AddCoalesced clears entry because the deferred entry at position into, which has
@@ -149,20 +128,20 @@ func (a *Acknowledge) apply(tx *transaction) (any, error) {
 		}
 	}
 	tx.updateCounters(&a.Counters)
-	tx.buffers.dirty.Flush()
+	tx.savePage(&tx.buffers.dirtyPage)
 	if err := a.retainSupersededEntries(tx); err != nil {
 		return nil, err
 	}
 	tx.logAcknowledged(a)
 	tx.deleteDirtyPages(a.From, a.To)
 	state.Dirty.Head = a.To
-	if a.To == state.Claimed || a.ClaimsAll {
+	if a.To == state.Claimed {
 		state.Claimed = state.Dirty.Tail
 	}
-	if a.To == a.From || state.Dirty.IsEmpty() {
+	if a.To == a.From || state.Dirty.isEmpty() {
 		return nil, nil
 	}
-	oldest, err := rowqueue.Read[DirtyEntry](tx.batch, rowkey.PrefixDirty, a.To, a.To+1)
+	oldest, err := readQueue[DirtyEntry](tx.batch, prefixDirty, a.To, a.To+1)
 	if err == nil {
 		state.OldestDirty = oldest[0].OldestChange
 	}
@@ -175,7 +154,7 @@ func (tx *transaction) moveDirtyPosition(coalesced CoalescedEntry) error {
 	err := row.loadStored(tx.batch, coalesced.Key)
 	if err == nil && row.DirtyPosition == coalesced.Position {
 		row.DirtyPosition = coalesced.Into
-		tx.batch.SetRow(row.rowKey, &row.storedRecord, row.body)
+		tx.setRow(row.rowKey, &row.storedRecord, row.body)
 	}
 	return err
 }
@@ -184,11 +163,11 @@ func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
 	var page []DirtyEntry // From a superseded entry to the end of its page.
 	for index, encoded := range a.Results {
 		result, position := decodeEntryResult(encoded), a.From+uint64(index)
-		if result.Superseded == 0 || result.IsOverwritten() {
+		if result.Superseded == 0 || result == ResultOverwritten {
 			continue
 		}
 		if len(page) == 0 || page[len(page)-1].Position < position {
-			if page, err = rowqueue.Read[DirtyEntry](tx.batch, rowkey.PrefixDirty, position, min(rowqueue.GetPageStart(position)+rowqueue.PageLength, a.To)); err != nil {
+			if page, err = readQueue[DirtyEntry](tx.batch, prefixDirty, position, min(getPageStart(position)+queuePageLength, a.To)); err != nil {
 				return err
 			}
 		}

@@ -14,10 +14,10 @@ func TestResultIncludesRegistersThatThePeerOverwroteBeforeTheOffer(t *testing.T)
 		edited, overwritten object.Registers
 		expected            EntryResult
 	}{
-		"an upload":        {"unshipped", all, all, EntryResult{Superseded: all, Change: Change{Kind: ChangeUpload}}},
-		"an empty upload":  {"", all, all, EntryResult{Superseded: all, Change: Change{Kind: ChangeUpload}}},
-		"an edit":          {"", tags, all, EntryResult{Superseded: tags, Change: Change{Kind: ChangeEdit}}},
-		"one of two edits": {"", tags | acl, acl, EntryResult{Applied: tags, Superseded: acl, Change: Change{Kind: ChangeEdit}}},
+		"an upload":        {"unshipped", all, all, EntryResult{Superseded: all}},
+		"an empty upload":  {"", all, all, EntryResult{Superseded: all}},
+		"an edit":          {"", tags, all, EntryResult{Superseded: tags}},
+		"one of two edits": {"", tags | acl, acl, EntryResult{Applied: tags, Superseded: acl}},
 	} {
 		link := newTestLink(t)
 		link.a.put(testKey, "shipped")
@@ -68,23 +68,5 @@ func TestDeferredEntryIsSupersededOnlyIfItsSuccessorWas(t *testing.T) {
 		if page, err := link.a.ReadDrainLog(1, KeyFilter{}, 0); err != nil || len(page.Keys) != 1 || page.Keys[0].Result != expected {
 			t.Errorf("the drain log has %+v (error %v), expected the result %+v", page.Keys, err, expected)
 		}
-	}
-}
-
-func TestDrainLogNamesEachChangeAndItsTime(t *testing.T) {
-	replica := newTestLink(t).a
-	for index, operation := range []Operation{OperationPut, OperationDelete} {
-		now := int64(1+index) * 60_000
-		replica.write(&Write{Operation: operation, Record: new(object.Record), Time: now, leaderClock: object.ClockReading{Time: now, ClockID: 1}})
-	}
-	replica.run(&AdvanceEpoch{Epoch: 2})
-	head, _, tail := replica.GetDirtyRange()
-	entry := require.Value(replica.ListDirty(head, tail))[0]
-	replica.run(&Acknowledge{From: entry.Position, To: entry.Position})
-	acknowledge := &Acknowledge{From: entry.Position, To: entry.Position + 1}
-	acknowledge.AddResult(&entry, replica.ComputeResult(&entry, require.Value(replica.GetRecord(testKey)), 0))
-	replica.run(acknowledge)
-	if page := require.Value(replica.ReadDrainLog(1, KeyFilter{}, 0)); len(page.Keys) != 1 || page.Keys[0].Result.Change.Kind != ChangeDelete || page.Keys[0].Time != 120_000 {
-		t.Errorf("the drain log has %+v, expected one delete at 120000", page.Keys)
 	}
 }

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -21,7 +18,7 @@ type BacklogCursor struct {
 func (s *Shard) OpenBacklogCursor() (*BacklogCursor, error) {
 	head := s.published.Load().Dirty.Head
 	// The row prefixes of the three lists are consecutive.
-	rows, err := s.table.Load().NewIterator(rowkey.AppendPosition(nil, rowkey.PrefixDirty, rowqueue.GetPageStart(head)), []byte{rowkey.PrefixDeferredNormal + 1})
+	rows, err := s.table.Load().NewIterator(appendPositionKey(nil, prefixDirty, getPageStart(head)), []byte{prefixDeferredNormal + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -36,13 +33,13 @@ func (c *BacklogCursor) VisitEntries(count int, visit func(*DirtyEntry)) error {
 	var entry DirtyEntry
 	for ; c.isValid && count > 0; c.isValid = c.rows.Next() {
 		rowKey := c.rows.Key()
-		isPage := rowKey[0] == rowkey.PrefixDirty
+		isPage := rowKey[0] == prefixDirty
 		for rest := c.rows.Row().Value; len(rest) > 0; count-- {
 			value := rest
 			if rest = nil; isPage {
-				value, rest = rowqueue.CutEntry(value)
+				value, rest = cutPageEntry(value)
 			}
-			if err := rowcodec.DecodeValue(rowKey, rowstore.Row{Value: value}, &entry); err != nil {
+			if err := decodeValue(rowKey, rowstore.Row{Value: value}, &entry); err != nil {
 				return err
 			}
 			if !isPage || entry.Position >= c.head {

@@ -13,11 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -77,51 +76,38 @@ func (n *testNode) fillArchive() {
 	})
 }
 
-func (n *testNode) applyToShards(command Command) any {
-	n.encoded = n.encoded[:0]
-	commands := []multiraft.Command{n.encodeCommand(command, 0)}
-	for _, shard := range n.shards {
-		n.apply(testBatch{shard, commands})
-	}
-	return commands[0].Result
-}
-
-// openPack commits a pack with the same number in every shard, and returns that.
-func (n *testNode) openPack() uint64 {
-	packNumber := n.applyToShards(&ReservePacks{Count: 1}).(PackResult).FirstNumber
-	layout := pack.Layout{ID: packtable.MakeID(0, packNumber), Revision: packNumber, DataCount: 7}
-	for range 10 {
-		layout.Fragments = append(layout.Fragments, pack.Fragment{Disk: topology.DiskID(1 + n.random.IntN(400)), Reservation: packNumber})
-	}
-	n.applyToShards(&CommitPack{Layout: layout})
-	return packNumber
-}
-
-// packOffer moves the body of offer, if it has one, to a pack.
-func (n *testNode) packOffer(offer *Offer, packNumber uint64) {
-	if offer.HasBody {
-		extent := &pack.Extent{Pack: packNumber, Offset: n.random.Uint32N(256 << 20), Length: 1 + n.random.Uint32N(300_000), CRC: n.random.Uint32(), Key: n.drawDigest()}
-		offer.HasBody, offer.Packed = false, extent
-		offer.Record.Content.Size, offer.Record.Content.InlineCRC = int64(extent.Length), extent.CRC
-	}
-}
-
 // mergePackedRecords gives every shard count records whose bodies are in packs.
 func (n *testNode) mergePackedRecords(count uint64, makeKey func(number uint64) object.Key) {
-	merge, firstSequence := &Merge{Epoch: 1}, n.sequence
+	merge := &Merge{Epoch: 1}
+	applyToShards := func(command Command) any {
+		n.encoded = n.encoded[:0]
+		commands := []multiraft.Command{n.encodeCommand(command, 0)}
+		for _, shard := range n.shards {
+			n.apply(testBatch{shard, commands})
+		}
+		return commands[0].Result
+	}
+	firstSequence := n.sequence
 	for number := uint64(0); number < count; {
-		packNumber := n.openPack()
+		packNumber := applyToShards(&ReservePacks{Count: 1}).(PackResult).FirstNumber
+		layout := pack.Layout{ID: MakePackID(0, packNumber), Revision: packNumber, DataCount: 7}
+		for range 10 {
+			layout.Fragments = append(layout.Fragments, pack.Fragment{Disk: topology.DiskID(1 + n.random.IntN(400)), Reservation: packNumber})
+		}
+		applyToShards(&CommitPack{Layout: layout})
 		for range testMergesPerPack {
 			for merge.Offers = merge.Offers[:0]; len(merge.Offers) < testOffersPerMerge && number < count; number++ {
 				// Neighboring keys get unrelated versions and dates, so that the order does not flatter compression.
 				n.sequence = firstSequence + n.random.Uint64N(count)
 				offer := n.makeOffer(makeKey(number), OperationPut)
-				n.packOffer(&offer, packNumber)
+				extent := &pack.Extent{Pack: packNumber, Offset: n.random.Uint32N(256 << 20), Length: 1 + n.random.Uint32N(300_000), CRC: n.random.Uint32(), Key: n.drawDigest()}
+				offer.HasBody, offer.Packed = false, extent
+				offer.Record.Content.Size, offer.Record.Content.InlineCRC = int64(extent.Length), extent.CRC
 				merge.Offers = append(merge.Offers, offer)
 			}
-			n.applyToShards(merge)
+			applyToShards(merge)
 		}
-		n.applyToShards(&ReleasePacks{Numbers: []uint64{packNumber}})
+		applyToShards(&ReleasePacks{Numbers: []uint64{packNumber}})
 	}
 	n.sequence = firstSequence + count
 }

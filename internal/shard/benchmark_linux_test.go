@@ -31,8 +31,7 @@ var (
 	testRecordCount = flag.Int("record-count", 750_000, "records that a benchmark's node starts with")
 	testChangeRate  = flag.Float64("change-rate", 25_000, "changes a second in a benchmark")
 	testMemoryBytes = flag.Int("memory-bytes", 0, "rowstore.Options.MemoryBytes in a benchmark")
-	testDirectory   = flag.String("store-directory", "", "directory that keeps a benchmark's store for further runs of it with the same -record-count")
-	testIsCompacted = flag.Bool("compacted", false, "start a benchmark without the compactions that filling its store leaves due")
+	testDirectory   = flag.String("store-directory", "", "directory that keeps a benchmark's store for further runs with the same -record-count")
 	testIsUncached  = flag.Bool("uncached", false, "evict the index from the page cache ten times a second in a benchmark")
 )
 
@@ -82,9 +81,6 @@ func newTestNode(b *testing.B) *testNode {
 
 	if n.shards[0].GetEpoch() == 0 {
 		n.fillArchive()
-	}
-	if *testIsCompacted {
-		require.NoError(b, n.store.EraseIndex(b.Context()))
 	}
 	n.sequence = countArchiveKeys()
 	if stored, found := n.store.GetMetadata(testSequenceKey); found {
@@ -166,7 +162,7 @@ func (n *testNode) makeOffer(key object.Key, operation Operation) Offer {
 // encodeCommand appends the command to the log only if it has real bodies, because Apply reads none.
 func (n *testNode) encodeCommand(command Command, bodyCount int) multiraft.Command {
 	start := len(n.encoded)
-	n.encoded = codec.Append(append(n.encoded, byte(getKind(command))), command)
+	n.encoded = codec.Append(append(n.encoded, byte(command.getKind())), command)
 	for range bodyCount {
 		n.encoded = append(n.encoded, n.body...)
 	}
@@ -191,23 +187,34 @@ func (n *testNode) makeWrites(count int) (commands []multiraft.Command) {
 	return commands
 }
 
+// makeMerge draws fewer hot keys than makeWrites, because a backlog lists each object once.
 func (n *testNode) makeMerge(count int) []multiraft.Command {
-	return n.makeOffers(count, n.drawBacklogChange)
-}
-
-func (n *testNode) makeOffers(count int, drawChange func() (object.Key, Operation)) []multiraft.Command {
 	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
 	for index := range merge.Offers {
-		merge.Offers[index] = n.makeOffer(drawChange())
+		key, operation := n.drawChange()
+		if n.random.IntN(100) < 60 {
+			key, operation = makeTestKey(n.random.Uint64()), OperationPut
+		}
+		merge.Offers[index] = n.makeOffer(key, operation)
+	}
+	return []multiraft.Command{n.encodeCommand(merge, count)}
+}
+
+// makeArchiveMerge is makeMerge for a backlog that changes old objects, drawn uniformly, in place of hot ones.
+func (n *testNode) makeArchiveMerge(count int) []multiraft.Command {
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	for index := range merge.Offers {
+		key := makeTestKey(n.random.Uint64())
+		if n.random.IntN(100) < 23 {
+			key = makeArchiveKey(n.random.Uint64N(countArchiveKeys()))
+		}
+		merge.Offers[index] = n.makeOffer(key, OperationPut)
 	}
 	return []multiraft.Command{n.encodeCommand(merge, count)}
 }
 
 func (n *testNode) apply(applied testBatch) {
 	batch := applied.shard.table.Load().NewBatch()
-	for index := range applied.commands {
-		applied.commands[index].Index = applied.shard.state.appliedIndex + 1
-	}
 	if err := applied.shard.Apply(batch, applied.commands); err != nil {
 		batch.Abort() // Close would wait for it.
 		n.b.Fatal(err)
@@ -260,18 +267,21 @@ func (n *testNode) reportCost(cpuTime time.Duration, changeCount int, latencies 
 // at once for cold caches, with a fixed -benchtime such as 500x.
 func BenchmarkApply(b *testing.B) {
 	for _, test := range []struct {
-		name        string
-		batchLength int
+		name         string
+		batchLength  int
+		makeCommands func(*testNode, int) []multiraft.Command
 	}{
-		{"leader", 4},
-		{"follower", 40},
+		{"leader", 4, (*testNode).makeWrites},
+		{"follower", 40, (*testNode).makeWrites},
+		{"merge", testOffersPerMerge, (*testNode).makeMerge},
+		{"archive", testOffersPerMerge, (*testNode).makeArchiveMerge},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			n := newTestNode(b)
 			var latencies []time.Duration
 			start, excludedTime, changeCount := time.Now(), n.getCPUTime(), 0
 			for b.Loop() {
-				batches, generationTime := n.makeRound(test.batchLength, (*testNode).makeWrites)
+				batches, generationTime := n.makeRound(test.batchLength, test.makeCommands)
 				excludedTime += generationTime
 				for _, batch := range batches {
 					if head, claimed, tail := batch.shard.GetDirtyRange(); tail-claimed >= testWritesPerAcknowledgement {

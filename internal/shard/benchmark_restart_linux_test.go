@@ -37,7 +37,11 @@ func (n *testNode) evictProcessorCache(buffer []byte) time.Duration {
 
 // makeReplicatedWrites returns the merge with which a standby follows the primary's writes.
 func (n *testNode) makeReplicatedWrites(count int) []multiraft.Command {
-	return n.makeOffers(count, n.drawChange)
+	merge := &Merge{Epoch: 1, Offers: make([]Offer, count)}
+	for index := range merge.Offers {
+		merge.Offers[index] = n.makeOffer(n.drawChange())
+	}
+	return []multiraft.Command{n.encodeCommand(merge, count)}
 }
 
 // applyChanges applies changeCount changes at full speed, which adds sstables to level 0.
@@ -70,7 +74,7 @@ func BenchmarkRestart(b *testing.B) {
 					excludedTime += n.evictProcessorCache(evictionBuffer)
 					start := time.Now()
 					if batch.shard == n.shards[0] || batch.shard == n.shards[1] {
-						prepareMerge(batch.shard, batch.commands[0].Data)
+						n.evaluateOffers(batch)
 					}
 					n.apply(batch)
 					latencies = append(latencies, time.Since(start))
@@ -78,6 +82,16 @@ func BenchmarkRestart(b *testing.B) {
 			}
 			n.reportCost(n.getCPUTime()-excludedTime, b.N*testRoundLength, latencies)
 		})
+	}
+}
+
+func (n *testNode) evaluateOffers(batch testBatch) {
+	var merge Merge
+	_, err := merge.UnmarshalMsg(batch.commands[0].Data[1:])
+	require.NoError(n.b, err)
+	for index := range merge.Offers {
+		_, err := batch.shard.EvaluateOffer(&merge, &merge.Offers[index])
+		require.NoError(n.b, err)
 	}
 }
 

@@ -71,7 +71,7 @@ func TestCompletionKeepsOnlyTheListedParts(t *testing.T) {
 	replica.write(&Write{Operation: OperationCreateUpload, UploadID: id, Record: new(object.Record)})
 	replaced, kept, unlisted := replica.stagePart(1, 1, "old"), replica.stagePart(2, 1, "new"), replica.stagePart(3, 2, "extra")
 	for _, part := range []object.Part{replaced, kept, unlisted} {
-		requireStatus(t, replica.write(&Write{Operation: OperationPutPart, UploadID: id, Part: &object.UploadedPart{Part: part}}), StatusApplied)
+		requireStatus(t, replica.write(&Write{Operation: OperationPutPart, UploadID: id, Part: &UploadedPart{Part: part}}), StatusApplied)
 	}
 	complete := func(part object.Part) WriteResult {
 		return replica.write(&Write{Operation: OperationPut, Record: &object.Record{Content: object.Content{Upload: id, Parts: []object.Part{part}}}})

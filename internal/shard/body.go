@@ -5,21 +5,54 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
+
+// A row's body is either in the local log or in a pack. Each packed body is counted
+// once in its pack's usage, from referenceBody to releaseBody.
 
 // ErrPackMissing reports a row whose pack is not in the table, which is a broken invariant.
 var ErrPackMissing = errors.New("the body's pack is not in the table")
 
-// GetPackTable returns a reader of the applied pack table.
-func (s *Shard) GetPackTable() packtable.Table { return packtable.New(s.table.Load()) }
+// findPackedBody returns the body at extent, or the zero Body unless its pack is open.
+func (tx *transaction) findPackedBody(extent pack.Extent) (rowstore.Body, error) {
+	usage, err := tx.openPackUsage(extent.Pack)
+	if err != nil || usage == nil || !usage.IsOpen {
+		return rowstore.Body{}, err
+	}
+	return rowstore.NewPackedBody(extent), nil
+}
 
-// ReadManifest is packtable.Table.ReadManifest with the replica's pack reader.
-func (s *Shard) ReadManifest(ctx context.Context, usage *packtable.Usage) ([]rowkey.Body, error) {
-	return s.GetPackTable().ReadManifest(ctx, s.packReader, usage)
+// referenceBody must be called once when a body from findPackedBody is stored in a row. Other bodies need no call.
+func (tx *transaction) referenceBody(body rowstore.Body) error { return tx.countBody(body.Packed, 1) }
+
+// releaseBody must be called once for the body of each row that is deleted, or
+// rewritten without that body. body may be empty.
+func (tx *transaction) releaseBody(body rowstore.Body) error { return tx.countBody(body.Packed, -1) }
+
+func (tx *transaction) countBody(extent pack.Extent, change int64) error {
+	if extent.IsEmpty() {
+		return nil
+	}
+	usage, err := tx.openPackUsage(extent.Pack)
+	if err != nil || usage == nil {
+		return err
+	}
+	usage.ReferenceCount += change
+	usage.LiveBytes += change * int64(extent.Length)
+	tx.packs.totals.LiveBytes += change * int64(extent.Length)
+	return tx.dropPackIfUnused(usage)
+}
+
+// deleteRow deletes the row at rowKey, if any, and releases its body.
+func (tx *transaction) deleteRow(rowKey []byte) error {
+	row, found, err := tx.batch.Get(rowKey)
+	if err != nil || !found {
+		return err
+	}
+	tx.batch.Delete(rowKey)
+	return tx.releaseBody(row.Body)
 }
 
 // locateBody returns the verified bytes of a body in the log, in buffer if its capacity suffices,
@@ -31,7 +64,7 @@ func (s *Shard) locateBody(rowKey []byte, body rowstore.Body, buffer []byte) ([]
 		data, err := table.ReadBody(rowKey, body, buffer)
 		return data, nil, err
 	}
-	layout, err := packtable.New(table).GetLayout(body.Packed.Pack)
+	layout, err := getLayout(table, body.Packed.Pack)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -58,6 +91,6 @@ func (s *Shard) readBodies(ctx context.Context, bodies []rowstore.Body) [][]byte
 			extents[index] = bodies[index].Packed
 		}
 	}
-	pack.ReadExtents(ctx, s.packReader, s.GetPackTable().GetLayout, extents, results)
+	pack.ReadExtents(ctx, s.packReader, s.GetPackLayout, extents, results)
 	return results
 }

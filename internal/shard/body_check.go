@@ -1,18 +1,11 @@
 package shard
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -29,13 +22,13 @@ const (
 type BodyCheck struct {
 	BodyCount, ByteCount int64
 	RepairedCount        int64
-	Unreadable           []rowkey.Body
-	Next                 rowkey.Body // Nil at the end of the shard.
+	Unreadable           []BodyKey
+	Next                 BodyKey // Nil at the end of the shard.
 }
 
 // CheckBodies reads, verifies and repairs the next bodies in this replica's log. from is nil at first.
 // Packs are common to all replicas, so it reads packed bodies only if includesPacked is set.
-func (s *Shard) CheckBodies(ctx context.Context, from rowkey.Body, includesPacked bool) (check BodyCheck, err error) {
+func (s *Shard) CheckBodies(ctx context.Context, from BodyKey, includesPacked bool) (check BodyCheck, err error) {
 	var stored []StoredBody
 	if stored, check.Next, err = s.listBodies(from, maxCheckedRows, func(body rowstore.Body) bool {
 		return body.IsInLog() || includesPacked && body.IsPacked()
@@ -75,28 +68,28 @@ type BodyOwner struct {
 
 // FindBodyOwners returns the owners of the contents that include one of bodies.
 // Only a record names its blobs, so a chunk among bodies makes it read every record.
-func (s *Shard) FindBodyOwners(ctx context.Context, bodies []rowkey.Body) (owners []BodyOwner, _ error) {
+func (s *Shard) FindBodyOwners(ctx context.Context, bodies []BodyKey) (owners []BodyOwner, _ error) {
 	blobs := map[object.BlobID]bool{}
 	addRetainedCopies := func(rowKey []byte, content *retainedContent) {
 		for _, retained := range content.Copies {
-			owners = append(owners, BodyOwner{rowkey.DecodeRetained(rowKey), retained.Epoch})
+			owners = append(owners, BodyOwner{decodeRetainedKey(rowKey), retained.Epoch})
 		}
 	}
 	for _, rowKey := range bodies {
 		switch blob, isChunk := rowKey.GetBlob(); {
 		case isChunk:
 			blobs[blob] = true
-		case rowKey[0] == rowkey.PrefixRecord:
-			record, err := s.GetRecord(rowkey.DecodeObject(rowKey))
+		case rowKey[0] == prefixRecord:
+			record, err := s.GetRecord(decodeRecordKey(rowKey))
 			if err != nil {
 				return nil, err
 			}
 			if record != nil && record.IsVisible() {
-				owners = append(owners, BodyOwner{Key: rowkey.DecodeObject(rowKey)})
+				owners = append(owners, BodyOwner{Key: decodeRecordKey(rowKey)})
 			}
-		case rowKey[0] == rowkey.PrefixRetained:
+		case rowKey[0] == prefixRetained:
 			var content retainedContent
-			if _, err := rowcodec.GetValue(s.table.Load(), rowKey, &content); err != nil {
+			if _, err := getValue(s.table.Load(), rowKey, &content); err != nil {
 				return nil, err
 			}
 			addRetainedCopies(rowKey, &content)
@@ -114,35 +107,11 @@ func (s *Shard) FindBodyOwners(ctx context.Context, bodies []rowkey.Body) (owner
 		}
 		return ctx.Err() == nil
 	})
-	retainedError := rowcodec.ScanValues(s.table.Load(), []byte{rowkey.PrefixRetained}, []byte{rowkey.PrefixRetained + 1}, func(rowKey []byte, content *retainedContent) bool {
+	retainedError := scanValues(s.table.Load(), []byte{prefixRetained}, []byte{prefixRetained + 1}, func(rowKey []byte, content *retainedContent) bool {
 		if hasBlob(&content.Copies[0].Record) {
 			addRetainedCopies(rowKey, content)
 		}
 		return ctx.Err() == nil
 	})
 	return owners, errors.Join(recordError, retainedError, ctx.Err())
-}
-
-// checkStepLength is the number of bodies that CheckPackedBodies looks up in one slice.
-const checkStepLength = 64
-
-// CheckPackedBodies verifies the manifest of a pack and the live bodies that it lists against data, the
-// pack's bytes, which it overwrites. It fails with pack.ErrBodyCorrupt if one does not match its checksum.
-func (s *Shard) CheckPackedBodies(ctx context.Context, usage *packtable.Usage, data []byte, runSlice func(context.Context, func() error) error) error {
-	keys, err := s.ReadManifest(ctx, usage)
-	if errors.Is(err, packtable.ErrManifestLost) {
-		return fmt.Errorf("%w: %w", pack.ErrBodyCorrupt, err)
-	}
-	slices.SortFunc(keys, func(x, y rowkey.Body) int { return bytes.Compare(x, y) })
-	keys = slices.CompactFunc(keys, func(x, y rowkey.Body) bool { return bytes.Equal(x, y) })
-	for start := 0; start < len(keys) && err == nil; start += checkStepLength {
-		err = runSlice(ctx, func() error {
-			bodies, err := s.FindPackedBodies(usage.Number, keys[start:min(start+checkStepLength, len(keys))])
-			for _, body := range bodies {
-				err = cmp.Or(err, body.Body.Packed.VerifyInPack(data))
-			}
-			return err
-		})
-	}
-	return err
 }

@@ -4,15 +4,16 @@ import (
 	"bytes"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
-//msgp:vartuple BucketUsage
+//msgp:vartuple BucketUsage CountUsage
 //msgp:ignore UsagePage usageChanges uncountedChange
 
+// maxCountLength is the number of rows in one CountUsage. It limits how long the command delays a user's write.
+const maxCountLength = 512
+
 // objectRowsEnd is the lowest row key above the records of object.NamespaceObjects.
-var objectRowsEnd = []byte{rowkey.PrefixRecord, byte(object.NamespaceObjects + 1)}
+var objectRowsEnd = []byte{prefixRecord, byte(object.NamespaceObjects + 1)}
 
 // BucketUsage counts the visible objects of a bucket, noncurrent versions included.
 // Objects under a prefix tombstone count until they are swept.
@@ -49,7 +50,7 @@ func (c *usageChanges) addChange(rowKey []byte, change BucketUsage) {
 	if c.byBucket == nil {
 		c.byBucket = map[object.BucketID]BucketUsage{}
 	}
-	bucket := object.BucketID(rowkey.DecodePosition(rowKey))
+	bucket := object.BucketID(decodePositionKey(rowKey))
 	c.byBucket[bucket] = c.byBucket[bucket].Add(change)
 }
 
@@ -62,7 +63,7 @@ func (tx *transaction) setUsage(row *recordRow, usage BucketUsage) {
 	switch changes := &tx.buffers.usage; {
 	case change == BucketUsage{} || !row.key.IsObjectOrVersion():
 	case row.key.IsVersion(): // The first storage format has none.
-		changes.addChange(rowkey.MakeRecord(row.key.GetObjectKey()), change)
+		changes.addChange(makeRecordKey(row.key.GetObjectKey()), change)
 	case tx.state.isCounted(row.rowKey):
 		changes.addChange(row.rowKey, change)
 	default:
@@ -81,17 +82,58 @@ func (tx *transaction) saveUsage() error {
 	defer clear(changes.byBucket)
 	for bucket, change := range changes.byBucket {
 		var usage BucketUsage
-		rowKey := tx.batch.MakePositionKey(rowkey.PrefixBucketUsage, uint64(bucket))
-		if _, err := rowcodec.GetValue(tx.batch, rowKey, &usage); err != nil {
+		rowKey := tx.makePositionKey(prefixBucketUsage, uint64(bucket))
+		if _, err := getValue(tx.batch, rowKey, &usage); err != nil {
 			return err
 		}
 		if usage = usage.Add(change); usage == (BucketUsage{}) {
 			tx.batch.Delete(rowKey)
 		} else {
-			tx.batch.SetValue(rowKey, &usage)
+			tx.setValue(rowKey, &usage)
 		}
 	}
 	return nil
+}
+
+// CountUsage adds the uncounted records below EndRowKey to the usage of their buckets, which
+// later writes keep current. The first storage format had no counters. It has no result.
+type CountUsage struct {
+	EndRowKey []byte
+}
+
+func (c *CountUsage) apply(tx *transaction) (any, error) {
+	start := tx.state.getFirstUncountedKey()
+	if bytes.Compare(c.EndRowKey, start) <= 0 || bytes.Compare(c.EndRowKey, objectRowsEnd) > 0 {
+		return nil, nil
+	}
+	tx.state.UsageCountedBelow = c.EndRowKey
+	return nil, scanValues(tx.table.Load(), start, c.EndRowKey, func(rowKey []byte, stored *storedRecord) bool {
+		tx.buffers.usage.addChange(rowKey, measureRecord(&stored.Record))
+		return true
+	})
+}
+
+func (s *state) getFirstUncountedKey() []byte {
+	if len(s.UsageCountedBelow) == 0 {
+		return []byte{prefixRecord}
+	}
+	return s.UsageCountedBelow
+}
+
+// PlanCount returns the next CountUsage, or nil if every record is counted.
+func (s *Shard) PlanCount() (*CountUsage, error) {
+	start := s.published.Load().getFirstUncountedKey()
+	if bytes.Equal(start, objectRowsEnd) {
+		return nil, nil
+	}
+	command, rowCount := &CountUsage{EndRowKey: objectRowsEnd}, 0
+	err := scanValues(s.table.Load(), start, objectRowsEnd, func(rowKey []byte, _ *storedRecord) bool {
+		if rowCount++; rowCount > maxCountLength {
+			command.EndRowKey = bytes.Clone(rowKey)
+		}
+		return rowCount <= maxCountLength
+	})
+	return command, err
 }
 
 // UsagePage holds the usage of the non-empty buckets in a range of IDs.
@@ -105,9 +147,9 @@ func (s *Shard) ReadUsage(from object.BucketID, limit int) (*UsagePage, error) {
 	if !bytes.Equal(s.published.Load().UsageCountedBelow, objectRowsEnd) {
 		return nil, nil
 	}
-	page, start := &UsagePage{Usages: map[object.BucketID]BucketUsage{}}, rowkey.AppendPosition(nil, rowkey.PrefixBucketUsage, uint64(from))
-	return page, rowcodec.ScanValues(s.table.Load(), start, []byte{rowkey.PrefixBucketUsage + 1}, func(rowKey []byte, usage *BucketUsage) bool {
-		if bucket := object.BucketID(rowkey.DecodePosition(rowKey)); len(page.Usages) < limit {
+	page, start := &UsagePage{Usages: map[object.BucketID]BucketUsage{}}, appendPositionKey(nil, prefixBucketUsage, uint64(from))
+	return page, scanValues(s.table.Load(), start, []byte{prefixBucketUsage + 1}, func(rowKey []byte, usage *BucketUsage) bool {
+		if bucket := object.BucketID(decodePositionKey(rowKey)); len(page.Usages) < limit {
 			page.Usages[bucket] = *usage
 		} else {
 			page.Next = bucket

@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -56,7 +55,7 @@ func TestUsageIsExactHoweverCountAndWritesInterleave(t *testing.T) {
 				delete(sizes, key)
 				batch = append(batch, EncodeCommand(write))
 			case "count":
-				batch = append(batch, EncodeCommand(&CountUsage{EndRowKey: rowkey.MakeRecord(key)}))
+				batch = append(batch, EncodeCommand(&CountUsage{EndRowKey: makeRecordKey(key)}))
 			case "restart":
 				replica.runBatch(batch...)
 				replica.reload()

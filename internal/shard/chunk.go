@@ -6,8 +6,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -17,7 +16,7 @@ import (
 var ErrChunkDropped = errors.New("chunk has been dropped")
 
 func (c *StageChunk) apply(tx *transaction) (any, error) {
-	return nil, tx.blobs.StageChunk(c.Blob, c.Anchor, c.Index, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
+	return nil, tx.stageChunk(c.Blob, c.Anchor, c.Index, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
 }
 
 // StagePackedChunks is StageChunk for chunks in open packs. It is idempotent. Its result is a
@@ -51,23 +50,49 @@ func (c *StagePackedChunks) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) stagePackedChunk(chunk *PackedChunk) (isStaged bool, err error) {
-	body, err := tx.packs.FindBody(chunk.Extent)
+	body, err := tx.findPackedBody(chunk.Extent)
 	if err != nil {
 		return false, err
 	}
 	if body.IsEmpty() {
-		_, isStaged, err = tx.batch.Get(rowkey.MakeChunk(chunk.Blob, chunk.Index))
+		_, isStaged, err = tx.batch.Get(makeChunkKey(chunk.Blob, chunk.Index))
 		return isStaged, err
 	}
-	return true, tx.blobs.StageChunk(chunk.Blob, chunk.Anchor, chunk.Index, body)
+	return true, tx.stageChunk(chunk.Blob, chunk.Anchor, chunk.Index, body)
+}
+
+func (tx *transaction) stageChunk(id, anchor object.BlobID, index uint32, body rowstore.Body) error {
+	chunkKey, blobKey := makeChunkKey(id, index), makeBlobKey(prefixUnreferencedBlob, id)
+	for _, rowKey := range [][]byte{chunkKey, makeBlobKey(prefixReferencedBlob, id)} {
+		if _, found, err := tx.batch.Get(rowKey); err != nil || found {
+			return err
+		}
+	}
+	blob := blobState{Anchor: anchor}
+	if _, err := getValue(tx.batch, blobKey, &blob); err != nil {
+		return err
+	}
+	blob.ChunkCount++
+	blob.IndexLimit = max(blob.IndexLimit, index+1)
+	blob.Size += int64(body.GetLength())
+	tx.setValue(blobKey, &blob)
+	tx.batch.Set(chunkKey, nil, body)
+	return tx.referenceBody(body)
 }
 
 // RecordBlobUse postpones the dropping of all blobs of the content whose first blob is anchor.
-func (s *Shard) RecordBlobUse(anchor object.BlobID) { s.blobUses.RecordUse(anchor) }
+func (s *Shard) RecordBlobUse(anchor object.BlobID) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	if s.readAnchors == nil {
+		s.readAnchors = map[object.BlobID]struct{}{}
+	}
+	s.readAnchors[anchor] = struct{}{}
+}
 
 // LocateChunk returns a verified chunk from the log, in buffer if it fits, or the address of a packed one.
 func (s *Shard) LocateChunk(blob object.BlobID, index uint32, buffer []byte) (chunk []byte, address *pack.Address, err error) {
-	chunkKey := rowkey.MakeChunk(blob, index)
+	chunkKey := makeChunkKey(blob, index)
 	for {
 		row, found, err := s.table.Load().Get(chunkKey)
 		if err != nil {
@@ -91,6 +116,6 @@ func (s *Shard) ReadChunk(ctx context.Context, anchor, blob object.BlobID, index
 
 // HasChunk reports whether the shard stores a chunk.
 func (s *Shard) HasChunk(blob object.BlobID, index uint32) (bool, error) {
-	_, found, err := s.table.Load().Get(rowkey.MakeChunk(blob, index))
+	_, found, err := s.table.Load().Get(makeChunkKey(blob, index))
 	return found, err
 }

@@ -3,9 +3,8 @@
 package shard
 
 import (
-	"github.com/epochstore/epochstore/internal/migrate"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -18,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
@@ -56,14 +55,6 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FirstDeferred")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0003 := range z.Changes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Changes[za0003].Kind))
-		o = msgp.AppendInt64(o, z.Changes[za0003].DelaySeconds)
-	}
-	o = msgp.AppendBool(o, z.ClaimsAll)
 	return
 }
 
@@ -246,69 +237,6 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes")
-			return
-		}
-		if zb0008 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Changes) >= int(zb0008) {
-			z.Changes = (z.Changes)[:zb0008]
-		} else {
-			z.Changes = make([]Change, zb0008)
-		}
-		for za0003 := range z.Changes {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Changes", za0003)
-				return
-			}
-			for zb0009 > 0 {
-				{
-					var zb0010 uint8
-					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Changes", za0003, "Kind")
-						return
-					}
-					z.Changes[za0003].Kind = ChangeKind(zb0010)
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				z.Changes[za0003].DelaySeconds, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0003, "DelaySeconds")
-					return
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				for ; zb0009 > 0; zb0009-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ClaimsAll, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ClaimsAll")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -331,7 +259,7 @@ func (z *Acknowledge) Msgsize() (s int) {
 	for za0002 := range z.Coalesced {
 		s += 1 + z.Coalesced[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += z.FirstDeferred.Msgsize() + msgp.ArrayHeaderSize + (len(z.Changes) * (19 + msgp.Uint8Size + msgp.Int64Size)) + msgp.BoolSize
+	s += z.FirstDeferred.Msgsize()
 	return
 }
 
@@ -474,11 +402,15 @@ func (z *BodyQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
 	for za0001 := range z.Bodies {
-		o, err = z.Bodies[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, z.Bodies[za0001].RowKey)
+		o, err = z.Bodies[za0001].Version.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
+			err = msgp.WrapError(err, "Bodies", za0001, "Version")
 			return
 		}
+		o = msgp.AppendUint32(o, z.Bodies[za0001].CRC)
 	}
 	return
 }
@@ -508,10 +440,60 @@ func (z *BodyQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Bodies = make([]BodyReference, zb0002)
 		}
 		for za0001 := range z.Bodies {
-			bts, err = z.Bodies[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Bodies", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "RowKey")
+					return
+				}
+				if zb0004 > zf88ce922limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Bodies[za0001].RowKey == nil || uint32(cap(z.Bodies[za0001].RowKey)) < zb0004 {
+					z.Bodies[za0001].RowKey = make([]byte, zb0004)
+				} else {
+					z.Bodies[za0001].RowKey = z.Bodies[za0001].RowKey[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Bodies[za0001].RowKey, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Bodies[za0001].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "Version")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bodies[za0001].CRC, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bodies", za0001, "CRC")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -533,7 +515,7 @@ func (z *BodyQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *BodyQuery) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Bodies {
-		s += z.Bodies[za0001].Msgsize()
+		s += 1 + msgp.BytesPrefixSize + len(z.Bodies[za0001].RowKey) + z.Bodies[za0001].Version.Msgsize() + msgp.Uint32Size
 	}
 	return
 }
@@ -541,8 +523,8 @@ func (z *BodyQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BodyReference) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, z.RowKey)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
@@ -550,22 +532,6 @@ func (z *BodyReference) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.CRC)
-	if z.Owner == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Owner.Key.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Owner", "Key")
-			return
-		}
-		o, err = z.Owner.Version.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Owner", "Version")
-			return
-		}
-	}
 	return
 }
 
@@ -618,51 +584,6 @@ func (z *BodyReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Owner = nil
-		} else {
-			if z.Owner == nil {
-				z.Owner = new(ContentID)
-			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Owner")
-				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Owner.Key.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Owner", "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Owner.Version.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Owner", "Version")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -678,11 +599,6 @@ func (z *BodyReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BodyReference) Msgsize() (s int) {
 	s = 1 + msgp.BytesPrefixSize + len(z.RowKey) + z.Version.Msgsize() + msgp.Uint32Size
-	if z.Owner == nil {
-		s += msgp.NilSize
-	} else {
-		s += 1 + z.Owner.Key.Msgsize() + z.Owner.Version.Msgsize()
-	}
 	return
 }
 
@@ -819,91 +735,6 @@ func (z *BucketUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z BucketUsage) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Change) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendInt64(o, z.DelaySeconds)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint8
-			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Kind")
-				return
-			}
-			z.Kind = ChangeKind(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.DelaySeconds, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DelaySeconds")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Change) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ChangeKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ChangeKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = ChangeKind(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ChangeKind) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
@@ -1360,96 +1191,6 @@ func (z *CommitPack) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CommitUncheckedPack) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Pack.Layout.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Pack", "Layout")
-		return
-	}
-	o, err = z.Pack.Manifest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Pack", "Manifest")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Pack.BodyCount)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CommitUncheckedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Pack")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Pack.Layout.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pack", "Layout")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Pack.Manifest.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pack", "Manifest")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Pack.BodyCount, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pack", "BodyCount")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CommitUncheckedPack) Msgsize() (s int) {
-	s = 1 + 1 + z.Pack.Layout.Msgsize() + z.Pack.Manifest.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1573,67 +1314,6 @@ func (z *Condition) Msgsize() (s int) {
 		s += z.IfVersions.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ContentID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	o, err = z.Version.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ContentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Key.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Key")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Version.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ContentID) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Version.Msgsize()
 	return
 }
 
@@ -1857,11 +1537,15 @@ func (z *CounterUpdate) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LegacyKeys)))
 	for za0002 := range z.LegacyKeys {
-		o, err = z.LegacyKeys[za0002].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, uint32(z.LegacyKeys[za0002].Epoch))
+		o, err = z.LegacyKeys[za0002].Key.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "LegacyKeys", za0002)
+			err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
 			return
 		}
+		o = msgp.AppendUint8(o, uint8(z.LegacyKeys[za0002].Registers))
 	}
 	return
 }
@@ -1913,13 +1597,55 @@ func (z *CounterUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.LegacyKeys) >= int(zb0003) {
 			z.LegacyKeys = (z.LegacyKeys)[:zb0003]
 		} else {
-			z.LegacyKeys = make([]migrate.SupersededKey, zb0003)
+			z.LegacyKeys = make([]legacySupersededKey, zb0003)
 		}
 		for za0002 := range z.LegacyKeys {
-			bts, err = z.LegacyKeys[za0002].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LegacyKeys", za0002)
 				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LegacyKeys", za0002, "Epoch")
+						return
+					}
+					z.LegacyKeys[za0002].Epoch = object.Epoch(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.LegacyKeys[za0002].Key.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LegacyKeys", za0002, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0006 uint8
+					zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LegacyKeys", za0002, "Registers")
+						return
+					}
+					z.LegacyKeys[za0002].Registers = object.Registers(zb0006)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1945,7 +1671,7 @@ func (z *CounterUpdate) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.LegacyKeys {
-		s += z.LegacyKeys[za0002].Msgsize()
+		s += 1 + msgp.Uint32Size + z.LegacyKeys[za0002].Key.Msgsize() + msgp.Uint8Size
 	}
 	return
 }
@@ -2205,8 +1931,8 @@ func (z *DirtyEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DrainedKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -2217,12 +1943,10 @@ func (z *DrainedKey) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
-	o, err = z.Result.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Time)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
 	return
 }
 
@@ -2251,18 +1975,44 @@ func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Result.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Result")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Time")
-			return
+		for zb0002 > 0 {
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Applied")
+					return
+				}
+				z.Result.Applied = object.Registers(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Superseded")
+					return
+				}
+				z.Result.Superseded = object.Registers(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2281,7 +2031,7 @@ func (z *DrainedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DrainedKey) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.Since.Msgsize() + z.Result.Msgsize() + msgp.Int64Size
+	s = 1 + z.Key.Msgsize() + z.Since.Msgsize() + 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -2395,16 +2145,12 @@ func (z EditFlags) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *EntryResult) MarshalMsg(b []byte) (o []byte, err error) {
+func (z EntryResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, uint8(z.Applied))
-	o = msgp.AppendUint8(o, uint8(z.Superseded))
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendUint8(o, uint8(z.Change.Kind))
-	o = msgp.AppendInt64(o, z.Change.DelaySeconds)
+	o = msgp.AppendUint8(o, uint8(z.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Superseded))
 	return
 }
 
@@ -2441,44 +2187,6 @@ func (z *EntryResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Change")
-			return
-		}
-		for zb0004 > 0 {
-			{
-				var zb0005 uint8
-				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Change", "Kind")
-					return
-				}
-				z.Change.Kind = ChangeKind(zb0005)
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Change.DelaySeconds, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "DelaySeconds")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2492,16 +2200,16 @@ func (z *EntryResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *EntryResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint8Size + 1 + msgp.Uint8Size + msgp.Int64Size
+func (z EntryResult) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendInt64(o, z.BacklogObjects)
 	o = msgp.AppendInt64(o, z.BacklogBytes)
@@ -2516,7 +2224,6 @@ func (z *EpochCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Superseded {
 		o = msgp.AppendInt64(o, z.Superseded[za0002])
 	}
-	o = msgp.AppendInt64(o, z.DrainedObjects)
 	return
 }
 
@@ -2621,14 +2328,6 @@ func (z *EpochCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.DrainedObjects, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "DrainedObjects")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2643,90 +2342,7 @@ func (z *EpochCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochCounters) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size)) + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ErasePurgedKeys) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RowKeys)))
-	for za0001 := range z.RowKeys {
-		o = msgp.AppendBytes(o, z.RowKeys[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ErasePurgedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RowKeys")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.RowKeys) >= int(zb0002) {
-			z.RowKeys = (z.RowKeys)[:zb0002]
-		} else {
-			z.RowKeys = make([][]byte, zb0002)
-		}
-		for za0001 := range z.RowKeys {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadBytesHeader(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RowKeys", za0001)
-				return
-			}
-			if zb0003 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.RowKeys[za0001] == nil || uint32(cap(z.RowKeys[za0001])) < zb0003 {
-				z.RowKeys[za0001] = make([]byte, zb0003)
-			} else {
-				z.RowKeys[za0001] = z.RowKeys[za0001][:zb0003]
-			}
-			if uint32(len(bts)) < zb0003 {
-				err = msgp.ErrShortBytes
-				return
-			}
-			copy(z.RowKeys[za0001], bts[:zb0003])
-			bts = bts[zb0003:]
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ErasePurgedKeys) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.RowKeys {
-		s += msgp.BytesPrefixSize + len(z.RowKeys[za0001])
-	}
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (4 * (msgp.Int64Size))
 	return
 }
 
@@ -2786,8 +2402,8 @@ func (z Erasure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, z.Time)
@@ -2800,7 +2416,6 @@ func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.HasKeyUnits)
 	return
 }
 
@@ -2878,14 +2493,6 @@ func (z *ExpireObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasKeyUnits, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasKeyUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2904,7 +2511,6 @@ func (z *ExpireObjects) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += z.Expiries[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
 	return
 }
 
@@ -3620,54 +3226,10 @@ func (z *MarkForCopy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z MarkPackChecked) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, z.Number)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *MarkPackChecked) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Number")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z MarkPackChecked) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -3682,17 +3244,6 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
 	o = msgp.AppendInt64(o, z.Time)
-	o = msgp.AppendBool(o, z.HasUnits)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Units)))
-	for za0002 := range z.Units {
-		o, err = z.Units[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Units", za0002)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.IsPull)
-	o = msgp.AppendUint64(o, z.HintIndex)
 	return
 }
 
@@ -3782,55 +3333,6 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasUnits, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Units")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Units) >= int(zb0004) {
-			z.Units = (z.Units)[:zb0004]
-		} else {
-			z.Units = make([]Unit, zb0004)
-		}
-		for za0002 := range z.Units {
-			bts, err = z.Units[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Units", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsPull, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsPull")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HintIndex, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HintIndex")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3849,19 +3351,15 @@ func (z *Merge) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Units {
-		s += z.Units[za0002].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -3891,7 +3389,6 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBytes(o, z.Hint)
 	return
 }
 
@@ -3966,30 +3463,6 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hint")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.Hint == nil || uint32(cap(z.Hint)) < zb0002 {
-			z.Hint = make([]byte, zb0002)
-		} else {
-			z.Hint = z.Hint[:zb0002]
-		}
-		if uint32(len(bts)) < zb0002 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.Hint, bts[:zb0002])
-		bts = bts[zb0002:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4015,7 +3488,6 @@ func (z *Offer) Msgsize() (s int) {
 	} else {
 		s += z.CurrentVersion.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Hint)
 	return
 }
 
@@ -4125,6 +3597,170 @@ func (z *PackResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PackResult) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PackTotals) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.LastNumber)
+	o = msgp.AppendInt64(o, z.PackCount)
+	o = msgp.AppendInt64(o, z.BodyBytes)
+	o = msgp.AppendInt64(o, z.LiveBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PackTotals) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.LastNumber, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PackCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PackCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BodyBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LiveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LiveBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PackTotals) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PackUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Number)
+	o, err = z.Manifest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Manifest")
+		return
+	}
+	o = msgp.AppendInt64(o, z.ReferenceCount)
+	o = msgp.AppendInt64(o, z.LiveBytes)
+	o = msgp.AppendBool(o, z.IsOpen)
+	o = msgp.AppendInt64(o, z.ListedCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PackUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Manifest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReferenceCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReferenceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LiveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LiveBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOpen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOpen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PackUsage) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Manifest.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -5045,11 +4681,10 @@ func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Priority))
 		o = msgp.AppendUint64(o, z.Entries[za0001].Position)
-		o, err = z.Entries[za0001].Result.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Result")
-			return
-		}
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Applied))
+		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Superseded))
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
 	return
@@ -5107,10 +4742,44 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
-				bts, err = z.Entries[za0001].Result.UnmarshalMsg(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Entries", za0001, "Result")
 					return
+				}
+				for zb0005 > 0 {
+					{
+						var zb0006 uint8
+						zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001, "Result", "Applied")
+							return
+						}
+						z.Entries[za0001].Result.Applied = object.Registers(zb0006)
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					{
+						var zb0007 uint8
+						zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Entries", za0001, "Result", "Superseded")
+							return
+						}
+						z.Entries[za0001].Result.Superseded = object.Registers(zb0007)
+					}
+					if zb0005--; zb0005 == 0 {
+						break
+					}
+					for ; zb0005 > 0; zb0005-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 				if zb0003--; zb0003 == 0 {
 					break
@@ -5149,11 +4818,7 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettleDeferred) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Entries {
-		s += 1 + msgp.Uint8Size + msgp.Uint64Size + z.Entries[za0001].Result.Msgsize()
-	}
-	s += msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Entries) * (26 + msgp.Uint8Size + msgp.Uint64Size + 20 + msgp.Uint8Size + msgp.Uint8Size)) + msgp.BoolSize
 	return
 }
 
@@ -5164,11 +4829,10 @@ func (z *SettledEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Priority))
 	o = msgp.AppendUint64(o, z.Position)
-	o, err = z.Result.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Result")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
+	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
 	return
 }
 
@@ -5201,10 +4865,44 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Result.UnmarshalMsg(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Result")
 			return
+		}
+		for zb0003 > 0 {
+			{
+				var zb0004 uint8
+				zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Applied")
+					return
+				}
+				z.Result.Applied = object.Registers(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Result", "Superseded")
+					return
+				}
+				z.Result.Superseded = object.Registers(zb0005)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5223,7 +4921,7 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettledEntry) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + z.Result.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
@@ -5718,41 +5416,6 @@ func (z *Status) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z SummarizeVersions) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *SummarizeVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z SummarizeVersions) Msgsize() (s int) {
-	s = 1
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *SweepPrefixes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -5966,81 +5629,6 @@ func (z *SweepStep) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendInt(o, z.Start)
-	o = msgp.AppendInt(o, z.End)
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o = msgp.AppendBool(o, z.OmitsEdits)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Unit) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Start, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Start")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.End, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Floor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.OmitsEdits, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OmitsEdits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Unit) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + z.Floor.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *UpdateManifests) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -6112,6 +5700,164 @@ func (z *UpdateManifests) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Upload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
+	}
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendInt64(o, z.CreatedAt)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendUint16(o, z.MaxPartNumber)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Upload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxPartNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxPartNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Upload) Msgsize() (s int) {
+	s = 1 + z.Key.Msgsize() + z.ID.Msgsize() + msgp.Int64Size + z.Record.Msgsize() + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UploadedPart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Part.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Part")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.MD5)[:])
+	o = msgp.AppendInt64(o, z.ModifiedAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Part.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UploadedPart) Msgsize() (s int) {
+	s = 1 + z.Part.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Versioning) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -6142,8 +5888,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -6207,8 +5953,6 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Versioning))
-	o = msgp.AppendBool(o, z.HasKeyUnits)
-	o = msgp.AppendBool(o, z.MayMissVersioning)
 	return
 }
 
@@ -6354,7 +6098,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Part = nil
 		} else {
 			if z.Part == nil {
-				z.Part = new(object.UploadedPart)
+				z.Part = new(UploadedPart)
 			}
 			bts, err = z.Part.UnmarshalMsg(bts)
 			if err != nil {
@@ -6416,22 +6160,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HasKeyUnits, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasKeyUnits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MayMissVersioning, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MayMissVersioning")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6446,7 +6174,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 3 + z.Request.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + z.Key.Msgsize()
+	s = 1 + z.Request.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + z.Key.Msgsize()
 	if z.Condition == nil {
 		s += msgp.NilSize
 	} else {
@@ -6474,7 +6202,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Packed.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint8Size
 	return
 }
 
@@ -6652,6 +6380,99 @@ func (z WriteStatus) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *blobState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Anchor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Anchor")
+		return
+	}
+	o = msgp.AppendUint32(o, z.ChunkCount)
+	o = msgp.AppendUint32(o, z.IndexLimit)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendBool(o, z.IsReleased)
+	o = msgp.AppendUint32(o, z.ExtraReferenceCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *blobState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Anchor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Anchor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChunkCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IndexLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IndexLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsReleased, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsReleased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ExtraReferenceCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExtraReferenceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *blobState) Msgsize() (s int) {
+	s = 1 + z.Anchor.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -6729,8 +6550,8 @@ func (z *dateState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *drainLogRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendBytes(o, z.Results)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
@@ -6740,13 +6561,6 @@ func (z *drainLogRow) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Keys", za0001)
 			return
 		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
-	for za0002 := range z.Changes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Changes[za0002].Kind))
-		o = msgp.AppendInt64(o, z.Changes[za0002].DelaySeconds)
 	}
 	return
 }
@@ -6817,61 +6631,6 @@ func (z *drainLogRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changes")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Changes) >= int(zb0004) {
-			z.Changes = (z.Changes)[:zb0004]
-		} else {
-			z.Changes = make([]Change, zb0004)
-		}
-		for za0002 := range z.Changes {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Changes", za0002)
-				return
-			}
-			for zb0005 > 0 {
-				{
-					var zb0006 uint8
-					zb0006, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Changes", za0002, "Kind")
-						return
-					}
-					z.Changes[za0002].Kind = ChangeKind(zb0006)
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Changes[za0002].DelaySeconds, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0002, "DelaySeconds")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6890,7 +6649,6 @@ func (z *drainLogRow) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += z.Keys[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Changes) * (19 + msgp.Uint8Size + msgp.Int64Size))
 	return
 }
 
@@ -6900,16 +6658,14 @@ func (z *epochRetention) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 6
 	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
-	o, err = z.Log.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Log")
-		return
-	}
-	o, err = z.Entries.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Log.Head)
+	o = msgp.AppendUint64(o, z.Log.Tail)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Entries.Head)
+	o = msgp.AppendUint64(o, z.Entries.Tail)
 	o = msgp.AppendInt64(o, z.CopyCount)
 	o = msgp.AppendInt64(o, z.StartedAt)
 	o = msgp.AppendBool(o, z.IsExpiring)
@@ -6937,18 +6693,70 @@ func (z *epochRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Log.UnmarshalMsg(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Log")
 			return
 		}
+		for zb0003 > 0 {
+			z.Log.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Head")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Log.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Log", "Tail")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Entries.UnmarshalMsg(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries")
 			return
+		}
+		for zb0004 > 0 {
+			z.Entries.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", "Head")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Entries.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", "Tail")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6991,29 +6799,27 @@ func (z *epochRetention) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *epochRetention) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Log.Msgsize() + z.Entries.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *legacySupersededKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
-	for za0001 := range z.Offers {
-		o, err = z.Offers[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Offers", za0001)
-			return
-		}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o, err = z.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
+		return
 	}
-	o = msgp.AppendUint64(o, z.SenderIncarnation)
+	o = msgp.AppendUint8(o, uint8(z.Registers))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *legacySupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -7021,35 +6827,34 @@ func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offers")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Offers) >= int(zb0002) {
-			z.Offers = (z.Offers)[:zb0002]
-		} else {
-			z.Offers = make([]Offer, zb0002)
-		}
-		for za0001 := range z.Offers {
-			bts, err = z.Offers[za0001].UnmarshalMsg(bts)
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Offers", za0001)
+				err = msgp.WrapError(err, "Epoch")
 				return
 			}
+			z.Epoch = object.Epoch(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SenderIncarnation")
+			err = msgp.WrapError(err, "Key")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Registers")
+				return
+			}
+			z.Registers = object.Registers(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7067,12 +6872,8 @@ func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *pendingUnit) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Offers {
-		s += z.Offers[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size
+func (z *legacySupersededKey) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -7316,6 +7117,59 @@ func (z *purgeSlot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *purgeSlot) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Version.Msgsize() + z.Evicted.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z queue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Head)
+	o = msgp.AppendUint64(o, z.Tail)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *queue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z queue) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -7768,19 +7622,18 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Revision)
-	o, err = z.Dirty.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Dirty")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Dirty.Head)
+	o = msgp.AppendUint64(o, z.Dirty.Tail)
 	o = msgp.AppendUint64(o, z.Claimed)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -7799,11 +7652,10 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Tombstones.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tombstones")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Tombstones.Head)
+	o = msgp.AppendUint64(o, z.Tombstones.Tail)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
@@ -7844,9 +7696,6 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dates")
 		return
 	}
-	o = msgp.AppendUint64(o, z.SentinelsEnd)
-	o = msgp.AppendInt64(o, z.PendingCount)
-	o = msgp.AppendBytes(o, z.SummarizedBelow)
 	return
 }
 
@@ -7875,10 +7724,36 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Dirty.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Dirty")
 			return
+		}
+		for zb0002 > 0 {
+			z.Dirty.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dirty", "Head")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Dirty.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dirty", "Tail")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7891,19 +7766,19 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OldestDirty")
 			return
 		}
-		for zb0002 > 0 {
+		for zb0003 > 0 {
 			bts, err = z.OldestDirty.Version.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OldestDirty", "Version")
 				return
 			}
-			if zb0002--; zb0002 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
 			z.OldestDirty.Time, bts, err = msgp.ReadInt64Bytes(bts)
@@ -7911,10 +7786,10 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OldestDirty", "Time")
 				return
 			}
-			if zb0002--; zb0002 == 0 {
+			if zb0003--; zb0003 == 0 {
 				break
 			}
-			for ; zb0002 > 0; zb0002-- {
+			for ; zb0003 > 0; zb0003-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -7933,20 +7808,20 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Counters")
 			return
 		}
-		if zb0003 > zf88ce922limitArrays {
+		if zb0004 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Counters) >= int(zb0003) {
-			z.Counters = (z.Counters)[:zb0003]
+		if cap(z.Counters) >= int(zb0004) {
+			z.Counters = (z.Counters)[:zb0004]
 		} else {
-			z.Counters = make([]EpochCounters, zb0003)
+			z.Counters = make([]EpochCounters, zb0004)
 		}
 		for za0001 := range z.Counters {
 			bts, err = z.Counters[za0001].UnmarshalMsg(bts)
@@ -7958,10 +7833,36 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Tombstones.UnmarshalMsg(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tombstones")
 			return
+		}
+		for zb0005 > 0 {
+			z.Tombstones.Head, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", "Head")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Tombstones.Tail, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", "Tail")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7982,20 +7883,20 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Retention")
 			return
 		}
-		if zb0004 > zf88ce922limitArrays {
+		if zb0006 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Retention) >= int(zb0004) {
-			z.Retention = (z.Retention)[:zb0004]
+		if cap(z.Retention) >= int(zb0006) {
+			z.Retention = (z.Retention)[:zb0006]
 		} else {
-			z.Retention = make([]epochRetention, zb0004)
+			z.Retention = make([]epochRetention, zb0006)
 		}
 		for za0002 := range z.Retention {
 			bts, err = z.Retention[za0002].UnmarshalMsg(bts)
@@ -8008,13 +7909,13 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ExpiredThrough")
 				return
 			}
-			z.ExpiredThrough = object.Epoch(zb0005)
+			z.ExpiredThrough = object.Epoch(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -8027,27 +7928,27 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadBytesHeader(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "UsageCountedBelow")
 			return
 		}
-		if zb0006 > zf88ce922limitArrays {
+		if zb0008 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.UsageCountedBelow == nil || uint32(cap(z.UsageCountedBelow)) < zb0006 {
-			z.UsageCountedBelow = make([]byte, zb0006)
+		if z.UsageCountedBelow == nil || uint32(cap(z.UsageCountedBelow)) < zb0008 {
+			z.UsageCountedBelow = make([]byte, zb0008)
 		} else {
-			z.UsageCountedBelow = z.UsageCountedBelow[:zb0006]
+			z.UsageCountedBelow = z.UsageCountedBelow[:zb0008]
 		}
-		if uint32(len(bts)) < zb0006 {
+		if uint32(len(bts)) < zb0008 {
 			err = msgp.ErrShortBytes
 			return
 		}
-		copy(z.UsageCountedBelow, bts[:zb0006])
-		bts = bts[zb0006:]
+		copy(z.UsageCountedBelow, bts[:zb0008])
+		bts = bts[zb0008:]
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -8059,19 +7960,19 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Erasure")
 			return
 		}
-		for zb0007 > 0 {
+		for zb0009 > 0 {
 			z.Erasure.Number, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Erasure", "Number")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0009--; zb0009 == 0 {
 				break
 			}
 			z.Erasure.StartedAt, bts, err = msgp.ReadInt64Bytes(bts)
@@ -8079,10 +7980,10 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Erasure", "StartedAt")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0009--; zb0009 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0009 > 0; zb0009-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -8109,46 +8010,6 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SentinelsEnd, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SentinelsEnd")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PendingCount, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PendingCount")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SummarizedBelow")
-			return
-		}
-		if zb0008 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if z.SummarizedBelow == nil || uint32(cap(z.SummarizedBelow)) < zb0008 {
-			z.SummarizedBelow = make([]byte, zb0008)
-		} else {
-			z.SummarizedBelow = z.SummarizedBelow[:zb0008]
-		}
-		if uint32(len(bts)) < zb0008 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		copy(z.SummarizedBelow, bts[:zb0008])
-		bts = bts[zb0008:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8163,15 +8024,15 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *state) Msgsize() (s int) {
-	s = 3 + z.Version.Msgsize() + msgp.Uint64Size + z.Dirty.Msgsize() + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Version.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.OldestDirty.Version.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Counters {
 		s += z.Counters[za0001].Msgsize()
 	}
-	s += z.Tombstones.Msgsize() + z.Stable.Msgsize() + z.Copy.Msgsize() + msgp.ArrayHeaderSize
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Stable.Msgsize() + z.Copy.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BytesPrefixSize + len(z.SummarizedBelow)
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize()
 	return
 }
 
@@ -8372,101 +8233,5 @@ func (z *tombstoneEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *tombstoneEntry) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + z.Version.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *versionSummary) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.HeadVersion.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HeadVersion")
-		return
-	}
-	o, err = z.HeadSource.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "HeadSource")
-		return
-	}
-	o = msgp.AppendBool(o, z.IsHeadVisible)
-	o, err = z.Latest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Latest")
-		return
-	}
-	o, err = z.LatestOfOthers.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "LatestOfOthers")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *versionSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.HeadVersion.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeadVersion")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.HeadSource.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeadSource")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsHeadVisible, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsHeadVisible")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Latest.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Latest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.LatestOfOthers.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LatestOfOthers")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *versionSummary) Msgsize() (s int) {
-	s = 1 + z.HeadVersion.Msgsize() + z.HeadSource.Msgsize() + msgp.BoolSize + z.Latest.Msgsize() + z.LatestOfOthers.Msgsize()
 	return
 }

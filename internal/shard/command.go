@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"reflect"
-	"slices"
-
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/codec"
@@ -25,6 +22,7 @@ import (
 type Command interface {
 	msgp.MarshalSizer
 	msgp.Unmarshaler
+	getKind() commandKind
 	// apply runs the command and returns its result. An error is a storage failure.
 	apply(*transaction) (any, error)
 }
@@ -32,48 +30,104 @@ type Command interface {
 // commandKind values are part of the storage format.
 type commandKind uint8
 
-// commandTypes holds the type of each commandKind.
-var commandTypes = [...]reflect.Type{
-	1:  reflect.TypeFor[Write](),
-	2:  reflect.TypeFor[StageChunk](),
-	3:  reflect.TypeFor[FenceBucket](),
-	4:  reflect.TypeFor[AdvanceEpoch](),
-	5:  reflect.TypeFor[Merge](),
-	6:  reflect.TypeFor[Acknowledge](),
-	7:  reflect.TypeFor[SettleDeferred](),
-	8:  reflect.TypeFor[CollectTombstones](),
-	9:  reflect.TypeFor[DropBlobs](),
-	10: reflect.TypeFor[ExpireUpload](),
-	11: reflect.TypeFor[MarkForCopy](),
-	12: reflect.TypeFor[SweepPrefixes](),
-	13: reflect.TypeFor[RemoveParts](),
-	14: reflect.TypeFor[ConvertUpload](),
-	15: reflect.TypeFor[StartRetention](),
-	16: reflect.TypeFor[ExpireRetention](),
-	17: reflect.TypeFor[ApplyCollectedDeletes](),
-	18: reflect.TypeFor[FinishRestore](),
-	19: reflect.TypeFor[ReservePacks](),
-	20: reflect.TypeFor[CommitPack](),
-	21: reflect.TypeFor[ReplaceLayout](),
-	22: reflect.TypeFor[ReleasePacks](),
-	23: reflect.TypeFor[RemovePacks](),
-	24: reflect.TypeFor[StagePackedChunks](),
-	25: reflect.TypeFor[RelocateBodies](),
-	26: reflect.TypeFor[MarkDamaged](),
-	27: reflect.TypeFor[CountUsage](),
-	28: reflect.TypeFor[UpdateManifests](),
-	29: reflect.TypeFor[FinishErasure](),
-	30: reflect.TypeFor[ExpireObjects](),
-	31: reflect.TypeFor[DeleteRetained](),
-	32: reflect.TypeFor[ErasePurgedKeys](),
-	33: reflect.TypeFor[SummarizeVersions](),
-	34: reflect.TypeFor[CommitUncheckedPack](),
-	35: reflect.TypeFor[MarkPackChecked](),
-}
+const (
+	kindWrite commandKind = iota + 1
+	kindStageChunk
+	kindFenceBucket
+	kindAdvanceEpoch
+	kindMerge
+	kindAcknowledge
+	kindSettleDeferred
+	kindCollectTombstones
+	kindDropBlobs
+	kindExpireUpload
+	kindMarkForCopy
+	kindSweepPrefixes
+	kindRemoveParts
+	kindConvertUpload
+	kindStartRetention
+	kindExpireRetention
+	kindApplyCollectedDeletes
+	kindFinishRestore
+	kindReservePacks
+	kindCommitPack
+	kindReplaceLayout
+	kindReleasePacks
+	kindRemovePacks
+	kindStagePackedChunks
+	kindRelocateBodies
+	kindMarkDamaged
+	kindCountUsage
+	kindUpdateManifests
+	kindFinishErasure
+	kindExpireObjects
+	kindDeleteRetained
+)
 
-// getKind returns zero, which ValidateCommand refuses, for a type that commandTypes lacks.
-func getKind(command Command) commandKind {
-	return commandKind(max(0, slices.Index(commandTypes[:], reflect.TypeOf(command).Elem())))
+func (*Write) getKind() commandKind                 { return kindWrite }
+func (*StageChunk) getKind() commandKind            { return kindStageChunk }
+func (*FenceBucket) getKind() commandKind           { return kindFenceBucket }
+func (*AdvanceEpoch) getKind() commandKind          { return kindAdvanceEpoch }
+func (*Merge) getKind() commandKind                 { return kindMerge }
+func (*Acknowledge) getKind() commandKind           { return kindAcknowledge }
+func (*SettleDeferred) getKind() commandKind        { return kindSettleDeferred }
+func (*CollectTombstones) getKind() commandKind     { return kindCollectTombstones }
+func (*DropBlobs) getKind() commandKind             { return kindDropBlobs }
+func (*ExpireUpload) getKind() commandKind          { return kindExpireUpload }
+func (*MarkForCopy) getKind() commandKind           { return kindMarkForCopy }
+func (*SweepPrefixes) getKind() commandKind         { return kindSweepPrefixes }
+func (*RemoveParts) getKind() commandKind           { return kindRemoveParts }
+func (*ConvertUpload) getKind() commandKind         { return kindConvertUpload }
+func (*StartRetention) getKind() commandKind        { return kindStartRetention }
+func (*ExpireRetention) getKind() commandKind       { return kindExpireRetention }
+func (*ApplyCollectedDeletes) getKind() commandKind { return kindApplyCollectedDeletes }
+func (*FinishRestore) getKind() commandKind         { return kindFinishRestore }
+func (*ReservePacks) getKind() commandKind          { return kindReservePacks }
+func (*CommitPack) getKind() commandKind            { return kindCommitPack }
+func (*ReplaceLayout) getKind() commandKind         { return kindReplaceLayout }
+func (*ReleasePacks) getKind() commandKind          { return kindReleasePacks }
+func (*MarkDamaged) getKind() commandKind           { return kindMarkDamaged }
+func (*RemovePacks) getKind() commandKind           { return kindRemovePacks }
+func (*StagePackedChunks) getKind() commandKind     { return kindStagePackedChunks }
+func (*RelocateBodies) getKind() commandKind        { return kindRelocateBodies }
+func (*CountUsage) getKind() commandKind            { return kindCountUsage }
+func (*UpdateManifests) getKind() commandKind       { return kindUpdateManifests }
+func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
+func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
+func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained }
+
+var commandConstructors = [...]func() Command{
+	kindWrite:                 func() Command { return new(Write) },
+	kindStageChunk:            func() Command { return new(StageChunk) },
+	kindFenceBucket:           func() Command { return new(FenceBucket) },
+	kindAdvanceEpoch:          func() Command { return new(AdvanceEpoch) },
+	kindMerge:                 func() Command { return new(Merge) },
+	kindAcknowledge:           func() Command { return new(Acknowledge) },
+	kindSettleDeferred:        func() Command { return new(SettleDeferred) },
+	kindCollectTombstones:     func() Command { return new(CollectTombstones) },
+	kindDropBlobs:             func() Command { return new(DropBlobs) },
+	kindExpireUpload:          func() Command { return new(ExpireUpload) },
+	kindMarkForCopy:           func() Command { return new(MarkForCopy) },
+	kindSweepPrefixes:         func() Command { return new(SweepPrefixes) },
+	kindRemoveParts:           func() Command { return new(RemoveParts) },
+	kindConvertUpload:         func() Command { return new(ConvertUpload) },
+	kindStartRetention:        func() Command { return new(StartRetention) },
+	kindExpireRetention:       func() Command { return new(ExpireRetention) },
+	kindApplyCollectedDeletes: func() Command { return new(ApplyCollectedDeletes) },
+	kindFinishRestore:         func() Command { return new(FinishRestore) },
+	kindReservePacks:          func() Command { return new(ReservePacks) },
+	kindCommitPack:            func() Command { return new(CommitPack) },
+	kindReplaceLayout:         func() Command { return new(ReplaceLayout) },
+	kindReleasePacks:          func() Command { return new(ReleasePacks) },
+	kindMarkDamaged:           func() Command { return new(MarkDamaged) },
+	kindRemovePacks:           func() Command { return new(RemovePacks) },
+	kindStagePackedChunks:     func() Command { return new(StagePackedChunks) },
+	kindRelocateBodies:        func() Command { return new(RelocateBodies) },
+	kindCountUsage:            func() Command { return new(CountUsage) },
+	kindUpdateManifests:       func() Command { return new(UpdateManifests) },
+	kindFinishErasure:         func() Command { return new(FinishErasure) },
+	kindExpireObjects:         func() Command { return new(ExpireObjects) },
+	kindDeleteRetained:        func() Command { return new(DeleteRetained) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller
@@ -83,7 +137,7 @@ func EncodeCommand(command Command, bodies ...[]byte) []byte {
 	for _, body := range bodies {
 		size += len(body)
 	}
-	data := codec.Append(append(make([]byte, 0, size), byte(getKind(command))), command)
+	data := codec.Append(append(make([]byte, 0, size), byte(command.getKind())), command)
 	for _, body := range bodies {
 		data = append(data, body...)
 	}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"reflect"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -24,23 +23,23 @@ type commandDecoder struct {
 // the values that are set here. IsLegacy thus marks a command of the first storage format, which must
 // have the effect that it had on the replicas that applied it before the upgrade.
 func (d *commandDecoder) getTarget(kind commandKind) Command {
-	switch commandTypes[kind] {
-	case reflect.TypeFor[Write]():
+	switch kind { //nolint:exhaustive // The other kinds are rare, and start from zero.
+	case kindWrite:
 		resetRecord(&d.record)
 		d.write = Write{Record: &d.record, IsLegacy: true}
 		return &d.write
-	case reflect.TypeFor[Merge]():
+	case kindMerge:
 		for index := range d.merge.Offers {
 			offer := &d.merge.Offers[index]
 			resetRecord(&offer.Record)
-			*offer = Offer{Record: offer.Record, Hint: offer.Hint[:0]}
+			*offer = Offer{Record: offer.Record}
 		}
 		d.merge = Merge{Offers: d.merge.Offers[:0], IsLegacy: true}
 		return &d.merge
-	case reflect.TypeFor[SettleDeferred]():
+	case kindSettleDeferred:
 		return &SettleDeferred{IsLegacy: true}
 	}
-	return reflect.New(commandTypes[kind]).Interface().(Command) // The other kinds are rare, and start from zero.
+	return commandConstructors[kind]()
 }
 
 // resetRecord zeroes record but keeps the capacity of its metadata slices.
@@ -55,7 +54,7 @@ func resetRecord(record *object.Record) {
 
 func (d *commandDecoder) decode(data []byte) (command Command, bodies []byte, err error) {
 	leaderClock, data := cutClockPrefix(data)
-	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandTypes) {
+	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(commandConstructors) {
 		return nil, nil, fmt.Errorf("command of %d bytes has an unknown kind", len(data))
 	}
 	command = d.getTarget(commandKind(data[0]))

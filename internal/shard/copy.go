@@ -36,7 +36,7 @@ func (m *MarkForCopy) apply(tx *transaction) (any, error) {
 		if err := tx.enqueueDirty(entry); err != nil {
 			return nil, err
 		}
-		progress.NextKey = entry.Key.MakeSuccessor()
+		progress.NextKey = object.Key{Bucket: entry.Key.Bucket, Name: entry.Key.Name + "\x00"}
 	}
 	progress.IsScanning, progress.EndPosition = !m.IsLast, tx.state.Dirty.Tail
 	return nil, nil

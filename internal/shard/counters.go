@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/migrate"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -25,13 +24,12 @@ type EpochCounters struct {
 	SupersededObjects int64    // Settled objects with a superseded register.
 	Applied           [4]int64 // Per register, in the order of object.RegisterNames.
 	Superseded        [4]int64
-	DrainedObjects    int64 // Settled after the epoch had ended.
 }
 
 // CounterUpdate sums the results of dirty entries.
 type CounterUpdate struct {
 	Increments []EpochCounters // The backlog fields are unused.
-	LegacyKeys []migrate.SupersededKey
+	LegacyKeys []legacySupersededKey
 }
 
 func (u *CounterUpdate) addResult(entry *DirtyEntry, result EntryResult) {
@@ -69,7 +67,7 @@ func (s *state) hasBacklog(epoch object.Epoch) bool {
 // ones if there are too many.
 func (tx *transaction) getOrCreateCounters(epoch object.Epoch) *EpochCounters {
 	if list := tx.state.Counters; len(list) > MaxCountedEpochs && list[0].BacklogObjects == 0 && list[0].Epoch != epoch {
-		migrate.DeleteSupersededKeys(tx.batch, list[0].Epoch, list[0].SupersededObjects)
+		tx.deleteLegacyKeys(&list[0])
 		tx.state.Counters = slices.Delete(list, 0, 1)
 	}
 	return findOrInsertCounters(&tx.state.Counters, epoch)
@@ -78,15 +76,12 @@ func (tx *transaction) getOrCreateCounters(epoch object.Epoch) *EpochCounters {
 func (tx *transaction) updateCounters(update *CounterUpdate) {
 	for _, increment := range update.Increments {
 		counters := tx.getOrCreateCounters(increment.Epoch)
-		migrate.StoreSupersededKeys(tx.batch, counters.Epoch, counters.SupersededObjects, update.LegacyKeys)
+		tx.storeLegacyKeys(counters, update.LegacyKeys)
 		counters.BacklogObjects -= increment.SettledObjects
 		counters.BacklogBytes -= increment.SettledBytes
 		counters.SettledObjects += increment.SettledObjects
 		counters.SettledBytes += increment.SettledBytes
 		counters.SupersededObjects += increment.SupersededObjects
-		if tx.state.hasEnded(increment.Epoch) {
-			counters.DrainedObjects += increment.SettledObjects
-		}
 		for index := range object.RegisterCount {
 			counters.Applied[index] += increment.Applied[index]
 			counters.Superseded[index] += increment.Superseded[index]

@@ -5,9 +5,6 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/emptyrange"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -38,8 +35,8 @@ func (v view) openRecordIterator(lower, upper []byte) (iterator recordIterator, 
 
 // decodeCurrent decodes the current row into stored and returns its key.
 func (i *recordIterator) decodeCurrent(stored *storedRecord) (object.Key, error) {
-	key := rowkey.DecodeObject(i.rows.Key())
-	if err := rowcodec.DecodeValue(i.rows.Key(), i.rows.Row(), stored); err != nil {
+	key := decodeRecordKey(i.rows.Key())
+	if err := decodeValue(i.rows.Key(), i.rows.Row(), stored); err != nil {
 		return key, err
 	}
 	covering, err := i.prefixes.findPrefixVersion(key)
@@ -52,7 +49,7 @@ func (i *recordIterator) close() error { return errors.Join(i.rows.Close(), i.pr
 // ScanRecords visits every record from from on, tombstones included, in the order of
 // object.Key.Compare, until visit returns false. The other namespaces follow the objects.
 func (s *Shard) ScanRecords(from object.Key, visit func(object.Key, *object.Record) bool) error {
-	iterator, err := s.getView().openRecordIterator(rowkey.MakeRecord(from), []byte{rowkey.PrefixRecord + 1})
+	iterator, err := s.getView().openRecordIterator(makeRecordKey(from), []byte{prefixRecord + 1})
 	if err != nil {
 		return err
 	}
@@ -91,12 +88,17 @@ type cursorSource struct {
 }
 
 func (s *Shard) makeCursorSource(rows view) cursorSource {
-	return cursorSource{view: rows, creationCount: s.emptyRanges.GetCommittedCount(), additionCount: math.MaxUint64}
+	return cursorSource{view: rows, creationCount: s.emptyRanges.getCommittedCount(), additionCount: math.MaxUint64}
 }
 
 // makePrefixEnd returns a key above every key under prefix.
 func makePrefixEnd(prefix object.Key) object.Key {
 	return object.Key{Bucket: prefix.Bucket, Name: prefix.Name + "\xff"} // UTF-8 never uses that byte.
+}
+
+// makeFollowingKey returns the lowest key above key.
+func makeFollowingKey(key object.Key) object.Key {
+	return object.Key{Bucket: key.Bucket, Name: key.Name + "\x00"}
 }
 
 // NewCursor returns an unpositioned cursor over the keys of prefix.Bucket whose names start with prefix.Name.
@@ -105,7 +107,7 @@ func (s *Shard) NewCursor(prefix object.Key) (*Cursor, error) {
 }
 
 func (s *Shard) openCursor(source cursorSource, start, end object.Key) (*Cursor, error) {
-	iterator, err := source.openRecordIterator(rowkey.MakeRecord(start), rowkey.MakeRecord(end))
+	iterator, err := source.openRecordIterator(makeRecordKey(start), makeRecordKey(end))
 	if err != nil {
 		return nil, err
 	}
@@ -114,10 +116,10 @@ func (s *Shard) openCursor(source cursorSource, start, end object.Key) (*Cursor,
 
 // Seek moves to the first record whose key is at or above key.
 func (c *Cursor) Seek(key object.Key) bool {
-	if end, found := c.shard.emptyRanges.FindEnd(key, c.source.additionCount); found {
+	if end, found := c.shard.emptyRanges.findEnd(key, c.source.additionCount); found {
 		key = end
 	}
-	return c.skipDeleted(c.iterator.rows.SeekGE(rowkey.MakeRecord(key)))
+	return c.skipDeleted(c.iterator.rows.SeekGE(makeRecordKey(key)))
 }
 
 // Next moves to the following record.
@@ -128,29 +130,29 @@ func (c *Cursor) Close() error { return errors.Join(c.err, c.iterator.close()) }
 
 // skipDeleted moves past deleted records, and remembers a long run of them for later cursors.
 func (c *Cursor) skipDeleted(isValid bool) bool {
-	var run emptyrange.Range
+	var run emptyRange
 	for isValid && !c.loadCurrent() && c.skippedCount < MaxSkippedRecords && c.err == nil {
-		if run.RowCount == 0 {
-			run.Start = c.Key
+		if run.rowCount == 0 {
+			run.start = c.Key
 		}
-		isValid = c.skipCurrent(run.RowCount%rangeLookupInterval == 0)
-		run.RowCount++
+		isValid = c.skipCurrent(run.rowCount%rangeLookupInterval == 0)
+		run.rowCount++
 		c.skippedCount++
 	}
 	if c.err != nil {
 		return false
 	}
-	if run.End = c.Key; !isValid {
+	if run.end = c.Key; !isValid {
 		// An iterator also becomes invalid after an error, which only Close reports.
 		if c.err = c.iterator.close(); c.err != nil {
 			return false
 		}
-		run.End = c.end
+		run.end = c.end
 	}
 	if c.source.isUncommitted {
-		c.shard.emptyRanges.AddRangeOnCommit(run, c.source.creationCount)
+		c.shard.emptyRanges.addRangeOnCommit(run, c.source.creationCount)
 	} else {
-		c.shard.emptyRanges.AddRange(run, c.source.creationCount)
+		c.shard.emptyRanges.addRange(run, c.source.creationCount)
 	}
 	return isValid
 }
@@ -168,8 +170,8 @@ func (c *Cursor) loadCurrent() (isListed bool) {
 
 func (c *Cursor) skipCurrent(usesEmptyRanges bool) bool {
 	if usesEmptyRanges {
-		if end, found := c.shard.emptyRanges.FindEnd(c.Key, c.source.additionCount); found {
-			return c.iterator.rows.SeekGE(rowkey.MakeRecord(end))
+		if end, found := c.shard.emptyRanges.findEnd(c.Key, c.source.additionCount); found {
+			return c.iterator.rows.SeekGE(makeRecordKey(end))
 		}
 	}
 	return c.iterator.rows.Next()

@@ -2,21 +2,13 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:vartuple dateState
-
-// A date that the store gave for other bytes of a key must never validate. object.Date has the rules for one
-// record. A shard applies them at three events:
-//
-//	Event       Function          Rule
-//	write       setDate           take a later second than the key has had, unless one clock puts both writes in one second
-//	merge       mergeDates        keep each date with its content; the holder of the epoch replaces one that has a conflict
-//	collection  recordCollection  remember the latest removed date, so that the key's next write still follows it
 
 // dateState is what a shard needs, beyond a key's record, to issue a date that the key has not had. Its dates are in Unix milliseconds.
 type dateState struct {
@@ -27,32 +19,62 @@ type dateState struct {
 	RemovedVersion int64
 }
 
+// A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.
+const (
+	clockPrefixMarker = 0xff // No commandKind has this value.
+	clockPrefixSize   = 1 + 8 + 8
+)
+
+// EncodeWrite is EncodeCommand with a prefix for SetLeaderClock.
+func EncodeWrite(write *Write) []byte {
+	data := make([]byte, clockPrefixSize, clockPrefixSize+1+write.Msgsize())
+	data[0] = clockPrefixMarker
+	return codec.Append(append(data, byte(write.getKind())), write)
+}
+
+func hasClockPrefix(data []byte) bool {
+	return len(data) >= clockPrefixSize && data[0] == clockPrefixMarker
+}
+
+// SetLeaderClock stores reading in data, if that starts with the result of EncodeWrite.
+func SetLeaderClock(data []byte, reading object.ClockReading) {
+	if hasClockPrefix(data) {
+		binary.BigEndian.PutUint64(data[1:], uint64(reading.Time))
+		binary.BigEndian.PutUint64(data[9:], reading.ClockID)
+	}
+}
+
+func cutClockPrefix(data []byte) (reading object.ClockReading, command []byte) {
+	if !hasClockPrefix(data) {
+		return reading, data
+	}
+	return object.ClockReading{Time: int64(binary.BigEndian.Uint64(data[1:])), ClockID: binary.BigEndian.Uint64(data[9:])}, data[clockPrefixSize:]
+}
+
+// maxGatewayOffset bounds, in milliseconds, how far a write's time is from the gateway's. The gateway held a lease and checked its clock
+// against the request's signature, whereas the leader may have any clock, and may receive the write long after the epoch has ended.
+const maxGatewayOffset = 60_000
+
 // setDate dates record, whose headers w has replaced. previous is the record that reads have returned so far.
 func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err error) {
-	clock, dates, version := w.selectClock(), &tx.state.Dates, tx.state.Version
-	record.Headers.ModifiedAt = dates.observeClock(clock, version)
+	clock, dates, version := w.leaderClock, &tx.state.Dates, tx.state.Version
+	if clock.Time == 0 || max(clock.Time-w.Time, w.Time-clock.Time) > maxGatewayOffset {
+		clock = object.ClockReading{Time: w.Time}
+	}
+	if record.Headers.ModifiedAt = clock.Time; clock.ClockID == 0 {
+		record.Headers.ModifiedAt = 0 // No write shares its second. Resetting ClockSince instead would move every hot key's date ahead.
+	} else if clock.ClockID != dates.ClockID || dates.ClockSince.Epoch != version.Epoch {
+		dates.ClockID, dates.ClockSince = clock.ClockID, version
+	}
 	if w.Versioning == VersioningEnabled || w.Versioning == VersioningSuspended {
 		if previous, err = tx.findLastDatedVersion(w.Key, previous, clock.Time); err != nil {
 			return err
 		}
 	}
-	if isSameClock := !dates.ClockSince.After(previous.Headers.Version); isSameClock && record.ShareDate(previous) {
-		return nil
+	if dates.ClockSince.After(previous.Headers.Version) || !record.ShareDate(previous) {
+		record.IssueDate(version.Epoch, clock.Time, max(previous.GetDate().GetLatest(), dates.getCollected(clock.Time)))
 	}
-	latestDate := max(previous.GetDate().GetLatest(), dates.getCollected(clock.Time))
-	record.IssueDate(version.Epoch, clock.Time, latestDate)
 	return nil
-}
-
-// observeClock records that clock timed the write at version, and returns that write's Headers.ModifiedAt.
-func (d *dateState) observeClock(clock object.ClockReading, version object.Version) (modifiedAt int64) {
-	if clock.ClockID == 0 {
-		return 0 // No write shares its second. Resetting ClockSince instead would move every hot key's date ahead.
-	}
-	if clock.ClockID != d.ClockID || d.ClockSince.Epoch != version.Epoch {
-		d.ClockID, d.ClockSince = clock.ClockID, version
-	}
-	return clock.Time
 }
 
 // getCollected returns Collected, or zero if a clock that was far ahead of now has set it.
@@ -89,35 +111,31 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted {
 		return last, nil
 	}
-	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
-	err := rowcodec.ScanValues(tx.batch, rowkey.MakeRecord(first), rowkey.MakeRecord(end), selectIfLater)
+	first, end := key.MakeVersionKey(object.VersionID(object.HighestVersion)), key.MakeVersionKey(object.CurrentVersionID)
+	err := scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
 	return last, err
 }
 
-// mergeDates dates merged, the result of offered in row. It reports whether the date needs a log write, and whether the peer needs the result.
+// mergeDates dates merged, the result of offer in row. It reports whether the date needs a log write, and whether the peer needs the result.
+//
+// A conflict leaves the object without a date that validates. The shard that holds the epoch issues a new one.
+// The other returns a conflict to its sender, which may have gained the epoch since its own merge. A conflict beyond
+// object.MaxDateLead stays. Returning it too would give the standby a backlog for as long as users write the key.
 func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offered, merged *object.Record) (isChanged, mustShip bool) {
 	local := &row.Record
 	merged.MergeDates(local, offered)
-	date := merged.GetDate()
-	if !merged.IsVisible() {
-		isDuplicate := !row.exists && !local.Content.Version.After(source.Stable) // The tombstone has been collected.
-		return date != local.GetDate() && date.GetLatest() != 0 && !isDuplicate, false
-	}
-
-	// A conflict leaves the object without a date that validates. One beyond object.MaxDateLead
-	// stays: shipping it would give the standby a backlog for as long as users write the key.
-	now := m.Time
+	date, now := merged.GetDate(), m.Time
 	if date.Epoch == max(source.Version.Epoch, m.Epoch) { // date.Time is within the epoch, so a late drain need not reset the object's age.
 		now = min(now, date.Time)
 	}
-	canResolveConflict := date.Conflict != 0 && object.GetNextSecond(date.Conflict) <= now+object.MaxDateLead
 	switch {
-	case canResolveConflict && holdsEpoch:
+	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.
+		return date.GetLatest() != 0 && date != local.GetDate() && (row.exists || local.Content.Version.After(source.Stable)), false
+	case date.Conflict == 0, object.GetNextSecond(date.Conflict) > now+object.MaxDateLead:
+	case holdsEpoch:
 		merged.IssueDate(source.Version.Epoch, now, date.Conflict)
 		return true, true
-	case canResolveConflict && offered.GetDate().Conflict != 0: // The sender may have gained the epoch since its own merge.
-		return true, true
-	case canResolveConflict && m.HasUnits && merged.Content.Version != local.Content.Version: // The offer may precede that merge.
+	case !holdsEpoch && offered.GetDate().Conflict != 0:
 		return true, true
 	}
 	return date != local.GetDate(), false

@@ -1,11 +1,6 @@
 package shard
 
-import (
-	"github.com/epochstore/epochstore/internal/migrate"
-	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-)
+import "github.com/epochstore/epochstore/internal/object"
 
 //msgp:vartuple DeferredEntry SettledEntry SettleDeferred
 
@@ -25,9 +20,9 @@ const (
 
 func (p Priority) getPrefix() byte {
 	if p == PriorityUrgent {
-		return rowkey.PrefixDeferredUrgent
+		return prefixDeferredUrgent
 	}
-	return rowkey.PrefixDeferredNormal
+	return prefixDeferredNormal
 }
 
 // DeferredEntry is a dirty entry that waits for its content to be shipped.
@@ -38,7 +33,7 @@ type DeferredEntry struct {
 
 func (tx *transaction) addDeferred(deferred *DeferredEntry) {
 	tx.state.DeferredCount++
-	tx.batch.SetValue(tx.batch.MakePositionKey(deferred.Priority.getPrefix(), deferred.Entry.Position), &deferred.Entry)
+	tx.setValue(tx.makePositionKey(deferred.Priority.getPrefix(), deferred.Entry.Position), &deferred.Entry)
 }
 
 // SettleDeferred clears deferred entries whose records the peer has durably
@@ -60,8 +55,8 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 	var drained []DrainedKey
 	for _, settled := range s.Entries {
 		var entry DirtyEntry
-		rowKey := tx.batch.MakePositionKey(settled.Priority.getPrefix(), settled.Position)
-		found, err := rowcodec.GetValue(tx.batch, rowKey, &entry)
+		rowKey := tx.makePositionKey(settled.Priority.getPrefix(), settled.Position)
+		found, err := getValue(tx.batch, rowKey, &entry)
 		if err != nil {
 			return nil, err
 		}
@@ -76,18 +71,18 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 				return nil, err
 			}
 			if isOvertaken {
-				settled.Result = EntryResult{Applied: settled.Result.Applied | settled.Result.Superseded, Change: settled.Result.Change}
+				settled.Result = EntryResult{Applied: settled.Result.Applied | settled.Result.Superseded}
 			}
 		}
 		update.addResult(&entry, settled.Result)
 		if s.IsLegacy {
 			if settled.Result.Superseded != 0 {
-				update.LegacyKeys = append(update.LegacyKeys, migrate.SupersededKey{Epoch: entry.GetEpoch(), Key: entry.Key, Registers: settled.Result.Superseded})
+				update.LegacyKeys = append(update.LegacyKeys, legacySupersededKey{entry.GetEpoch(), entry.Key, settled.Result.Superseded})
 			}
 			continue
 		}
 		if tx.state.hasEnded(entry.GetEpoch()) && settled.Result != (EntryResult{}) {
-			drained = append(drained, newDrainedKey(&entry, settled.Result))
+			drained = append(drained, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: settled.Result})
 		}
 		if err := tx.retainSuperseded(&entry, settled.Result.Superseded); err != nil {
 			return nil, err
@@ -108,8 +103,8 @@ func (tx *transaction) wasAppliedByLaterEntry(entry *DirtyEntry) (bool, error) {
 	if isPending, err := tx.mayHaveLastEntry(row, entry.GetEpoch()); err != nil || isPending {
 		return false, err
 	}
-	lower, isRetained := append(rowkey.AppendObject(nil, rowkey.PrefixRetained, entry.Key.GetObjectKey()), 0), false
-	err = rowcodec.ScanValues(tx.batch, lower, rowkey.MakeUpperBound(lower), func(_ []byte, retained *retainedContent) bool {
+	lower, isRetained := append(appendObjectKey(nil, prefixRetained, entry.Key.GetObjectKey()), 0), false
+	err = scanValues(tx.batch, lower, makeUpperBound(lower), func(_ []byte, retained *retainedContent) bool {
 		isRetained = retained.findCopy(entry.GetEpoch()) != nil
 		return !isRetained
 	})
@@ -122,7 +117,7 @@ func (s *Shard) GetDeferredCount() uint64 { return s.published.Load().DeferredCo
 // HasDeferred reports whether the entry of priority at position exists, can be read and belongs to key.
 func (s *Shard) HasDeferred(priority Priority, position uint64, key object.Key) bool {
 	var entry DirtyEntry
-	found, err := rowcodec.GetValue(s.table.Load(), rowkey.AppendPosition(nil, priority.getPrefix(), position), &entry)
+	found, err := getValue(s.table.Load(), appendPositionKey(nil, priority.getPrefix(), position), &entry)
 	return err == nil && found && entry.Key == key
 }
 
@@ -133,7 +128,7 @@ func (s *Shard) ListDeferred(priority Priority, from uint64, limit int) ([]Dirty
 	// Every entry that is deferred after this point has a position from head on.
 	head, start := s.published.Load().Dirty.Head, floor.Load()
 	var entries []DirtyEntry
-	err := rowcodec.ScanValues(s.table.Load(), rowkey.AppendPosition(nil, prefix, max(from, start)), []byte{prefix + 1}, func(_ []byte, entry *DirtyEntry) bool {
+	err := scanValues(s.table.Load(), appendPositionKey(nil, prefix, max(from, start)), []byte{prefix + 1}, func(_ []byte, entry *DirtyEntry) bool {
 		entries = append(entries, *entry)
 		return len(entries) < limit
 	})

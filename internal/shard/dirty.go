@@ -2,8 +2,6 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 )
 
 //msgp:vartuple ChangeStamp DirtyEntry
@@ -12,8 +10,8 @@ import (
 // change. It is cleared by cursor, in rounds: a worker claims every entry, then
 // reads and offers the records, then acknowledges a prefix of the queue. A
 // change to an object whose entry is claimed adds a new entry, because the
-// offer may have been read already. An object therefore gains at most one
-// entry per claim, and an acknowledgement costs one command however many it clears.
+// offer may have been read already. An object therefore has at most two
+// entries per epoch, and an acknowledgement costs one command however many it clears.
 
 // ChangeStamp describes the oldest change that a dirty entry stands for.
 type ChangeStamp struct {
@@ -51,28 +49,33 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 	return tx.resizeDirty(row.DirtyPosition, size)
 }
 
-// resizeDirty sets the size of the entry at position.
+// resizeDirty rewrites the page of the entry at position.
 func (tx *transaction) resizeDirty(position uint64, size int64) error {
-	tx.buffers.dirty.Flush()
-	entries, err := rowqueue.Read[DirtyEntry](tx.batch, rowkey.PrefixDirty, position, position+1)
+	page, start := &tx.buffers.dirtyPage, getPageStart(position)
+	tx.savePage(page)
+	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, start, min(start+queuePageLength, tx.state.Dirty.Tail))
 	if err != nil {
 		return err
 	}
-	entry := &entries[0]
+	entry := &entries[position-start]
 	tx.getOrCreateCounters(entry.GetEpoch()).BacklogBytes += size - entry.Size
 	entry.Size = size
-	return tx.buffers.dirty.Replace(position, entry, func(other uint64) bool { return other == position })
+	page.start, page.data = start, page.data[:0]
+	for index := range entries {
+		tx.appendToPage(page, &entries[index])
+	}
+	return nil
 }
 
 func (tx *transaction) enqueueDirty(entry DirtyEntry) error {
-	if tx.state.Dirty.IsEmpty() {
+	if tx.state.Dirty.isEmpty() {
 		tx.state.OldestDirty = entry.OldestChange
 	}
 	entry.Position = tx.state.Dirty.Tail
 	counters := tx.getOrCreateCounters(entry.GetEpoch())
 	counters.BacklogObjects++
 	counters.BacklogBytes += entry.Size
-	return tx.buffers.dirty.Append(&tx.state.Dirty, &entry)
+	return tx.enqueueEntry(&tx.state.Dirty, &tx.buffers.dirtyPage, &entry)
 }
 
 // GetDirtyRange returns the positions that bound the dirty list: entries in
@@ -84,5 +87,5 @@ func (s *Shard) GetDirtyRange() (head, claimed, tail uint64) {
 
 // ListDirty returns the entries in [from, to). It may fail if some are acknowledged already.
 func (s *Shard) ListDirty(from, to uint64) ([]DirtyEntry, error) {
-	return rowqueue.Read[DirtyEntry](s.table.Load(), rowkey.PrefixDirty, from, to)
+	return readQueue[DirtyEntry](s.table.Load(), prefixDirty, from, to)
 }

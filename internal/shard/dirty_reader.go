@@ -7,8 +7,6 @@ import (
 	"runtime"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -18,9 +16,9 @@ const (
 	// readAheadLength is the number of entries whose records are looked up together. The
 	// more there are, the more of them share a block of the index.
 	readAheadLength = 16 << 10
-	// A reader's first lookup has a random length of up to twice minReadAheadLength, which then doubles.
-	// Shards start together and drain at the same rate, so with equal lengths their lookups would coincide.
-	minReadAheadLength = 1 << 10
+	// A reader's first lookup has a random length from minReadAheadLength up. Shards drain at the
+	// same rate, so with equal lengths their lookups would coincide.
+	minReadAheadLength = 2 << 10
 	// maxReadAheadValueSize bounds the memory of a reader. Larger records are read again when they are due.
 	maxReadAheadValueSize = 1 << 10
 	// listStepLength is the number of entries that are decoded without yielding the processor.
@@ -43,27 +41,23 @@ type DirtyReader struct {
 
 type readAheadRow struct {
 	rowstore.Row
-	exists, isOversized, needsUnit bool
-	covering                       object.Version // The result of findCoveringVersion.
-	latestSibling                  object.Version
+	exists, isOversized bool
+	covering            object.Version // The result of findCoveringVersion.
 }
 
 // DirtyObject is a dirty entry with its object.
 type DirtyObject struct {
-	Entry     *DirtyEntry
-	Record    *object.Record // Nil if the record has been collected.
-	Body      []byte         // The verified inline body, if it is needed. LoadBodies sets it.
-	Err       error          // Set if the body could not be read.
-	NeedsUnit bool           // The result of Shard.NeedsUnit.
-	// LatestSibling bounds the registers of the unit's other records. If it has shipped, Record is the whole unit.
-	LatestSibling object.Version
+	Entry  *DirtyEntry
+	Record *object.Record // Nil if the record has been collected.
+	Body   []byte         // The verified inline body, if it is needed. LoadBodies sets it.
+	Err    error          // Set if the body could not be read.
 
 	neededBody rowstore.Body
 }
 
 // NewDirtyReader returns a reader of the entries in [from, to). needsBody selects the inline bodies to load.
 func (s *Shard) NewDirtyReader(from, to uint64, needsBody func(*DirtyEntry, *object.Record) bool) *DirtyReader {
-	return &DirtyReader{shard: s, needsBody: needsBody, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(minReadAheadLength)}
+	return &DirtyReader{shard: s, needsBody: needsBody, from: from, to: to, nextLength: minReadAheadLength + rand.Uint64N(readAheadLength-minReadAheadLength)}
 }
 
 // Read returns up to maxCount further objects without their bodies, and stops once those reach
@@ -88,10 +82,10 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 		if dirty.Entry = &r.entries[count]; !row.exists {
 			continue
 		}
-		if err := rowcodec.DecodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
+		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
 			return nil, err
 		}
-		dirty.Record, dirty.NeedsUnit, dirty.LatestSibling = &records[count].Record, row.needsUnit, row.latestSibling
+		dirty.Record = &records[count].Record
 		applyCoveringVersion(dirty.Record, row.covering)
 		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
 			dirty.neededBody, bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
@@ -106,12 +100,11 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
 	bodies := make([]rowstore.Body, len(objects))
 	for index := range objects {
-		bodies[index], objects[index].neededBody = objects[index].neededBody, rowstore.Body{}
+		bodies[index] = objects[index].neededBody
 	}
 	for index, body := range r.shard.readBodies(ctx, bodies) {
 		dirty := &objects[index]
 		if dirty.Body = body; body == nil && !bodies[index].IsEmpty() {
-			dirty.LatestSibling = object.HighestVersion
 			dirty.Record, dirty.Body, dirty.Err = r.shard.ReadObject(ctx, dirty.Entry.Key, func(record *object.Record) bool { return r.needsBody(dirty.Entry, record) })
 		}
 	}
@@ -119,7 +112,7 @@ func (r *DirtyReader) LoadBodies(ctx context.Context, objects []DirtyObject) {
 
 func (r *DirtyReader) readAhead() error {
 	count := int(min(r.to-r.from, r.nextLength))
-	r.nextLength = min(2*r.nextLength, readAheadLength)
+	r.nextLength = readAheadLength
 	entries, rowKeys := make([]DirtyEntry, 0, count), make([][]byte, 0, count)
 	for len(entries) < count {
 		if len(entries) > 0 {
@@ -131,7 +124,7 @@ func (r *DirtyReader) readAhead() error {
 			return err
 		}
 		for _, entry := range listed {
-			entries, rowKeys = append(entries, entry), append(rowKeys, rowkey.MakeRecord(entry.Key))
+			entries, rowKeys = append(entries, entry), append(rowKeys, makeRecordKey(entry.Key))
 		}
 	}
 	rows, current := make([]readAheadRow, count), r.shard.getView()
@@ -147,33 +140,7 @@ func (r *DirtyReader) readAhead() error {
 		}
 	})
 	if err == nil {
-		err = r.describeUnits(entries, rows)
-	}
-	if err == nil {
 		r.from, r.entries, r.rowKeys, r.rows = r.from+uint64(count), entries, rowKeys, rows
-	}
-	return err
-}
-
-// describeUnits sets needsUnit and latestSibling of rows, which have been read.
-func (r *DirtyReader) describeUnits(entries []DirtyEntry, rows []readAheadRow) (err error) {
-	var keys []object.Key
-	var indexes []int
-	needsUnit := map[object.BucketID]bool{} // The ID includes the namespace.
-	for index := range rows {
-		key, row := entries[index].Key, &rows[index]
-		if _, isKnown := needsUnit[key.Bucket]; !isKnown {
-			if needsUnit[key.Bucket], err = r.shard.NeedsUnit(key); err != nil {
-				return err
-			}
-		}
-		if row.needsUnit, row.latestSibling = needsUnit[key.Bucket], object.HighestVersion; row.needsUnit && row.exists && key.IsObjectOrVersion() {
-			keys, indexes = append(keys, key), append(indexes, index)
-		}
-	}
-	latest, err := r.shard.findLatestSiblings(keys)
-	for index := range latest {
-		rows[indexes[index]].latestSibling = latest[index]
 	}
 	return err
 }

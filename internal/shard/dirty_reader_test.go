@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -21,7 +20,7 @@ func TestDirtyReaderMatchesModel(t *testing.T) {
 	head, claimed := 1, 1
 	for len(entries)-head < readAheadLength+1000 {
 		var batch [][]byte
-		for range 1 + random.IntN(3*rowqueue.PageLength) {
+		for range 1 + random.IntN(3*queuePageLength) {
 			if len(entries) < 3000 && random.IntN(50) == 0 {
 				to := min(claimed, head+random.IntN(100))
 				batch = append(batch, EncodeCommand(&Acknowledge{From: uint64(head), To: uint64(to)}))

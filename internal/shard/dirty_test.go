@@ -26,7 +26,7 @@ func TestHotKeyKeepsItsOldestPosition(t *testing.T) {
 
 func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	replica := newTestReplica(t, topology.ClusterA)
-	largeWrite := replica.put(object.Key{Bucket: 1, Name: "video"}, "large")
+	video := replica.put(object.Key{Bucket: 1, Name: "video"}, "large")
 	replica.put(testKey, "small")
 	replica.run(&Acknowledge{From: 1, To: 1})
 	entries, err := replica.ListDirty(1, 3)
@@ -36,14 +36,14 @@ func TestDeferredEntryHoldsBackShippedVersion(t *testing.T) {
 	acknowledge.AddResult(&entries[1], replica.ComputeResult(&entries[1], record, Outcome(object.AllRegisters)))
 	replica.run(acknowledge)
 	replica.run(&AdvanceEpoch{Epoch: 2})
-	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != largeWrite.Version.GetPrevious() {
-		t.Fatalf("status = %+v, expected 1 entry and shipped version %v", status, largeWrite.Version.GetPrevious())
+	if status := replica.getStatus(); status.BacklogObjects != 1 || status.Shipped != video.Version.GetPrevious() {
+		t.Fatalf("status = %+v, expected 1 entry and shipped version %v", status, video.Version.GetPrevious())
 	}
 
 	settle := &SettleDeferred{Entries: []SettledEntry{{Priority: PriorityNormal, Position: 1, Result: EntryResult{Applied: object.AllRegisters}}}}
 	replica.run(settle)
 	replica.run(settle)
-	expected := EpochCounters{Epoch: 1, SettledObjects: 2, DrainedObjects: 1, SettledBytes: 10, SupersededObjects: 1, Applied: [4]int64{1, 1, 1, 1}, Superseded: [4]int64{1, 1, 1, 1}}
+	expected := EpochCounters{Epoch: 1, SettledObjects: 2, SettledBytes: 10, SupersededObjects: 1, Applied: [4]int64{1, 1, 1, 1}, Superseded: [4]int64{1, 1, 1, 1}}
 	if status := replica.getStatus(); status.Shipped != object.Epoch(2).GetEndVersion() || status.Counters[0] != expected {
 		t.Errorf("status = %+v, expected the end of epoch 2 and counters %+v", status, expected)
 	}

@@ -1,21 +1,19 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 )
 
 //msgp:vartuple drainLogRow DrainedKey
 //msgp:ignore DrainLogPage KeyFilter
 
 // An epoch's drain log holds the result of each of its dirty entries that was cleared
-// after the epoch had ended. Steady replication logs nothing. An Acknowledge logs a few
-// bytes per entry, and leaves the pages of the dirty list in the table to supply the keys.
+// after the epoch had ended. Steady replication logs nothing. An Acknowledge logs one
+// byte per entry, and leaves the pages of the dirty list in the table to supply the keys.
 
 // maxDrainLogPageLength bounds the results in one row, and roughly those that one read decodes.
 const maxDrainLogPageLength = 2048
@@ -25,11 +23,6 @@ type DrainedKey struct {
 	Key    object.Key
 	Since  object.Version // Of the entry's oldest change.
 	Result EntryResult
-	Time   int64 // Of Result.Change, in Unix milliseconds; zero if it is unknown.
-}
-
-func newDrainedKey(entry *DirtyEntry, result EntryResult) DrainedKey {
-	return DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: result, Time: entry.OldestChange.Time + 1000*result.Change.DelaySeconds}
 }
 
 // drainLogRow holds either the Results of consecutive entries, as in Acknowledge, or
@@ -38,25 +31,20 @@ type drainLogRow struct {
 	From    uint64
 	Results []byte
 	Keys    []DrainedKey
-	Changes []Change
 }
 
-func (r *drainLogRow) getResult(offset int) EntryResult {
-	result := decodeEntryResult(r.Results[offset])
-	if offset < len(r.Changes) {
-		result.Change = r.Changes[offset]
-	}
-	return result
+func makeDrainLogKey(epoch object.Epoch, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendPositionKey(nil, prefixDrainLog, uint64(epoch)), index)
 }
 
 func (s *state) hasEnded(epoch object.Epoch) bool { return epoch > 0 && epoch < s.Version.Epoch }
 
 func (tx *transaction) appendToDrainLog(epoch object.Epoch, row *drainLogRow) {
 	retention := tx.extendRetention(epoch)
-	tx.batch.SetValue(rowkey.MakeDrainLog(epoch, retention.Log.Tail), row)
+	tx.setValue(makeDrainLogKey(epoch, retention.Log.Tail), row)
 	retention.Log.Tail++
 	if len(row.Results) > 0 {
-		if retention.Entries.IsEmpty() {
+		if retention.Entries.isEmpty() {
 			retention.Entries.Head = row.From
 		}
 		retention.Entries.Tail = row.From + uint64(len(row.Results))
@@ -70,11 +58,7 @@ func (tx *transaction) logAcknowledged(a *Acknowledge) {
 		}
 		from := a.From
 		for results := range slices.Chunk(a.Results, maxDrainLogPageLength) {
-			row := drainLogRow{From: from, Results: results}
-			if len(a.Changes) == len(a.Results) {
-				row.Changes = a.Changes[from-a.From:][:len(results)]
-			}
-			tx.appendToDrainLog(increment.Epoch, &row)
+			tx.appendToDrainLog(increment.Epoch, &drainLogRow{From: from, Results: results})
 			from += uint64(len(results))
 		}
 	}
@@ -98,21 +82,21 @@ func (s *state) isInDrainLog(from, to uint64) bool {
 // deleteDirtyPages deletes the pages from that of position from on that end at or
 // before position to, except those that a drain log needs.
 func (tx *transaction) deleteDirtyPages(from, to uint64) {
-	for start := rowqueue.GetPageStart(from); start+rowqueue.PageLength <= to; start += rowqueue.PageLength {
-		if !tx.state.isInDrainLog(start, start+rowqueue.PageLength) {
-			tx.batch.Delete(tx.batch.MakePositionKey(rowkey.PrefixDirty, start))
+	for start := getPageStart(from); start+queuePageLength <= to; start += queuePageLength {
+		if !tx.state.isInDrainLog(start, start+queuePageLength) {
+			tx.batch.Delete(tx.makePositionKey(prefixDirty, start))
 		}
 	}
 }
 
 // deleteOldestLogRow deletes the first row of a drain log, if any, and the pages that only it needs.
 func (tx *transaction) deleteOldestLogRow(retention *epochRetention) error {
-	if retention.Log.IsEmpty() {
+	if retention.Log.isEmpty() {
 		return nil
 	}
 	var row drainLogRow
-	rowKey := rowkey.MakeDrainLog(retention.Epoch, retention.Log.Head)
-	if _, err := rowcodec.GetValue(tx.batch, rowKey, &row); err != nil {
+	rowKey := makeDrainLogKey(retention.Epoch, retention.Log.Head)
+	if _, err := getValue(tx.batch, rowKey, &row); err != nil {
 		return err
 	}
 	tx.batch.Delete(rowKey)
@@ -120,7 +104,7 @@ func (tx *transaction) deleteOldestLogRow(retention *epochRetention) error {
 	if len(row.Results) > 0 {
 		from, to := retention.Entries.Head, row.From+uint64(len(row.Results))
 		retention.Entries.Head = to
-		tx.deleteDirtyPages(from, min(rowqueue.GetPageStart(to-1)+rowqueue.PageLength, tx.state.Dirty.Head))
+		tx.deleteDirtyPages(from, min(getPageStart(to-1)+queuePageLength, tx.state.Dirty.Head))
 	}
 	return nil
 }
@@ -165,16 +149,16 @@ func (s *Shard) ReadDrainLog(epoch object.Epoch, filter KeyFilter, from uint64) 
 			break
 		}
 		var row drainLogRow
-		if _, err := rowcodec.GetValue(table, rowkey.MakeDrainLog(epoch, index), &row); err != nil {
+		if _, err := getValue(table, makeDrainLogKey(epoch, index), &row); err != nil {
 			return page, err
 		}
-		entries, err := rowqueue.Read[DirtyEntry](table, rowkey.PrefixDirty, row.From, row.From+uint64(len(row.Results)))
+		entries, err := readQueue[DirtyEntry](table, prefixDirty, row.From, row.From+uint64(len(row.Results)))
 		if err != nil {
 			return page, err
 		}
 		for offset, entry := range entries {
-			if row.Results[offset] != 0 && entry.GetEpoch() == epoch {
-				page.Keys = append(page.Keys, newDrainedKey(&entry, row.getResult(offset)))
+			if result := row.Results[offset]; result != 0 && entry.GetEpoch() == epoch {
+				page.Keys = append(page.Keys, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: decodeEntryResult(result)})
 			}
 		}
 		page.Keys = append(page.Keys, row.Keys...)

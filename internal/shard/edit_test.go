@@ -29,16 +29,16 @@ func TestEditOfAbsentKeyFailsAfterDeleteOfTheSameEpoch(t *testing.T) {
 func TestSelfCopyWritesACLUnlessItRestatesGrants(t *testing.T) {
 	type grants = []object.Grant
 	owner := object.Grant{Grantee: "owner", Permission: object.PermissionFullControl}
-	public, grantee := object.Grant{Grantee: object.AllUsers, Permission: object.PermissionRead}, object.Grant{Grantee: "friend", Permission: object.PermissionRead}
+	public, friend := object.Grant{Grantee: object.AllUsers, Permission: object.PermissionRead}, object.Grant{Grantee: "friend", Permission: object.PermissionRead}
 	for name, test := range map[string]struct {
 		current, requested grants
 		writesACL          bool
 	}{
 		"restated":                   {grants{public}, grants{public}, false},
-		"reordered, with the owner":  {grants{public, grantee}, grants{owner, grantee, public}, false},
+		"reordered, with the owner":  {grants{public, friend}, grants{owner, friend, public}, false},
 		"private again":              {nil, nil, true},
 		"only the owner again":       {grants{owner}, grants{owner}, true},
-		"one of two grants revoked":  {grants{public, grantee}, grants{grantee}, true},
+		"one of two grants revoked":  {grants{public, friend}, grants{friend}, true},
 		"granted for the first time": {nil, grants{public}, true},
 	} {
 		replica := newTestReplica(t, topology.ClusterA)
@@ -50,19 +50,6 @@ func TestSelfCopyWritesACLUnlessItRestatesGrants(t *testing.T) {
 		if record, _ := replica.read(testKey); (record.ACL.Version == result.Version) != test.writesACL || record.Headers.Version != result.Version {
 			t.Errorf("%s: versions are %v, expected writesACL = %t", name, record.GetVersions(), test.writesACL)
 		}
-	}
-}
-
-func TestSelfCopyDoesNotGrantAgainToAnUploaderWhoIsNotTheOwner(t *testing.T) {
-	replica := newTestReplica(t, topology.ClusterA)
-	acl := object.ACL{Grants: object.Grants{{Grantee: "uploader", Permission: object.PermissionRead}}}
-	upload := replica.write(&Write{Operation: OperationPut, Record: &object.Record{Content: object.Content{Owner: "uploader"}, ACL: acl}})
-	replica.write(&Write{
-		Operation: OperationEdit, Registers: object.HeadersRegister | object.ACLRegister, EditFlags: EditKeepsRestatedGrants, HasKeyUnits: true,
-		Record: &object.Record{Content: object.Content{Owner: "bucket owner"}, ACL: acl},
-	})
-	if record, _ := replica.read(testKey); record.ACL.Version != upload.Version {
-		t.Errorf("the ACL has version %v, expected that of the upload, %v", record.ACL.Version, upload.Version)
 	}
 }
 

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"encoding/binary"
 	"errors"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -28,10 +31,35 @@ func (c *FinishErasure) apply(tx *transaction) (any, error) {
 	}
 	isLogged := func(position uint64) bool { return state.isInDrainLog(position, position+1) }
 	return nil, errors.Join(
-		tx.buffers.dirty.ClearConsumed(state.Dirty, new(DirtyEntry), isLogged),
-		tx.buffers.tombstones.ClearConsumed(state.Tombstones, new(tombstoneEntry), func(uint64) bool { return false }),
+		tx.clearConsumedEntries(state.Dirty, &tx.buffers.dirtyPage, new(DirtyEntry), isLogged),
+		tx.clearConsumedEntries(state.Tombstones, &tx.buffers.tombstonePage, new(tombstoneEntry), func(uint64) bool { return false }),
 		tx.scheduleLegacyKeyExpiry(),
 	)
+}
+
+// clearConsumedEntries replaces the consumed entries in the first page of q by blank, unless isNeeded accepts their position.
+func (tx *transaction) clearConsumedEntries(q queue, page *queuePage, blank msgp.Marshaler, isNeeded func(position uint64) bool) error {
+	start := getPageStart(q.Head)
+	if start == q.Head {
+		return nil
+	}
+	tx.savePage(page)
+	remaining, err := loadPage(tx.batch, tx.makePositionKey(page.prefix, start))
+	if err != nil {
+		return err
+	}
+	page.start, page.data = start, page.data[:0]
+	for position := start; position < q.Head; position++ {
+		var value []byte
+		if value, remaining = cutPageEntry(remaining); isNeeded(position) {
+			page.data = append(binary.AppendUvarint(page.data, uint64(len(value))), value...)
+		} else {
+			tx.appendToPage(page, blank)
+		}
+	}
+	page.data = append(page.data, remaining...)
+	tx.savePage(page)
+	return nil
 }
 
 // GetErasure returns the latest erasure that the replica has applied, or the zero Erasure.

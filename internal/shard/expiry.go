@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 )
 
 //msgp:vartuple ExpireObjects Expiry
@@ -19,12 +18,6 @@ type ExpireObjects struct {
 
 	MarkerOwner object.UserID
 	Expiries    []Expiry
-	HasKeyUnits bool // As in Write.
-}
-
-// GetClusterVersion implements release.VersionedCommand.
-func (e *ExpireObjects) GetClusterVersion() release.ClusterVersion {
-	return e.makeWrite(Expiry{}).GetClusterVersion()
 }
 
 // Expiry is a conditional delete, or the abort of UploadID if that is set. Its fields are as in Write.
@@ -38,7 +31,7 @@ type Expiry struct {
 func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 	write := &Write{
 		Epoch: e.Epoch, Revision: e.Revision, Time: e.Time, Operation: OperationDelete, Record: &object.Record{Content: object.Content{Owner: e.MarkerOwner}},
-		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID, HasKeyUnits: e.HasKeyUnits,
+		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID,
 	}
 	if expiry.UploadID != nil {
 		write.Operation = OperationAbortUpload

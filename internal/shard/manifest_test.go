@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -19,17 +17,17 @@ func TestTrimmedManifestReplacesTheOriginalAndEndsWithItsPack(t *testing.T) {
 	p.run(commit)
 	p.run(relocation)
 	p.run(&ReleasePacks{Numbers: []uint64{relocation.Pack}})
-	listUsages := func() (usages []*packtable.Usage) {
+	listUsages := func() (usages []*PackUsage) {
 		p.requireCountersMatchRows()
-		require.NoError(t, p.GetPackTable().ScanUsages(0, func(usage *packtable.Usage) bool {
+		require.NoError(t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
 			usages = append(usages, usage)
 			return true
 		}))
 		return usages
 	}
 	trimManifest := func() {
-		var manifest packtable.Manifest
-		manifest.Add(rowkey.MakeRecord(testKey))
+		var manifest Manifest
+		manifest.Add(MakeObjectBodyKey(testKey))
 		holder, extents := p.writePack(manifest)
 		update := &UpdateManifests{Updates: []ManifestUpdate{{Pack: relocation.Pack, ListedCount: 1, Trimmed: extents[0]}}}
 		if !p.run(update).(PackResult).IsRefused {
@@ -49,12 +47,12 @@ func TestTrimmedManifestReplacesTheOriginalAndEndsWithItsPack(t *testing.T) {
 	if len(usages) != 2 || usages[0].IsManifestOutdated() || usages[0].Manifest.Key != (pack.Key{}) {
 		t.Fatalf("the first of %d packs is %+v, expected 2 packs and a current manifest without the original's key", len(usages), usages[0])
 	}
-	if keys, err := p.ReadManifest(t.Context(), usages[0]); err != nil || fmt.Sprint(keys) != fmt.Sprint([]rowkey.Body{rowkey.MakeRecord(testKey)}) {
+	if keys, err := p.ReadManifest(t.Context(), usages[0]); err != nil || fmt.Sprint(keys) != fmt.Sprint([]BodyKey{MakeObjectBodyKey(testKey)}) {
 		t.Fatalf("ReadManifest = %q, %v, expected the row of %v", keys, err, testKey)
 	}
 
 	p.run(&UpdateManifests{Updates: []ManifestUpdate{{Pack: relocation.Pack, IsLost: true}}})
-	if _, err := p.ReadManifest(t.Context(), usages[0]); !errors.Is(err, packtable.ErrManifestLost) || len(listUsages()) != 1 {
+	if _, err := p.ReadManifest(t.Context(), usages[0]); !errors.Is(err, ErrManifestLost) || len(listUsages()) != 1 {
 		t.Fatalf("ReadManifest returned %v with %d packs, expected ErrManifestLost and 1 pack", err, len(listUsages()))
 	}
 

@@ -4,18 +4,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 func TestDamageFoundDuringARepairIsKept(t *testing.T) {
 	r := newTestReplica(t, topology.ClusterA)
 	number := r.run(&ReservePacks{Incarnation: 1, Count: 3}).(PackResult).FirstNumber
-	layout := pack.Layout{ID: packtable.MakeID(0, number), Revision: number, DataCount: 1, Fragments: []pack.Fragment{{Disk: 1}, {Disk: 2}, {Disk: 3}}}
+	layout := pack.Layout{ID: MakePackID(0, number), Revision: number, DataCount: 1, Fragments: []pack.Fragment{{Disk: 1}, {Disk: 2}, {Disk: 3}}}
 	requireDisks := func(expected ...topology.DiskID) {
 		t.Helper()
-		if disks, err := r.GetPackTable().ListDisks(); err != nil || !slices.Equal(disks, expected) {
+		if disks, err := r.ListPackDisks(); err != nil || !slices.Equal(disks, expected) {
 			t.Fatalf("ListPackDisks = %d, %v, expected %d", disks, err, expected)
 		}
 	}

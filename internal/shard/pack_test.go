@@ -9,8 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -40,7 +39,7 @@ func (p *testPacker) writePack(bodies ...[]byte) (commit *CommitPack, extents []
 		extents = append(extents, pack.Extent{Pack: number, Offset: offset, Length: uint32(len(body)), CRC: object.ComputeCRC(body), Key: pack.Encrypt(ciphertext, body)})
 		p.contents[number] = append(p.contents[number], ciphertext...)
 	}
-	layout := pack.Layout{ID: packtable.MakeID(0, number), Revision: number, DataCount: 1, Fragments: []pack.Fragment{{Disk: 1, Reservation: number}, {Disk: 2, Reservation: number}}}
+	layout := pack.Layout{ID: MakePackID(0, number), Revision: number, DataCount: 1, Fragments: []pack.Fragment{{Disk: 1, Reservation: number}, {Disk: 2, Reservation: number}}}
 	return &CommitPack{Layout: layout, Manifest: pack.Extent{Offset: uint32(len(p.contents[number]))}}, extents
 }
 
@@ -78,17 +77,17 @@ func (p *testPacker) requireCountersMatchRows() {
 			expected[extent.Pack] = [2]int64{expected[extent.Pack][0] + 1, expected[extent.Pack][1] + int64(extent.Length)}
 		}
 	}
-	totals, err := p.GetPackTable().GetTotals()
+	totals, err := p.GetPackTotals()
 	require.NoError(p.t, err)
-	sums := packtable.Totals{LastNumber: totals.LastNumber}
-	require.NoError(p.t, p.GetPackTable().ScanUsages(0, func(usage *packtable.Usage) bool {
+	sums := PackTotals{LastNumber: totals.LastNumber}
+	require.NoError(p.t, p.ScanPackUsages(0, func(usage *PackUsage) bool {
 		sums.PackCount, sums.BodyBytes, sums.LiveBytes = sums.PackCount+1, sums.BodyBytes+usage.GetBodyBytes(), sums.LiveBytes+usage.LiveBytes
 		if usage.ReferenceCount != 0 || !usage.IsOpen {
 			actual[usage.Number] = [2]int64{usage.ReferenceCount, usage.LiveBytes}
 		}
 		return true
 	}))
-	onDisk, err := p.GetPackTable().ListOnDisk(1, 0, 1000)
+	onDisk, err := p.ListPacksOnDisk(1, 0, 1000)
 	if err != nil || !maps.Equal(actual, expected) || sums != totals || int64(len(onDisk)) != totals.PackCount {
 		p.t.Fatalf("usages are %v, totals %+v and disk 1 has %v (error %v); the rows give %v", actual, totals, onDisk, err, expected)
 	}
@@ -166,7 +165,7 @@ func TestNothingAttachesToAbortedPack(t *testing.T) {
 	record.SetVersions(object.AllRegisters, object.Version{Epoch: 1, Sequence: 9})
 	commit, extents := p.writePack([]byte("body"))
 	isOrphan := func() bool {
-		isOrphan, err := p.GetPackTable().IsOrphan(1, commit.Layout.GetFragmentID(0))
+		isOrphan, err := p.IsOrphan(1, commit.Layout.GetFragmentID(0))
 		require.NoError(t, err)
 		return isOrphan
 	}
@@ -210,7 +209,7 @@ func TestLargeBlobIsDroppedInStepsWithItsPack(t *testing.T) {
 			t.Fatalf("%d chunks remain after command %d, expected %d", count, index, expected)
 		}
 	}
-	if dropped, err := p.GetPackTable().ListDropped(10); len(dropped) != 1 {
+	if dropped, err := p.ListDroppedPacks(10); len(dropped) != 1 {
 		t.Errorf("the dropped packs are %v with error %v, expected one", dropped, err)
 	}
 }

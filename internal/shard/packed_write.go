@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -23,9 +23,9 @@ func (w *Write) putPackedBody(tx *transaction, result *WriteResult) (status Writ
 }
 
 func (tx *transaction) attachPackedBody(extent pack.Extent) (rowstore.Body, WriteStatus, error) {
-	body, err := tx.packs.FindBody(extent)
+	body, err := tx.findPackedBody(extent)
 	if err != nil || body.IsEmpty() {
 		return body, StatusMissingChunks, err
 	}
-	return body, StatusApplied, tx.packs.ReferenceBody(body)
+	return body, StatusApplied, tx.referenceBody(body)
 }

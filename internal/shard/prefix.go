@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -57,13 +55,13 @@ func (tx *transaction) countPrefix(prefix string, increment int64) {
 		lengths = slices.Delete(lengths, index, index+1)
 	}
 	tx.state.prefixes.Lengths = lengths
-	tx.batch.SetValue(rowkey.PurgeSummary, &tx.state.prefixes)
+	tx.setValue(prefixSummaryKey, &tx.state.prefixes)
 }
 
 // countSweep records that a sweep was scheduled (increment 1) or finished (-1).
 func (tx *transaction) countSweep(increment int64) {
 	tx.state.prefixes.UnsweptCount += increment
-	tx.batch.SetValue(rowkey.PurgeSummary, &tx.state.prefixes)
+	tx.setValue(prefixSummaryKey, &tx.state.prefixes)
 }
 
 // deletePrefix issues the tombstone of the objects whose names start with prefix.Name.
@@ -89,26 +87,12 @@ func (v view) findCoveringVersion(key object.Key) (object.Version, error) {
 }
 
 // findPrefixVersion returns the version of the highest prefix tombstone that covers key, or zero.
-func (v view) findPrefixVersion(key object.Key) (object.Version, error) {
-	_, highest, err := v.findPrefixTombstone(key)
-	return highest, err
-}
-
-// AppendPrefixTombstone adds to merge the highest prefix tombstone that covers key, if it is above shipped.
-func (s *Shard) AppendPrefixTombstone(merge *Merge, key object.Key, shipped object.Version) error {
-	prefix, highest, err := s.getView().findPrefixTombstone(key)
-	if highest.After(shipped) {
-		merge.Offers = append(merge.Offers, Offer{Key: prefix, Record: object.NewTombstone(highest)})
-	}
-	return err
-}
-
-func (v view) findPrefixTombstone(key object.Key) (prefix object.Key, highest object.Version, err error) {
+func (v view) findPrefixVersion(key object.Key) (highest object.Version, err error) {
 	if len(v.state.prefixes.Lengths) == 0 || key.GetNamespace() == object.NamespacePrefixes {
-		return prefix, highest, nil
+		return highest, nil
 	}
 	key = key.GetObjectKey().MakePrefixKey()
-	rowKey := rowkey.MakeRecord(key)
+	rowKey := makeRecordKey(key)
 	for _, entry := range v.state.prefixes.Lengths {
 		if entry.Length > len(key.Name) {
 			break
@@ -116,27 +100,21 @@ func (v view) findPrefixTombstone(key object.Key) (prefix object.Key, highest ob
 		if entry.LastByteMask&getLastByteBit(key.Name[:entry.Length]) == 0 {
 			continue
 		}
-		row, found, err := v.rows.Get(rowKey[:rowkey.ObjectHeaderSize+entry.Length])
+		row, found, err := v.rows.Get(rowKey[:objectKeyHeaderSize+entry.Length])
 		if found {
 			var stored storedRecord
-			err = rowcodec.DecodeValue(rowKey, row, &stored)
-			if version := stored.Record.Content.Version; version.After(highest) {
-				prefix, highest = object.Key{Bucket: key.Bucket, Name: key.Name[:entry.Length]}, version
-			}
+			err = decodeValue(rowKey, row, &stored)
+			highest = object.MaxVersion(highest, stored.Record.Content.Version)
 		}
 		if err != nil {
-			return prefix, highest, err
+			return highest, err
 		}
 	}
-	return prefix, highest, nil
+	return highest, nil
 }
 
 // applyCoveringVersion merges a delete at version, which may be zero, into record.
-// A self-copy is deleted with its source, at the version of its key edit.
 func applyCoveringVersion(record *object.Record, version object.Version) {
-	if content := &record.Content; content.Source != nil && version.After(*content.Source) {
-		version = object.MaxVersion(version, object.Version{Epoch: content.Version.Epoch, Sequence: content.Version.Sequence + 1})
-	}
 	if version.After(record.Content.Version) {
 		covered, tombstone := *record, object.NewTombstone(version)
 		*record = object.Merge(covered, tombstone)
@@ -160,7 +138,7 @@ type coveringPrefix struct {
 
 func (v view) openPrefixCursor() (cursor prefixCursor, err error) {
 	if v.state.prefixes.UnsweptCount > 0 {
-		cursor.iterator, err = v.rows.NewIterator([]byte{rowkey.PrefixSweep}, []byte{rowkey.PrefixSweep + 1})
+		cursor.iterator, err = v.rows.NewIterator([]byte{prefixSweep}, []byte{prefixSweep + 1})
 	}
 	return cursor, err
 }
@@ -169,10 +147,10 @@ func (c *prefixCursor) findPrefixVersion(key object.Key) (object.Version, error)
 	if c.iterator.Iterator == nil || key.GetNamespace() == object.NamespacePrefixes {
 		return object.Version{}, nil
 	}
-	target := rowkey.MakeSweep(key.GetObjectKey().MakePrefixKey())
+	target := makeSweepKey(key.GetObjectKey().MakePrefixKey())
 	sharedLength := countSharedBytes(target, c.target)
 	if c.target == nil || bytes.Compare(target, c.target) < 0 {
-		c.isValid, sharedLength = c.iterator.SeekGE(target[:rowkey.ObjectHeaderSize]), 0
+		c.isValid, sharedLength = c.iterator.SeekGE(target[:objectKeyHeaderSize]), 0
 	}
 	c.target = target
 	c.covering = slices.DeleteFunc(c.covering, func(prefix coveringPrefix) bool { return prefix.rowKeyLength > sharedLength })
@@ -183,7 +161,7 @@ func (c *prefixCursor) findPrefixVersion(key object.Key) (object.Version, error)
 			continue
 		}
 		var progress sweepProgress
-		if err := rowcodec.DecodeValue(rowKey, c.iterator.Row(), &progress); err != nil {
+		if err := decodeValue(rowKey, c.iterator.Row(), &progress); err != nil {
 			return object.Version{}, err
 		}
 		c.covering = append(c.covering, coveringPrefix{len(rowKey), object.MaxVersion(c.getHighest(), progress.Version)})

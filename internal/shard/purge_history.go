@@ -2,13 +2,12 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:vartuple purgeSlot PurgedQuery DeleteRetained
@@ -24,40 +23,38 @@ type purgeSlot struct {
 	Evicted object.Version // The highest version of any other prefix.
 }
 
-func hashPrefix(prefix object.Key) uint64 { return xxhash.Sum64(rowkey.MakeRecord(prefix)) }
+func hashPrefix(prefix object.Key) uint64 { return xxhash.Sum64(makeRecordKey(prefix)) }
+
+func makePurgeSlotKey(hash uint64) []byte {
+	return binary.BigEndian.AppendUint16([]byte{prefixPurgeHistory}, uint16(hash))
+}
 
 // recordCollectedPurge adds the tombstone of prefix, which is in object.NamespacePrefixes, to the history.
 func (tx *transaction) recordCollectedPurge(prefix object.Key, version object.Version) error {
 	var slot purgeSlot
 	hash := hashPrefix(prefix)
-	_, err := rowcodec.GetValue(tx.batch, rowkey.MakePurgeSlot(hash), &slot)
+	_, err := getValue(tx.batch, makePurgeSlotKey(hash), &slot)
 	if slot.Hash != hash {
 		slot = purgeSlot{Hash: hash, Evicted: object.MaxVersion(slot.Evicted, slot.Version)}
 	}
 	slot.Version = object.MaxVersion(slot.Version, version)
-	tx.batch.SetValue(rowkey.MakePurgeSlot(hash), &slot)
+	tx.setValue(makePurgeSlotKey(hash), &slot)
 	return err
 }
 
-// findCollectedPurge returns the version of the highest collected prefix tombstone that covers key, and that of an evicted one that may.
-func findCollectedPurge(reader rowcodec.Reader, key object.Key) (purge, evicted object.Version, err error) {
+// mayBePurged reports whether a collected prefix tombstone above since covers key. It is also true after an eviction above since.
+func mayBePurged(reader rowReader, key object.Key, since object.Version) (bool, error) {
 	for length := range len(key.Name) + 1 {
 		var slot purgeSlot
 		hash := hashPrefix(object.Key{Bucket: key.Bucket, Name: key.Name[:length]}.MakePrefixKey())
-		if _, err := rowcodec.GetValue(reader, rowkey.MakePurgeSlot(hash), &slot); err != nil {
-			return purge, evicted, err
+		if _, err := getValue(reader, makePurgeSlotKey(hash), &slot); err != nil {
+			return false, err
 		}
-		if evicted = object.MaxVersion(evicted, slot.Evicted); slot.Hash == hash {
-			purge = object.MaxVersion(purge, slot.Version)
+		if slot.Hash == hash && slot.Version.After(since) || slot.Evicted.After(since) {
+			return true, nil
 		}
 	}
-	return purge, evicted, nil
-}
-
-// mayBePurged reports whether a collected prefix tombstone above since covers key. It is also true after an eviction above since.
-func mayBePurged(reader rowcodec.Reader, key object.Key, since object.Version) (bool, error) {
-	purge, evicted, err := findCollectedPurge(reader, key)
-	return purge.After(since) || evicted.After(since), err
+	return false, nil
 }
 
 // PurgedQuery asks the peer of a restored shard which of its retained rows were purged. The answer is a DeleteRetained.
@@ -70,10 +67,10 @@ type PurgedQuery struct {
 // PlanPurgedQuery returns the query for up to limit retained rows. It starts at from, which is nil at first, and returns a nil next at the end.
 func (s *Shard) PlanPurgedQuery(from []byte, limit int) (query PurgedQuery, next []byte, err error) {
 	if from == nil {
-		from = []byte{rowkey.PrefixRetained}
+		from = []byte{prefixRetained}
 	}
 	stable := s.published.Load().Stable // The shard has merged every purge up to it.
-	err = rowcodec.ScanValues(s.table.Load(), from, []byte{rowkey.PrefixRetained + 1}, func(rowKey []byte, row *retainedContent) bool {
+	err = scanValues(s.table.Load(), from, []byte{prefixRetained + 1}, func(rowKey []byte, row *retainedContent) bool {
 		if len(query.RowKeys) == limit {
 			next = bytes.Clone(rowKey)
 			return false
@@ -91,7 +88,7 @@ func (s *Shard) FindPurged(query *PurgedQuery) (purged DeleteRetained, err error
 		return purged, errors.Join(errors.New("malformed query for purged copies"), err)
 	}
 	for index, rowKey := range query.RowKeys {
-		if isPurged, err := mayBePurged(s.table.Load(), rowkey.DecodeRetained(rowKey), query.Since[index]); err != nil {
+		if isPurged, err := mayBePurged(s.table.Load(), decodeRetainedKey(rowKey), query.Since[index]); err != nil {
 			return purged, err
 		} else if isPurged {
 			purged.RowKeys = append(purged.RowKeys, rowKey)

@@ -6,22 +6,14 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
-// findCollidingPrefix returns another prefix that has the slot of prefix.
-func findCollidingPrefix(prefix string) (colliding string) {
-	getSlotKey := func(prefix string) []byte {
-		return rowkey.MakePurgeSlot(hashPrefix(makeNamedKey(prefix).MakePrefixKey()))
-	}
-	for index := 0; !bytes.Equal(getSlotKey(colliding), getSlotKey(prefix)); index++ {
+func TestPurgeHistoryRecognizesEvictedPrefix(t *testing.T) {
+	getSlotKey := func(prefix string) []byte { return makePurgeSlotKey(hashPrefix(makeNamedKey(prefix).MakePrefixKey())) }
+	colliding := ""
+	for index := 0; !bytes.Equal(getSlotKey(colliding), getSlotKey("ann/")); index++ {
 		colliding = fmt.Sprintf("user%d/", index)
 	}
-	return colliding
-}
-
-func TestPurgeHistoryRecognizesEvictedPrefix(t *testing.T) {
-	colliding := findCollidingPrefix("ann/")
 	link, versions := newTestLink(t), map[string]object.Version{}
 	for _, prefix := range []string{"ann/", colliding} {
 		versions[prefix] = link.a.purgePrefix(prefix).Version

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -48,12 +46,12 @@ func (r *recordRow) load(source view, key object.Key) error {
 }
 
 // loadStored is load without the prefix tombstones.
-func (r *recordRow) loadStored(reader rowcodec.Reader, key object.Key) error {
-	r.key, r.rowKey = key, rowkey.AppendObject(slices.Grow(r.rowKey[:0], rowkey.ObjectHeaderSize+len(key.Name)), rowkey.PrefixRecord, key)
+func (r *recordRow) loadStored(reader rowReader, key object.Key) error {
+	r.key, r.rowKey = key, appendObjectKey(slices.Grow(r.rowKey[:0], objectKeyHeaderSize+len(key.Name)), prefixRecord, key)
 	row, found, err := reader.Get(r.rowKey)
 	if r.exists, r.body = found, row.Body; found {
 		r.IsRetained = false // The first storage format lacks it.
-		err = rowcodec.DecodeValue(r.rowKey, row, &r.storedRecord)
+		err = decodeValue(r.rowKey, row, &r.storedRecord)
 		r.storedUsage = measureRecord(&r.Record)
 	} else {
 		r.storedRecord, r.storedUsage = storedRecord{}, BucketUsage{}
@@ -75,14 +73,10 @@ func (tx *transaction) loadRecord(key object.Key) (*recordRow, error) {
 	return &tx.buffers.row, tx.buffers.row.load(tx.getView(), key)
 }
 
-func (tx *transaction) issueVersion() object.Version {
-	tx.state.Version.Sequence++
-	return tx.state.Version
-}
-
 // writeRecord issues the next version to all registers of record, which has no inline body, and stores it in row.
 func (tx *transaction) writeRecord(row *recordRow, record object.Record, time int64) error {
-	record.SetVersions(object.AllRegisters, tx.issueVersion())
+	tx.state.Version.Sequence++
+	record.SetVersions(object.AllRegisters, tx.state.Version)
 	if err := tx.markDirty(row, &record, time); err != nil {
 		return err
 	}
@@ -99,17 +93,14 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		row.body = body
 	}
 	if record.IsVisible() && !row.Record.IsVisible() || isCompletion(record) {
-		tx.emptyRanges.RecordCreation(row.key)
+		tx.emptyRanges.recordCreation(row.key)
 	}
 	// record may share memory with the command, so row, which the next load overwrites, must not get it.
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
-	tx.batch.SetRow(row.rowKey, &tx.buffers.replacement, row.body)
+	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
-	if err := tx.updateSummary(row.key, record); err != nil {
-		return err
-	}
-	if row.key.GetNamespace() == object.NamespaceKeyEdits || record.Content.Flags&object.ContentIsImplicitMarker != 0 {
-		if err := tx.markUnsettled(row.key, record); err != nil {
+	if row.key.GetNamespace() == object.NamespaceKeyEdits && row.key != makeKeyEditSentinel(row.key.GetObjectKey()) {
+		if err := tx.activateKeyEdit(row.key, record); err != nil {
 			return err
 		}
 	}
@@ -129,9 +120,6 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 func (tx *transaction) removeRecord(row *recordRow) error {
 	tx.batch.Delete(row.rowKey)
 	tx.setUsage(row, BucketUsage{})
-	if err := tx.updateSummary(row.key, nil); err != nil {
-		return err
-	}
 	return tx.releaseContent(row)
 }
 
@@ -139,8 +127,8 @@ func (tx *transaction) releaseContent(row *recordRow) error {
 	if isMoved, err := tx.moveContentToRetained(row); err != nil || isMoved {
 		return err
 	}
-	if err := tx.blobs.Release(row.storedParts); err != nil {
+	if err := tx.releaseBlobs(row.storedParts); err != nil {
 		return err
 	}
-	return tx.packs.ReleaseBody(row.body)
+	return tx.releaseBody(row.body)
 }

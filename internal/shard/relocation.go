@@ -9,8 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -22,7 +21,7 @@ const MaxRelocationsPerCommand = 128
 
 // RelocateBodies points rows at copies of their bodies in an open pack, and releases the previous
 // copies. It skips rows that have changed. Its result is a PackResult, which is a refusal unless
-// the pack is open and at full redundancy.
+// the pack is open and at full strength.
 type RelocateBodies struct {
 	Pack        uint64
 	Relocations []Relocation
@@ -37,8 +36,12 @@ type Relocation struct {
 }
 
 func (c *RelocateBodies) apply(tx *transaction) (any, error) {
-	if isAccepted, err := tx.packs.IsOpenAndComplete(c.Pack); !isAccepted {
-		return PackResult{IsRefused: true}, err
+	refusal := PackResult{IsRefused: true}
+	if usage, err := tx.openPackUsage(c.Pack); err != nil || usage == nil || !usage.IsOpen {
+		return refusal, err
+	}
+	if layout, err := getLayout(tx.batch, c.Pack); err != nil || !layout.IsComplete() {
+		return refusal, err
 	}
 	for index := range c.Relocations {
 		if err := tx.relocateBody(&c.Relocations[index]); err != nil {
@@ -59,30 +62,16 @@ func (tx *transaction) relocateBody(relocation *Relocation) error {
 	}
 	relocated := rowstore.NewPackedBody(relocation.To)
 	tx.batch.Set(relocation.RowKey, row.Value, relocated)
-	return errors.Join(tx.packs.ReferenceBody(relocated), tx.packs.ReleaseBody(row.Body))
+	return errors.Join(tx.referenceBody(relocated), tx.releaseBody(row.Body))
 }
 
 func (r *Relocation) matchesBody(stored *StoredBody) bool {
 	return stored.Version == r.Version && stored.Body.CRC == r.To.CRC && stored.Body.Packed.Pack == r.FromPack
 }
 
-// ReadRelocatedBody returns the verified bytes that relocation moves, in buffer if its
-// capacity suffices. It returns nil if this replica does not have them in its log.
-func (s *Shard) ReadRelocatedBody(relocation *Relocation, buffer []byte) ([]byte, error) {
-	table := s.table.Load()
-	row, _, err := table.Get(relocation.RowKey)
-	if err != nil || !row.Body.IsInLog() {
-		return nil, err
-	}
-	if stored, err := describeBody(relocation.RowKey, row); err != nil || !relocation.matchesBody(&stored) {
-		return nil, err
-	}
-	return table.ReadBody(relocation.RowKey, row.Body, buffer)
-}
-
 // StoredBody is the body of one row.
 type StoredBody struct {
-	Key rowkey.Body
+	Key BodyKey
 	// Version is the content version of a record. The key of any other row determines its body.
 	Version object.Version
 	Body    rowstore.Body
@@ -97,7 +86,7 @@ func (b *StoredBody) MakeRelocation(extent pack.Extent) Relocation {
 const contentVersionDepth = 3
 
 func describeBody(rowKey []byte, row rowstore.Row) (stored StoredBody, err error) {
-	if stored = (StoredBody{Key: rowKey, Body: row.Body}); rowKey[0] != rowkey.PrefixRecord {
+	if stored = (StoredBody{Key: rowKey, Body: row.Body}); rowKey[0] != prefixRecord {
 		return stored, nil
 	}
 	value := row.Value
@@ -130,7 +119,7 @@ func (s *Shard) WalkLogBodies(ctx context.Context, visit func(StoredBody) bool) 
 }
 
 // FindPackedBodies returns the bodies of those rows among keys that refer to the pack of number.
-func (s *Shard) FindPackedBodies(number uint64, keys []rowkey.Body) (bodies []StoredBody, err error) {
+func (s *Shard) FindPackedBodies(number uint64, keys []BodyKey) (bodies []StoredBody, err error) {
 	rowKeys := make([][]byte, len(keys))
 	for index, key := range keys {
 		rowKeys[index] = key
@@ -147,8 +136,8 @@ func (s *Shard) FindPackedBodies(number uint64, keys []rowkey.Body) (bodies []St
 
 // ListMovedBodies reads up to limit rows that may have taken their body from another row, so that
 // no manifest lists them. It starts at from, which is nil at first, and returns a nil next at the end.
-func (s *Shard) ListMovedBodies(from rowkey.Body, limit int) (bodies []StoredBody, next rowkey.Body, err error) {
-	iterator, err := s.table.Load().NewIterator([]byte{rowkey.PrefixRetained}, []byte{rowkey.PrefixRetained + 1})
+func (s *Shard) ListMovedBodies(from BodyKey, limit int) (bodies []StoredBody, next BodyKey, err error) {
+	iterator, err := s.table.Load().NewIterator([]byte{prefixRetained}, []byte{prefixRetained + 1})
 	if err != nil {
 		return nil, nil, err
 	}

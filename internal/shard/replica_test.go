@@ -28,19 +28,12 @@ var testKey = object.Key{Bucket: 1, Name: "photo"}
 // testReplica is a shard on a real log and row store, without Raft.
 type testReplica struct {
 	*Shard
-	t                  testingT
-	log                *segmentlog.Log
-	store              *rowstore.Store
-	sequence, logIndex uint64
+	t        testingT
+	log      *segmentlog.Log
+	sequence uint64
 }
 
 func newTestReplica(t testingT, cluster topology.Site) *testReplica {
-	replica := newUnsummarizedReplica(t, cluster)
-	replica.run(new(SummarizeVersions))
-	return replica
-}
-
-func newUnsummarizedReplica(t testingT, cluster topology.Site) *testReplica {
 	fileSystem, onFatal := vfs.NewMem(), func(err error) { panic(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: fileSystem, Directory: "log", OnFatal: onFatal, CacheBytes: 1 << 20})
 	require.NoError(t, err)
@@ -50,7 +43,7 @@ func newUnsummarizedReplica(t testingT, cluster topology.Site) *testReplica {
 		require.NoError(t, store.Close())
 		require.NoError(t, log.Close())
 	})
-	replica := &testReplica{Shard: New(cluster), t: t, log: log, store: store}
+	replica := &testReplica{Shard: New(cluster), t: t, log: log}
 	require.NoError(t, replica.Load(store.OpenTable(0)))
 	replica.run(&AdvanceEpoch{Epoch: 1})
 	return replica
@@ -74,8 +67,7 @@ func (r *testReplica) run(command Command, bodies ...[]byte) any {
 func (r *testReplica) runBatch(encoded ...[]byte) (commands []multiraft.Command) {
 	r.t.Helper()
 	for _, data := range encoded {
-		r.logIndex++
-		commands = append(commands, multiraft.Command{Index: r.logIndex, Data: data, Location: r.log.Append(1, data)})
+		commands = append(commands, multiraft.Command{Data: data, Location: r.log.Append(1, data)})
 	}
 	batch := r.table.Load().NewBatch()
 	func() {

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -32,7 +30,7 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 	for stable := status.Stable; ; {
 		deletes := ApplyCollectedDeletes{Stable: stable}
 		for _, key := range query.Keys {
-			_, found, err := table.Get(rowkey.MakeRecord(key))
+			_, found, err := table.Get(makeRecordKey(key))
 			if err != nil {
 				return Collected{}, err
 			}
@@ -42,7 +40,7 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 		}
 		// A missing record is a tombstone only at the stable version of the moment at which it was missing.
 		var stored state
-		if _, err := rowcodec.GetValue(table, rowkey.State, &stored); err != nil || stored.Stable == stable {
+		if _, err := getValue(table, stateKey, &stored); err != nil || stored.Stable == stable {
 			return Collected{IsCopied: true, Deletes: deletes}, err
 		}
 		stable = stored.Stable
@@ -58,32 +56,16 @@ type ApplyCollectedDeletes struct {
 
 func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
 	for _, key := range a.Keys {
-		if err := a.applyToRecord(tx, key); err != nil {
+		row, err := tx.loadRecord(key)
+		// A prefix tombstone is not visible. At a higher version, it would delete later objects.
+		if err == nil && row.Record.IsVisible() && a.Stable.After(row.Record.Content.Version) {
+			err = tx.replaceRecord(row, new(object.Merge(row.Record, object.NewTombstone(a.Stable))), rowstore.Body{})
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	for index, key := range a.Keys {
-		if key = key.GetObjectKey(); index == 0 || key != a.Keys[index-1].GetObjectKey() {
-			if err := tx.settleKey(key); err != nil {
-				return nil, err
-			}
-		}
-	}
 	return nil, nil
-}
-
-func (a *ApplyCollectedDeletes) applyToRecord(tx *transaction, key object.Key) error {
-	// The peer's copy has brought the effect of such an edit. The tombstones that would show its target are gone.
-	if edit, isKeyEdit := key.ParseKeyEdit(); isKeyEdit && !edit.Version.After(a.Stable) {
-		tx.batch.Delete(rowkey.MakeRecord(key))
-		return nil
-	}
-	row, err := tx.loadRecord(key)
-	// A prefix tombstone is not visible. At a higher version, it would delete later objects.
-	if err != nil || !row.Record.IsVisible() || !a.Stable.After(row.Record.Content.Version) {
-		return err
-	}
-	return tx.replaceRecord(row, new(object.Merge(row.Record, object.NewTombstone(a.Stable))), rowstore.Body{})
 }
 
 // FinishRestore lets an incarnation of the shard serve. It has no result.

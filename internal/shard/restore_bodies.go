@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
@@ -23,11 +22,6 @@ type BodyReference struct {
 	RowKey  []byte
 	Version object.Version // As in StoredBody.
 	CRC     uint32
-	// Owner, if set, makes a chunk count as absent once its content IsSuperseded.
-	Owner *ContentID
-
-	Size     int64         `msg:"-"` // Zero if it is not known.
-	location rowstore.Body `msg:"-"` // On this replica, if it is known.
 }
 
 // BodyReply has one element for each of BodyQuery.Bodies, which is empty if the peer has no readable copy.
@@ -38,6 +32,14 @@ type BodyReply struct {
 // GetReference returns the BodyReference of b.
 func (b *StoredBody) GetReference() BodyReference {
 	return BodyReference{RowKey: b.Key, Version: b.Version, CRC: b.Body.CRC}
+}
+
+// GetBlob returns the blob of a chunk's row. It reports false for any other row.
+func (k BodyKey) GetBlob() (object.BlobID, bool) {
+	if k[0] != prefixChunk {
+		return object.BlobID{}, false
+	}
+	return object.BlobID(k[1:]), true
 }
 
 // MakeBodyReference returns the BodyReference of the body of row.
@@ -54,7 +56,7 @@ func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyRe
 	for index, reference := range query.Bodies {
 		row, found, err := s.table.Load().Get(reference.RowKey)
 		var stored StoredBody
-		if found && (reference.Owner == nil || !s.IsSuperseded(*reference.Owner)) {
+		if found {
 			stored, err = describeBody(reference.RowKey, row)
 		}
 		if err != nil {
@@ -76,11 +78,11 @@ func (s *Shard) ReadQueriedBodies(ctx context.Context, query *BodyQuery) (BodyRe
 
 // ListPackedBodies returns the packed bodies among up to rowLimit rows. It starts
 // at from, which is nil at first, and returns a nil next at the end.
-func (s *Shard) ListPackedBodies(from rowkey.Body, rowLimit int) (bodies []StoredBody, next rowkey.Body, err error) {
+func (s *Shard) ListPackedBodies(from BodyKey, rowLimit int) (bodies []StoredBody, next BodyKey, err error) {
 	return s.listBodies(from, rowLimit, rowstore.Body.IsPacked)
 }
 
-func (s *Shard) listBodies(from rowkey.Body, rowLimit int, isSelected func(rowstore.Body) bool) (bodies []StoredBody, next rowkey.Body, err error) {
+func (s *Shard) listBodies(from BodyKey, rowLimit int, isSelected func(rowstore.Body) bool) (bodies []StoredBody, next BodyKey, err error) {
 	iterator, err := s.table.Load().NewIterator(from, nil)
 	if err != nil {
 		return nil, nil, err

@@ -1,11 +1,10 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -36,6 +35,18 @@ type retainedRow struct {
 	body   rowstore.Body
 }
 
+// retainedKeySuffixSize is the length of a zero byte and the content version.
+const retainedKeySuffixSize = 1 + 4 + 8
+
+func makeRetainedKey(key object.Key, content object.Version) []byte {
+	rowKey := append(appendObjectKey(nil, prefixRetained, key.GetObjectKey()), 0)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(rowKey, uint32(content.Epoch)), content.Sequence)
+}
+
+func decodeRetainedKey(rowKey []byte) object.Key {
+	return decodeRecordKey(rowKey[:len(rowKey)-retainedKeySuffixSize])
+}
+
 // findCopy returns the copy of epoch, or nil.
 func (r *retainedContent) findCopy(epoch object.Epoch) *retainedCopy {
 	if index := slices.IndexFunc(r.Copies, func(c retainedCopy) bool { return c.Epoch == epoch }); index >= 0 {
@@ -47,7 +58,7 @@ func (r *retainedContent) findCopy(epoch object.Epoch) *retainedCopy {
 // isPurged reports whether a prefix tombstone covers the content, which belongs to key.
 func (r *retainedContent) isPurged(source view, key object.Key) (bool, error) {
 	covering, err := source.findPrefixVersion(key)
-	return len(r.Copies) > 0 && covering.After(r.Copies[0].Record.Content.GetOrigin()), err
+	return len(r.Copies) > 0 && covering.After(r.Copies[0].Record.Content.Version), err
 }
 
 // loadRetained returns a row without copies if there is none at rowKey.
@@ -55,20 +66,20 @@ func (tx *transaction) loadRetained(rowKey []byte) (*retainedRow, error) {
 	row, found, err := tx.batch.Get(rowKey)
 	retained := &retainedRow{rowKey: rowKey, body: row.Body}
 	if found {
-		err = rowcodec.DecodeValue(rowKey, row, &retained.retainedContent)
+		err = decodeValue(rowKey, row, &retained.retainedContent)
 	}
 	return retained, err
 }
 
 // retainOverwritten retains the record in row if merged, which is about to replace it,
-// overwrites an unshipped change of this cluster or cancels one of its edits.
+// overwrites an unshipped change of this cluster or cancels one of its bound edits.
 func (tx *transaction) retainOverwritten(row *recordRow, merged *object.Record) error {
 	if row.DirtyPosition == 0 || !row.Record.HasContent() || !row.key.IsObjectOrVersion() {
 		return nil
 	}
 	var superseded object.Registers
-	cancelled := row.Record.FindCancelledRegisters(merged)
-	overwritten := row.Record.FindDifferentRegisters(merged) | cancelled
+	overwritten := row.Record.FindDifferentRegisters(merged)
+	cancelled := row.Record.FindNewerRegisters(merged) // Only a bound edit gives way to a lower version.
 	for index, version := range row.Record.GetVersions() {
 		if !overwritten.Has(1<<index) || topology.GetOwner(version.Epoch) != tx.cluster {
 			continue
@@ -110,7 +121,7 @@ func (tx *transaction) mayHaveLastEntry(row *recordRow, epoch object.Epoch) (boo
 		}
 	}
 	for priority := range Priority(PriorityCount) {
-		if _, found, err := tx.batch.Get(tx.batch.MakePositionKey(priority.getPrefix(), row.DirtyPosition)); err != nil || found {
+		if _, found, err := tx.batch.Get(tx.makePositionKey(priority.getPrefix(), row.DirtyPosition)); err != nil || found {
 			return found, err
 		}
 	}
@@ -127,11 +138,10 @@ func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Reg
 	if err != nil || !row.Record.HasContent() {
 		return err
 	}
-	wasRetained, stored := row.IsRetained, row.Record
-	row.Record.RemoveDerivedEdits()
+	wasRetained := row.IsRetained
 	err = tx.retainRecord(row, superseded&findRegistersOfEpoch(&row.Record, entry.GetEpoch()))
-	if row.Record = stored; row.IsRetained && !wasRetained {
-		tx.batch.SetRow(row.rowKey, &row.storedRecord, row.body)
+	if row.IsRetained && !wasRetained {
+		tx.setRow(row.rowKey, &row.storedRecord, row.body)
 	}
 	return err
 }
@@ -152,7 +162,7 @@ func (tx *transaction) retainRecord(row *recordRow, superseded object.Registers)
 		return nil
 	}
 	record := &row.Record
-	retained := &retainedRow{rowKey: rowkey.MakeRetained(row.key, record.Content.Version)}
+	retained := &retainedRow{rowKey: makeRetainedKey(row.key, record.Content.Version)}
 	if row.IsRetained {
 		var err error
 		if retained, err = tx.loadRetained(retained.rowKey); err != nil {
@@ -174,26 +184,7 @@ func (tx *transaction) retainRecord(row *recordRow, superseded object.Registers)
 			existing.Superseded |= 1 << index
 		}
 	}
-	tx.batch.SetRow(retained.rowKey, &retained.retainedContent, retained.body)
-	row.IsRetained = true
-	return nil
-}
-
-// retainAsVersion retains the object in row, which a write of this epoch is about to replace,
-// as the version that it would remain if versioning were enabled. It sets row.IsRetained.
-func (tx *transaction) retainAsVersion(row *recordRow) error {
-	epoch, record := tx.state.Version.Epoch, row.Record
-	retained, err := tx.loadRetained(rowkey.MakeRetained(row.key, record.Content.Version))
-	if err != nil {
-		return err
-	}
-	if retention := tx.extendRetention(epoch); retained.findCopy(epoch) == nil {
-		retained.Copies = append(retained.Copies, retainedCopy{Epoch: epoch})
-		retention.CopyCount++
-	}
-	record.Content.Flags = object.ContentHasVersionID
-	*retained.findCopy(epoch) = retainedCopy{Epoch: epoch, Superseded: object.AllRegisters, Record: record}
-	tx.batch.SetRow(retained.rowKey, &retained.retainedContent, retained.body)
+	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
 	row.IsRetained = true
 	return nil
 }
@@ -204,12 +195,12 @@ func (tx *transaction) moveContentToRetained(row *recordRow) (isMoved bool, err 
 		return false, nil
 	}
 	row.IsRetained = false
-	retained, err := tx.loadRetained(rowkey.MakeRetained(row.key, row.storedVersion))
+	retained, err := tx.loadRetained(makeRetainedKey(row.key, row.storedVersion))
 	if err != nil || len(retained.Copies) == 0 {
 		return false, err
 	}
 	retained.OwnsBody = true
-	tx.batch.SetRow(retained.rowKey, &retained.retainedContent, row.body)
+	tx.setRow(retained.rowKey, &retained.retainedContent, row.body)
 	return true, nil
 }
 
@@ -225,13 +216,13 @@ func (tx *transaction) deleteCopies(retained *retainedRow, isSelected func(retai
 		}
 	}
 	if retained.Copies = slices.DeleteFunc(retained.Copies, isSelected); len(retained.Copies) > 0 {
-		tx.batch.SetRow(retained.rowKey, &retained.retainedContent, retained.body)
+		tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
 		return nil
 	}
-	if err := tx.packs.DeleteRow(retained.rowKey); err != nil || !retained.OwnsBody {
+	if err := tx.deleteRow(retained.rowKey); err != nil || !retained.OwnsBody {
 		return err
 	}
-	return tx.blobs.Release(parts)
+	return tx.releaseBlobs(parts)
 }
 
 // sweepRetained deletes the retained row at rowKey if a prefix tombstone covers its content.
@@ -240,7 +231,7 @@ func (tx *transaction) sweepRetained(rowKey []byte) error {
 	if err != nil {
 		return err
 	}
-	if isPurged, err := retained.isPurged(tx.getView(), rowkey.DecodeRetained(rowKey)); err != nil || !isPurged {
+	if isPurged, err := retained.isPurged(tx.getView(), decodeRetainedKey(rowKey)); err != nil || !isPurged {
 		return err
 	}
 	return tx.deleteCopies(retained, func(retainedCopy) bool { return true })

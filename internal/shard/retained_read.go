@@ -5,9 +5,7 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -46,7 +44,7 @@ func (s *Shard) scanRetained(epoch object.Epoch, lower, from []byte, visit func(
 	if bytes.Compare(from, lower) < 0 {
 		from = lower
 	}
-	scanError := rowcodec.ScanValues(s.table.Load(), from, rowkey.MakeUpperBound(lower), func(rowKey []byte, row *retainedContent) bool {
+	scanError := scanValues(s.table.Load(), from, makeUpperBound(lower), func(rowKey []byte, row *retainedContent) bool {
 		if rowCount++; rowCount > maxRetainedPageLength {
 			next = bytes.Clone(rowKey)
 		} else if row.findCopy(epoch) != nil {
@@ -59,12 +57,12 @@ func (s *Shard) scanRetained(epoch object.Epoch, lower, from []byte, visit func(
 
 // ListRetained returns the next copies of epoch that match filter. from is nil or the last page's Next.
 func (s *Shard) ListRetained(epoch object.Epoch, filter KeyFilter, from []byte) (page RetainedPage, err error) {
-	lower, source := []byte{rowkey.PrefixRetained}, s.getView()
+	lower, source := []byte{prefixRetained}, s.getView()
 	if filter.Bucket != 0 {
-		lower = rowkey.AppendObject(nil, rowkey.PrefixRetained, object.Key{Bucket: filter.Bucket, Name: filter.Prefix})
+		lower = appendObjectKey(nil, prefixRetained, object.Key{Bucket: filter.Bucket, Name: filter.Prefix})
 	}
 	page.Next, err = s.scanRetained(epoch, lower, from, func(rowKey []byte, row *retainedContent) error {
-		key, retained := rowkey.DecodeRetained(rowKey), row.findCopy(epoch)
+		key, retained := decodeRetainedKey(rowKey), row.findCopy(epoch)
 		isPurged, err := row.isPurged(source, key)
 		if !isPurged {
 			page.Keys = append(page.Keys, RetainedKey{Key: key.MakeVersionKey(retained.Record.GetVersionID()), Superseded: retained.Superseded, Versions: retained.Record.GetVersions()})
@@ -81,7 +79,7 @@ func (s *Shard) findRetainedKey(key object.Key, epoch object.Epoch) (rowKey []by
 		page, err = s.ListRetained(epoch, KeyFilter{Bucket: objectKey.Bucket, Prefix: objectKey.Name + "\x00"}, page.Next)
 		for _, retained := range page.Keys {
 			if retained.Key == key || key.IsCurrentVersion() && retained.Key.GetObjectKey() == objectKey {
-				rowKey, versionKey = rowkey.MakeRetained(key, retained.Versions[0]), retained.Key
+				rowKey, versionKey = makeRetainedKey(key, retained.Versions[0]), retained.Key
 			}
 		}
 		if err != nil || page.Next == nil {
@@ -105,7 +103,7 @@ func (s *Shard) LocateRetained(key object.Key, epoch object.Epoch, buffer []byte
 		var content retainedContent
 		row, found, err := table.Get(rowKey)
 		if found {
-			err = rowcodec.DecodeValue(rowKey, row, &content)
+			err = decodeValue(rowKey, row, &content)
 		}
 		retained, ownerKey := content.findCopy(epoch), rowKey
 		if err != nil || retained == nil {

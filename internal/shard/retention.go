@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/migrate"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 )
 
 //msgp:vartuple epochRetention StartRetention ExpireRetention
@@ -19,8 +16,8 @@ import (
 // epochRetention describes what a shard retains of one epoch.
 type epochRetention struct {
 	Epoch      object.Epoch
-	Log        rowqueue.Range // The indexes of the drain log's rows.
-	Entries    rowqueue.Range // The positions in the dirty list to which those rows refer.
+	Log        queue // The indexes of the drain log's rows.
+	Entries    queue // The positions in the dirty list to which those rows refer.
 	CopyCount  int64
 	StartedAt  int64 // Unix milliseconds; zero after an addition.
 	IsExpiring bool
@@ -56,11 +53,6 @@ func (s *Shard) ListRetentionPeriods() (periods []RetentionPeriod) {
 		periods = append(periods, RetentionPeriod{Epoch: retention.Epoch, StartedAt: retention.StartedAt})
 	}
 	return periods
-}
-
-// HasRetainedCopies reports whether the shard retains a superseded object. Only this cluster has it.
-func (s *Shard) HasRetainedCopies() bool {
-	return slices.ContainsFunc(s.published.Load().Retention, func(r epochRetention) bool { return r.CopyCount > 0 })
 }
 
 // StartRetention starts the retention period of Epoch, unless it is running. It has no result.
@@ -100,9 +92,9 @@ func (c *ExpireRetention) apply(tx *transaction) (any, error) {
 		}
 	}
 	err := tx.deleteOldestLogRow(retention)
-	if retention.CopyCount == 0 && retention.Log.IsEmpty() {
+	if retention.CopyCount == 0 && retention.Log.isEmpty() {
 		if index, found := searchCounters(tx.state.Counters, c.Epoch); found {
-			migrate.DeleteSupersededKeys(tx.batch, c.Epoch, tx.state.Counters[index].SupersededObjects)
+			tx.deleteLegacyKeys(&tx.state.Counters[index])
 		}
 		tx.state.Retention = slices.DeleteFunc(tx.state.Retention, func(r epochRetention) bool { return r.Epoch == c.Epoch })
 	}
@@ -118,7 +110,7 @@ func (s *Shard) PlanExpiry(period RetentionPeriod, from []byte) (command *Expire
 	}
 	command = &ExpireRetention{Epoch: period.Epoch, StartedAt: period.StartedAt}
 	if retention.CopyCount > 0 {
-		next, err = s.scanRetained(period.Epoch, []byte{rowkey.PrefixRetained}, from, func(rowKey []byte, _ *retainedContent) error {
+		next, err = s.scanRetained(period.Epoch, []byte{prefixRetained}, from, func(rowKey []byte, _ *retainedContent) error {
 			command.RowKeys = append(command.RowKeys, bytes.Clone(rowKey))
 			return nil
 		})

@@ -8,8 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -213,8 +211,8 @@ func TestDrainLogHoldsExactlyTheEntriesClearedAfterTheirEpoch(t *testing.T) {
 			replica.expireEpoch(epoch)
 		}
 		head, _, tail := replica.GetDirtyRange()
-		expectedPageCount := int(tail-rowqueue.GetPageStart(head)+rowqueue.PageLength-1) / rowqueue.PageLength
-		if pageCount, rowCount := replica.countRows(rowkey.PrefixDirty), replica.countRows(rowkey.PrefixDrainLog); pageCount != expectedPageCount || rowCount != 0 {
+		expectedPageCount := int(tail-getPageStart(head)+queuePageLength-1) / queuePageLength
+		if pageCount, rowCount := replica.countRows(prefixDirty), replica.countRows(prefixDrainLog); pageCount != expectedPageCount || rowCount != 0 {
 			t.Fatalf("expiry left %d dirty pages and %d log rows, expected %d and 0", pageCount, rowCount, expectedPageCount)
 		}
 	})
@@ -232,9 +230,9 @@ func TestDrainLogIsUncappedAndFiltered(t *testing.T) {
 			t.Errorf("filter %+v selects %d keys, expected %d", filter, actual, expected)
 		}
 	}
-	retainedCount := replica.countRows(rowkey.PrefixRetained)
-	if replica.expireEpoch(1); retainedCount != keyCount || replica.countRows(rowkey.PrefixRetained) != 0 {
-		t.Errorf("%d copies were retained and %d outlived their period, expected %d and 0", retainedCount, replica.countRows(rowkey.PrefixRetained), keyCount)
+	retainedCount := replica.countRows(prefixRetained)
+	if replica.expireEpoch(1); retainedCount != keyCount || replica.countRows(prefixRetained) != 0 {
+		t.Errorf("%d copies were retained and %d outlived their period, expected %d and 0", retainedCount, replica.countRows(prefixRetained), keyCount)
 	}
 }
 

@@ -2,9 +2,6 @@ package shard
 
 import (
 	"slices"
-
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:vartuple sessionList session sessionResult
@@ -36,7 +33,7 @@ func (tx *transaction) openSession(request RequestID) (*session, error) {
 	list := tx.sessions[request.Node]
 	if list == nil {
 		list = new(sessionList)
-		if _, err := rowcodec.GetValue(tx.batch, tx.batch.MakePositionKey(rowkey.PrefixSession, uint64(request.Node)), list); err != nil {
+		if _, err := getValue(tx.batch, tx.makePositionKey(prefixSession, uint64(request.Node)), list); err != nil {
 			return nil, err
 		}
 		tx.sessions[request.Node] = list
@@ -82,6 +79,6 @@ func (s *session) addResult(sequence uint64, result WriteResult) {
 
 func (tx *transaction) saveSessions() {
 	for _, node := range tx.changedSessions {
-		tx.batch.SetValue(tx.batch.MakePositionKey(rowkey.PrefixSession, uint64(node)), tx.sessions[node])
+		tx.setValue(tx.makePositionKey(prefixSession, uint64(node)), tx.sessions[node])
 	}
 }

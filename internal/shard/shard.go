@@ -1,18 +1,20 @@
+// Package shard is the replicated state machine of one shard: records, the
+// dirty list, tombstones, blobs and multipart uploads. It does no network I/O
+// and reads no clock.
+//
+// Each command is defined beside its apply method. The read methods of Shard
+// return applied state; a caller that needs a linearizable read waits for the
+// group's read index first.
 package shard
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/blobtable"
-	"github.com/epochstore/epochstore/internal/shard/emptyrange"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -35,16 +37,16 @@ type Shard struct {
 	// deferredFloors holds, per priority, a position below which no deferred
 	// entry exists, so that a search skips the rows already deleted.
 	deferredFloors [PriorityCount]atomic.Uint64
-	emptyRanges    emptyrange.Cache
+	emptyRanges    emptyRanges
 
-	blobUses blobtable.UseTracker
+	readMutex   sync.Mutex
+	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.
 }
 
 // New returns a replica in cluster. Load must be called before any other method.
 func New(cluster topology.Site) *Shard {
 	shard := &Shard{cluster: cluster}
-	shard.buffers.dirty = rowqueue.NewWriter(&shard.buffers.batch, rowkey.PrefixDirty)
-	shard.buffers.tombstones = rowqueue.NewWriter(&shard.buffers.batch, rowkey.PrefixTombstone)
+	shard.buffers.dirtyPage.prefix, shard.buffers.tombstonePage.prefix = prefixDirty, prefixTombstone
 	shard.published.Store(new(newState()))
 	return shard
 }
@@ -60,13 +62,13 @@ func (s *Shard) Load(table *rowstore.Table) error {
 	s.table.Store(table)
 	s.state = newState()
 	s.sessions = map[topology.NodeID]*sessionList{}
-	if _, err := rowcodec.GetValue(table, rowkey.State, &s.state); err != nil {
+	if _, err := getValue(table, stateKey, &s.state); err != nil {
 		return err
 	}
-	if _, err := rowcodec.GetValue(table, rowkey.PurgeSummary, &s.state.prefixes); err != nil {
+	if _, err := getValue(table, prefixSummaryKey, &s.state.prefixes); err != nil {
 		return err
 	}
-	s.emptyRanges.DiscardAll()
+	s.emptyRanges.discardAll()
 	if err := s.loadFences(); err != nil {
 		return err
 	}
@@ -76,14 +78,9 @@ func (s *Shard) Load(table *rowstore.Table) error {
 
 // Apply runs committed commands, writing their effects to batch.
 func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error {
-	s.buffers.batch.Batch = batch
-	defer func() { s.buffers.batch.Batch = nil }()
-	tx := transaction{Shard: s, batch: &s.buffers.batch, packs: packtable.NewTransaction(&s.buffers.batch)}
-	tx.blobs = blobtable.NewTransaction(tx.batch, &tx.packs)
+	tx := transaction{Shard: s, batch: batch}
 	for index := range commands {
 		entry := &commands[index]
-		batch.SetLogIndex(entry.Index)
-		s.state.appliedIndex = entry.Index
 		command, bodies, err := s.buffers.commands.decode(entry.Data)
 		if err != nil {
 			return err
@@ -94,17 +91,17 @@ func (s *Shard) Apply(batch *rowstore.Batch, commands []multiraft.Command) error
 		}
 	}
 	tx.saveSessions()
-	tx.packs.SaveCounters()
-	s.buffers.dirty.Flush()
-	s.buffers.tombstones.Flush()
-	tx.batch.SetValue(rowkey.State, &s.state)
+	tx.savePackCounters()
+	tx.savePage(&s.buffers.dirtyPage)
+	tx.savePage(&s.buffers.tombstonePage)
+	tx.setValue(stateKey, &s.state)
 	return tx.saveUsage()
 }
 
 // Publish makes the state of the last Apply visible to readers.
 func (s *Shard) Publish() {
 	s.published.Store(s.state.clone())
-	s.emptyRanges.MarkCommitted()
+	s.emptyRanges.markCommitted()
 }
 
 // GetEpoch returns the highest epoch that the shard has logged.
@@ -114,7 +111,7 @@ func (s *Shard) GetEpoch() object.Epoch { return s.published.Load().Version.Epoc
 // it is at or above every version that an earlier read has seen.
 func (s *Shard) ReadVersion() (object.Version, error) {
 	var stored state
-	_, err := rowcodec.GetValue(s.table.Load(), rowkey.State, &stored)
+	_, err := getValue(s.table.Load(), stateKey, &stored)
 	return stored.Version, err
 }
 

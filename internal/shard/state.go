@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -15,7 +14,7 @@ type state struct {
 	Version  object.Version // The logged epoch and the last sequence issued in it.
 	Revision uint64
 
-	Dirty rowqueue.Range
+	Dirty queue
 	// Claimed divides the dirty list. Invariant: Dirty.Head <= Claimed <=
 	// Dirty.Tail. A worker may have read the record of an entry below Claimed,
 	// so only entries from Claimed on can absorb a new change.
@@ -24,7 +23,7 @@ type state struct {
 	DeferredCount uint64      // Entries that wait for their content to be shipped.
 	Counters      []EpochCounters
 
-	Tombstones rowqueue.Range
+	Tombstones queue
 	Stable     object.Version // No tombstone above it has been collected. It only rises.
 
 	Copy CopyProgress
@@ -44,18 +43,11 @@ type state struct {
 
 	Dates dateState
 
-	SentinelsEnd uint64 // Once Tombstones.Head has reached it, no object needs settleKey.
-
-	PendingCount int64 // The number of objects with pending offers.
-
-	SummarizedBelow []byte // The row key at which the next SummarizeVersions starts. It is replaced, never modified.
-
-	appliedIndex uint64        `msg:"-"` // Of the last command since Load.
-	prefixes     prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
+	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 
 func newState() state {
-	empty := rowqueue.Range{Head: 1, Tail: 1}
+	empty := queue{Head: 1, Tail: 1}
 	return state{Dirty: empty, Claimed: 1, Tombstones: empty}
 }
 

@@ -76,14 +76,6 @@ func (s *Shard) GetStatus() (Status, error) {
 	return status, nil
 }
 
-// CountBacklogObjects returns the number of unshipped objects without reading any row.
-func (s *Shard) CountBacklogObjects() (objectCount int64) {
-	for _, counters := range s.published.Load().Counters {
-		objectCount += counters.BacklogObjects
-	}
-	return objectCount
-}
-
 // GetBacklogBytes returns Status.BacklogBytes without reading any row.
 func (s *Shard) GetBacklogBytes() (byteCount int64) {
 	for _, counters := range s.published.Load().Counters {

@@ -5,8 +5,6 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -28,12 +26,12 @@ func (tx *transaction) restartSweep(row *recordRow, version object.Version) erro
 	if !row.exists {
 		tx.countPrefix(row.key.Name, 1)
 	}
-	sweepKey := rowkey.MakeSweep(row.key)
+	sweepKey := makeSweepKey(row.key)
 	_, isScheduled, err := tx.batch.Get(sweepKey)
 	if !isScheduled {
 		tx.countSweep(1)
 	}
-	tx.batch.SetValue(sweepKey, &sweepProgress{Version: version})
+	tx.setValue(sweepKey, &sweepProgress{Version: version})
 	return err
 }
 
@@ -73,23 +71,16 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 // is not stored: at or below the stable version it is not dirty, and the peer has the delete.
 func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	switch rowKey[0] {
-	case rowkey.PrefixLocalUpload:
+	case prefixLocalUpload:
 		_, err := tx.sweepLocalUpload(rowKey)
 		return err
-	case rowkey.PrefixRetained:
+	case prefixRetained:
 		return tx.sweepRetained(rowKey)
 	}
-	row, err := tx.loadRecord(rowkey.DecodeObject(rowKey))
+	row, err := tx.loadRecord(decodeRecordKey(rowKey))
 	switch {
 	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
 		return err
-	case row.isSelfCopy():
-		// A self-copy can be above the purge, so its offer may arrive after the peer has collected that. Its tombstone must follow.
-		row.DirtyPosition = tx.state.Dirty.Tail
-		if err := tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Time: now}}); err != nil {
-			return err
-		}
-		fallthrough
 	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().IsAhead(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
@@ -97,16 +88,12 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	return tx.removeRecord(row)
 }
 
-func (r *recordRow) isSelfCopy() bool {
-	return r.key.IsVersion() && r.key.GetVersionID().Source != object.Version{}
-}
-
 // advanceSweep stores the position after step, unless a newer tombstone has restarted the
 // sweep. The last step makes the prefix tombstone eligible for collection.
 func (tx *transaction) advanceSweep(step *SweepStep) error {
 	var progress sweepProgress
-	sweepKey := rowkey.MakeSweep(step.Prefix)
-	if found, err := rowcodec.GetValue(tx.batch, sweepKey, &progress); err != nil || !found || progress.Version != step.Version {
+	sweepKey := makeSweepKey(step.Prefix)
+	if found, err := getValue(tx.batch, sweepKey, &progress); err != nil || !found || progress.Version != step.Version {
 		return err
 	}
 	if step.IsLast {
@@ -116,7 +103,7 @@ func (tx *transaction) advanceSweep(step *SweepStep) error {
 	}
 	if count := len(step.RowKeys); count > 0 {
 		progress.NextRowKey = append(bytes.Clone(step.RowKeys[count-1]), 0)
-		tx.batch.SetValue(sweepKey, &progress)
+		tx.setValue(sweepKey, &progress)
 	}
 	return nil
 }
@@ -129,8 +116,8 @@ func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
 	table, remaining := s.table.Load(), maxSweepLength
 	// A step's rows are read after its progress. Any row that it misses was written
 	// later, and so with the prefix tombstone merged in.
-	scanError := rowcodec.ScanValues(table, rowkey.MakeSweep(from), []byte{rowkey.PrefixSweep + 1}, func(sweepKey []byte, progress *sweepProgress) bool {
-		step := SweepStep{Prefix: rowkey.DecodeObject(sweepKey), Version: progress.Version}
+	scanError := scanValues(table, makeSweepKey(from), []byte{prefixSweep + 1}, func(sweepKey []byte, progress *sweepProgress) bool {
+		step := SweepStep{Prefix: decodeRecordKey(sweepKey), Version: progress.Version}
 		step.RowKeys, err = listCoveredRows(table, step.Prefix.GetObjectKey(), progress.NextRowKey, remaining)
 		step.IsLast = len(step.RowKeys) < remaining
 		steps, remaining = append(steps, step), remaining-len(step.RowKeys)-1
@@ -142,9 +129,9 @@ func (s *Shard) PlanSweep(from object.Key) (steps []SweepStep, err error) {
 // listCoveredRows returns the keys of up to limit rows under prefix, starting at row key from.
 func listCoveredRows(table *rowstore.Table, prefix object.Key, from []byte, limit int) (rowKeys [][]byte, err error) {
 	for _, lower := range [][]byte{ // In ascending order.
-		rowkey.AppendObject(nil, rowkey.PrefixLocalUpload, prefix), rowkey.MakeRecord(prefix), rowkey.MakeRecord(prefix.MakeUploadPrefix()), rowkey.MakeRecord(prefix.MakeVersionPrefix()), rowkey.AppendObject(nil, rowkey.PrefixRetained, prefix),
+		appendObjectKey(nil, prefixLocalUpload, prefix), makeRecordKey(prefix), makeRecordKey(prefix.MakeUploadPrefix()), makeRecordKey(prefix.MakeVersionPrefix()), appendObjectKey(nil, prefixRetained, prefix),
 	} {
-		iterator, err := table.NewIterator(lower, rowkey.MakeUpperBound(lower))
+		iterator, err := table.NewIterator(lower, makeUpperBound(lower))
 		if err != nil {
 			return nil, err
 		}

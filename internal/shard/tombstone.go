@@ -5,8 +5,6 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 )
 
 //msgp:vartuple tombstoneEntry CollectTombstones
@@ -22,7 +20,7 @@ type tombstoneEntry struct {
 }
 
 func (tx *transaction) scheduleCollection(key object.Key, version object.Version) error {
-	return tx.buffers.tombstones.Append(&tx.state.Tombstones, &tombstoneEntry{Key: key, Version: version})
+	return tx.enqueueEntry(&tx.state.Tombstones, &tx.buffers.tombstonePage, &tombstoneEntry{Key: key, Version: version})
 }
 
 // CollectTombstones raises the stable version, and removes a bounded number of
@@ -39,12 +37,9 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	state := &tx.state
 	state.raiseStable(c.Stable)
 	head := state.Tombstones.Head
-	tx.buffers.tombstones.Flush()
-	entries, err := rowqueue.Read[tombstoneEntry](tx.batch, rowkey.PrefixTombstone, head, min(state.Tombstones.Tail, head+min(cmp.Or(c.Limit, MaxTombstonesPerCommand), MaxTombstonesPerCommand)))
+	tx.savePage(&tx.buffers.tombstonePage)
+	entries, err := readQueue[tombstoneEntry](tx.batch, prefixTombstone, head, min(state.Tombstones.Tail, head+min(cmp.Or(c.Limit, MaxTombstonesPerCommand), MaxTombstonesPerCommand)))
 	if err != nil {
-		return nil, err
-	}
-	if err := tx.settleStableEdits(entries); err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {
@@ -55,7 +50,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if err := row.loadStored(tx.batch, entry.Key); err != nil {
 			return nil, err
 		}
-		if c.mustWaitFor(state, &entry, row) {
+		if c.mustWaitFor(&entry, &row.Record) {
 			break
 		}
 		if !c.isDateAhead(&row.Record) {
@@ -63,19 +58,15 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 				return nil, err
 			}
 		}
-		if err := tx.collectPending(entry.Key); err != nil {
-			return nil, err
-		}
 		head++
 	}
-	tx.buffers.tombstones.Consume(&state.Tombstones, head)
+	tx.advanceQueue(&state.Tombstones, prefixTombstone, head)
 	return nil, nil
 }
 
 // mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
-func (c *CollectTombstones) mustWaitFor(current *state, entry *tombstoneEntry, row *recordRow) bool {
-	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() // See sweepRow.
-	return isUnshipped || c.isDateAhead(&row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
+func (c *CollectTombstones) mustWaitFor(entry *tombstoneEntry, record *object.Record) bool {
+	return c.isDateAhead(record) && !record.GetLatestVersion().After(entry.Version)
 }
 
 func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
@@ -89,7 +80,7 @@ func (tx *transaction) collectTombstone(row *recordRow, now int64) error {
 		return nil
 	}
 	if key.GetNamespace() == object.NamespacePrefixes {
-		if _, isUnswept, err := tx.batch.Get(rowkey.MakeSweep(key)); err != nil || isUnswept {
+		if _, isUnswept, err := tx.batch.Get(makeSweepKey(key)); err != nil || isUnswept {
 			return err // The end of the sweep schedules it again.
 		}
 		tx.countPrefix(key.Name, -1)
@@ -115,24 +106,24 @@ func (s *Shard) GetTombstoneRange() (head, tail uint64) {
 
 // HasCollectableTombstones reports whether command would make progress.
 func (s *Shard) HasCollectableTombstones(command *CollectTombstones) (bool, error) {
-	entry, row, err := s.findStableTombstone(command.Stable)
-	return entry != nil && !command.mustWaitFor(s.published.Load(), entry, row), err
+	entry, record, err := s.findStableTombstone(command.Stable)
+	return entry != nil && !command.mustWaitFor(entry, record), err
 }
 
 // IsCollectionAwaitingClock reports whether the next tombstone must stay because its date is ahead of now, in Unix milliseconds.
 func (s *Shard) IsCollectionAwaitingClock(now int64) (bool, error) {
-	entry, row, err := s.findStableTombstone(s.GetEpoch().GetEndVersion())
-	return entry != nil && (&CollectTombstones{Time: now}).mustWaitFor(s.published.Load(), entry, row), err
+	entry, record, err := s.findStableTombstone(s.GetEpoch().GetEndVersion())
+	return entry != nil && (&CollectTombstones{Time: now}).mustWaitFor(entry, record), err
 }
 
-// findStableTombstone returns the next entry and its row, or nil if the entry is above both stable and the stored stable version.
-func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *recordRow, error) {
+// findStableTombstone returns the next entry and its record, or nil if the entry is above both stable and the stored stable version.
+func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *object.Record, error) {
 	state := s.published.Load()
-	if state.Tombstones.IsEmpty() {
+	if state.Tombstones.isEmpty() {
 		return nil, nil, nil
 	}
-	entries, err := rowqueue.Read[tombstoneEntry](s.table.Load(), rowkey.PrefixTombstone, state.Tombstones.Head, state.Tombstones.Head+1)
-	if errors.Is(err, rowqueue.ErrEntryMissing) { // A collection is committed and not yet published.
+	entries, err := readQueue[tombstoneEntry](s.table.Load(), prefixTombstone, state.Tombstones.Head, state.Tombstones.Head+1)
+	if errors.Is(err, errQueueEntryMissing) { // A collection is committed and not yet published.
 		return nil, nil, nil
 	}
 	if err != nil || entries[0].Version.After(object.MaxVersion(stable, state.Stable)) {
@@ -142,5 +133,5 @@ func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *re
 	if err := row.loadStored(s.table.Load(), entries[0].Key); err != nil {
 		return nil, nil, err
 	}
-	return &entries[0], &row, nil
+	return &entries[0], &row.Record, nil
 }

@@ -1,12 +1,12 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/shard/blobtable"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -17,33 +17,69 @@ import (
 // transaction is the context of one call of Shard.Apply.
 type transaction struct {
 	*Shard
-	batch           *rowcodec.Batch
+	batch           *rowstore.Batch
 	bodies          segmentlog.Location // The current command's bodies.
 	changedSessions []topology.NodeID
-	packs           packtable.Transaction
-	blobs           blobtable.Transaction
+	packs           packCounters
 }
 
 // buffers are reused from one command to the next, because a batch copies what it is given.
 type buffers struct {
-	batch             rowcodec.Batch
-	commands          commandDecoder
-	row               recordRow
-	replacement       storedRecord
-	comparison        []byte
-	usage             usageChanges
-	dirty, tombstones rowqueue.Writer
+	key, value  []byte
+	commands    commandDecoder
+	row         recordRow
+	replacement storedRecord
+	usage       usageChanges
+	// The last pages of the queues.
+	dirtyPage, tombstonePage queuePage
+}
+
+// rowReader is a table, a snapshot, or a batch that also sees its own writes.
+type rowReader interface {
+	Get(key []byte) (rowstore.Row, bool, error)
+	NewIterator(lower, upper []byte) (rowstore.Iterator, error)
 }
 
 // view is a shard's rows, with a state that is not newer than they are.
 type view struct {
-	rows  rowcodec.Reader
+	rows  rowReader
 	state *state
 }
 
 func (s *Shard) getView() view { return view{rows: s.table.Load(), state: s.published.Load()} }
 
 func (tx *transaction) getView() view { return view{rows: tx.batch, state: &tx.state} }
+
+// getValue decodes the row at key into value, and reports whether it exists.
+func getValue(reader rowReader, key []byte, value msgp.Unmarshaler) (bool, error) {
+	row, found, err := reader.Get(key)
+	if err != nil || !found {
+		return false, err
+	}
+	return true, decodeValue(key, row, value)
+}
+
+func decodeValue(key []byte, row rowstore.Row, value msgp.Unmarshaler) error {
+	if _, err := value.UnmarshalMsg(row.Value); err != nil {
+		return fmt.Errorf("decode row %q: %w", key, err)
+	}
+	return nil
+}
+
+// makePositionKey returns a key that is valid until the next call.
+func (tx *transaction) makePositionKey(prefix byte, position uint64) []byte {
+	tx.buffers.key = appendPositionKey(tx.buffers.key[:0], prefix, position)
+	return tx.buffers.key
+}
+
+func (tx *transaction) setValue(key []byte, value msgp.Marshaler) {
+	tx.setRow(key, value, rowstore.Body{})
+}
+
+func (tx *transaction) setRow(key []byte, value msgp.Marshaler, body rowstore.Body) {
+	tx.buffers.value = codec.Append(tx.buffers.value[:0], value)
+	tx.batch.Set(key, tx.buffers.value, body)
+}
 
 // takeBody consumes the next size bytes of the current command's bodies.
 func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
@@ -56,4 +92,27 @@ func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
 	body := rowstore.Body{Location: tx.bodies.Slice(0, int(size)), CRC: crc}
 	tx.bodies = tx.bodies.Slice(int(size), int(tx.bodies.Length)-int(size))
 	return body, nil
+}
+
+// scanValues decodes each row in [lower, upper) and passes it to visit, until
+// visit returns false. The row key is valid only during the call.
+func scanValues[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](table rowReader, lower, upper []byte, visit func(rowKey []byte, value *T) bool) (err error) {
+	iterator, err := table.NewIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		value := new(T)
+		if err := decodeValue(iterator.Key(), iterator.Row(), P(value)); err != nil {
+			return err
+		}
+		if !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return nil
 }

@@ -1,12 +1,11 @@
 package shard
 
 import (
-	"github.com/epochstore/epochstore/internal/migrate"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
+
+//msgp:vartuple Upload UploadedPart
 
 // A multipart upload is a record without a body in object.NamespaceUploads, and each part is
 // a record with one blob in object.NamespaceParts. The completed object refers to the same blobs.
@@ -15,9 +14,25 @@ import (
 // separately, but take effect together in either order: the object's merge ends the upload,
 // and a tombstone that names its upload in Content.Upload leaves it open until the object is there.
 
+// Upload is a multipart upload in progress.
+type Upload struct {
+	Key           object.Key // Of the object.
+	ID            object.UploadID
+	CreatedAt     int64         // Unix milliseconds.
+	Record        object.Record // As given to OperationCreateUpload.
+	MaxPartNumber uint16        // Set only in a local upload.
+}
+
+// UploadedPart is one part of an Upload.
+type UploadedPart struct {
+	Part       object.Part
+	MD5        [16]byte
+	ModifiedAt int64 // Unix milliseconds.
+}
+
 // describeUpload returns the open upload that has the given key and record.
-func describeUpload(key object.Key, record *object.Record) *object.Upload {
-	upload := &object.Upload{Key: key.GetObjectKey(), ID: key.GetUploadID(), CreatedAt: record.Headers.ModifiedAt, Record: *record}
+func describeUpload(key object.Key, record *object.Record) *Upload {
+	upload := &Upload{Key: key.GetObjectKey(), ID: key.GetUploadID(), CreatedAt: record.Headers.ModifiedAt, Record: *record}
 	upload.Record.Content.Deleted, upload.Record.Content.Upload = false, nil
 	return upload
 }
@@ -55,19 +70,16 @@ func makeCompletion(row *recordRow, content *object.Content) *object.Record {
 
 func (w *Write) startUpload(tx *transaction) (WriteStatus, error) {
 	row, err := tx.loadRecord(w.Key)
-	if err == nil && w.HasKeyUnits && w.Versioning != VersioningOff {
-		err = tx.loadCurrentVersion(tx.getCursorSource(), row, w.Key)
-	}
 	if err != nil {
 		return 0, err
 	}
 	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
 		return status, nil
 	}
-	return StatusApplied, tx.createUpload(&object.Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record}, w.Time)
+	return StatusApplied, tx.createUpload(&Upload{Key: w.Key, ID: *w.UploadID, CreatedAt: w.Time, Record: *w.Record}, w.Time)
 }
 
-func (tx *transaction) createUpload(upload *object.Upload, time int64) error {
+func (tx *transaction) createUpload(upload *Upload, time int64) error {
 	row, err := tx.loadRecord(upload.Key.MakeUploadKey(upload.ID))
 	if err != nil {
 		return err
@@ -77,19 +89,19 @@ func (tx *transaction) createUpload(upload *object.Upload, time int64) error {
 	return tx.writeRecord(row, record, time)
 }
 
-func (tx *transaction) putPart(key object.Key, id object.UploadID, uploaded *object.UploadedPart, time int64) (WriteStatus, error) {
+func (tx *transaction) putPart(key object.Key, id object.UploadID, uploaded *UploadedPart, time int64) (WriteStatus, error) {
 	uploadKey := key.MakeUploadKey(id)
 	isOpen, err := tx.getView().loadUpload(&tx.buffers.row, uploadKey)
 	if err != nil {
 		return 0, err
 	}
 	if !isOpen {
-		return convertLocalUploadError(tx.getLocalUploads().PutPart(key, id, uploaded))
+		return tx.putLocalPart(key, id, uploaded)
 	}
 	return tx.writePart(uploadKey, uploaded, time)
 }
 
-func (tx *transaction) writePart(uploadKey object.Key, uploaded *object.UploadedPart, time int64) (WriteStatus, error) {
+func (tx *transaction) writePart(uploadKey object.Key, uploaded *UploadedPart, time int64) (WriteStatus, error) {
 	record := object.Record{
 		Content: object.Content{Size: uploaded.Part.Size, MD5: uploaded.MD5, Parts: []object.Part{uploaded.Part}},
 		Headers: object.Headers{ModifiedAt: uploaded.ModifiedAt},
@@ -179,8 +191,8 @@ func (tx *transaction) moveBacklogBytes(key object.Key, content *object.Content)
 
 // ReadUpload returns an open upload and up to limit of its parts, with numbers above
 // after. It returns nil if there is no such upload.
-func (s *Shard) ReadUpload(key object.Key, id object.UploadID, after uint16, limit int) (*object.Upload, []object.UploadedPart, error) {
-	upload, parts, err := migrate.ReadLocalUpload(s.table.Load(), key, id, after, limit) // First, because it can turn into records.
+func (s *Shard) ReadUpload(key object.Key, id object.UploadID, after uint16, limit int) (*Upload, []UploadedPart, error) {
+	upload, parts, err := s.readLocalUpload(key, id, after, limit) // First, because it can turn into records.
 	if err != nil || upload != nil {
 		return upload, parts, err
 	}
@@ -198,11 +210,11 @@ func (s *Shard) ReadUpload(key object.Key, id object.UploadID, after uint16, lim
 	return describeUpload(uploadKey, &row.Record), parts, nil
 }
 
-func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts []object.UploadedPart, err error) {
-	lower := append(rowkey.MakeRecord(uploadKey.MakePartKey(after)), 0)
-	err = rowcodec.ScanValues(s.table.Load(), lower, rowkey.MakeRecord(makePartsEnd(uploadKey)), func(_ []byte, stored *storedRecord) bool {
+func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts []UploadedPart, err error) {
+	lower := append(makeRecordKey(uploadKey.MakePartKey(after)), 0)
+	err = scanValues(s.table.Load(), lower, makeRecordKey(makePartsEnd(uploadKey)), func(_ []byte, stored *storedRecord) bool {
 		if record := &stored.Record; record.IsVisible() {
-			parts = append(parts, object.UploadedPart{Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt})
+			parts = append(parts, UploadedPart{Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt})
 		}
 		return len(parts) < limit
 	})

@@ -5,8 +5,6 @@ import (
 	"math"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:vartuple ExpireUpload RemoveParts
@@ -33,7 +31,7 @@ func (e *ExpireUpload) apply(tx *transaction) (_ any, err error) {
 
 // ListUploads returns a page of the open uploads of all buckets, without local ones. from is
 // the zero key or the next of the previous page. next is nil after the last page.
-func (s *Shard) ListUploads(from object.Key) (uploads []object.Upload, next *object.Key, err error) {
+func (s *Shard) ListUploads(from object.Key) (uploads []Upload, next *object.Key, err error) {
 	if from.IsObject() {
 		from = from.MakeUploadPrefix()
 	}
@@ -93,24 +91,24 @@ func isObsoletePart(part *object.Record, uploadEnd object.Version) bool {
 
 // ListObsoleteParts returns a page of the parts that RemoveParts would remove. from and next are as in ListUploads.
 func (s *Shard) ListObsoleteParts(from object.Key, stable object.Version) (parts []object.Key, next *object.Key, err error) {
-	iterator, err := s.table.Load().NewIterator(rowkey.MakeRecord(object.Key{}.MakePartKey(0)), rowkey.MakeRecord(object.Key{}.MakePrefixKey()))
+	iterator, err := s.table.Load().NewIterator(makeRecordKey(object.Key{}.MakePartKey(0)), makeRecordKey(object.Key{}.MakePrefixKey()))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var stored storedRecord
-	current, isValid := s.getView(), iterator.SeekGE(rowkey.MakeRecord(from))
+	current, isValid := s.getView(), iterator.SeekGE(makeRecordKey(from))
 	for rowCount := 0; isValid; rowCount++ {
-		key := rowkey.DecodeObject(iterator.Key())
+		key := decodeRecordKey(iterator.Key())
 		if rowCount == uploadPageLength {
 			return parts, &key, nil
 		}
 		ended, err := current.findUploadEnd(key.GetUploadKey(), stable)
-		if err = errors.Join(err, rowcodec.DecodeValue(iterator.Key(), iterator.Row(), &stored)); err != nil {
+		if err = errors.Join(err, decodeValue(iterator.Key(), iterator.Row(), &stored)); err != nil {
 			return nil, nil, err
 		}
 		if ended == (object.Version{}) {
-			isValid = iterator.SeekGE(rowkey.MakeRecord(makePartsEnd(key.GetUploadKey())))
+			isValid = iterator.SeekGE(makeRecordKey(makePartsEnd(key.GetUploadKey())))
 			continue
 		}
 		if isObsoletePart(&stored.Record, ended) {

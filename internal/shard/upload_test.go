@@ -21,7 +21,7 @@ func (r *testReplica) startUpload(operation Operation) {
 func (r *testReplica) uploadPart(blob byte, number uint16) object.Part {
 	r.t.Helper()
 	part := r.stagePart(blob, number, "part")
-	if result := r.write(&Write{Operation: OperationPutPart, UploadID: &testUploadID, Part: &object.UploadedPart{Part: part}}); result.Status != StatusApplied {
+	if result := r.write(&Write{Operation: OperationPutPart, UploadID: &testUploadID, Part: &UploadedPart{Part: part}}); result.Status != StatusApplied {
 		r.t.Fatalf("uploading part %d gave status %d", number, result.Status)
 	}
 	return part

@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 // validatedCommand is a Command that can decode and still be impossible to apply.
@@ -57,22 +56,8 @@ func (w *Write) validate(bodySize int64) error {
 		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
 	case !isComplete:
 		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)
-	case w.isSelfCopy() && w.Versioning == VersioningOff:
-		return fmt.Errorf("a self-copy cannot have versioning %d", w.Versioning)
 	case w.Operation == OperationPut && w.Packed == nil && w.Record.Content.IsInline():
 		return checkBodySize(&w.Record.Content, bodySize)
-	}
-	return nil
-}
-
-// ValidateUnits returns an error unless Units are disjoint ranges of Offers in ascending order.
-func (m *Merge) ValidateUnits() error {
-	previousEnd := 0
-	for _, unit := range m.Units {
-		if unit.Start < previousEnd || unit.End < unit.Start || unit.End > len(m.Offers) {
-			return fmt.Errorf("a unit has the offers from %d to %d, expected a range within %d to %d", unit.Start, unit.End, previousEnd, len(m.Offers))
-		}
-		previousEnd = unit.End
 	}
 	return nil
 }
@@ -86,7 +71,7 @@ func (m *Merge) validate(bodySize int64) error {
 			bodySize -= offer.Record.Content.Size
 		}
 	}
-	return m.ValidateUnits()
+	return nil
 }
 
 func checkBodySize(content *object.Content, remainingSize int64) error {
@@ -99,8 +84,8 @@ func checkBodySize(content *object.Content, remainingSize int64) error {
 func (s *SweepPrefixes) validate(int64) error {
 	for _, step := range s.Steps {
 		for _, rowKey := range step.RowKeys {
-			isRecord := len(rowKey) >= rowkey.ObjectHeaderSize && (rowKey[0] == rowkey.PrefixRecord || rowKey[0] == rowkey.PrefixLocalUpload)
-			if !isRecord && !rowkey.IsRetained(rowKey) {
+			isRecord := len(rowKey) >= objectKeyHeaderSize && (rowKey[0] == prefixRecord || rowKey[0] == prefixLocalUpload)
+			if !isRecord && !isRetainedKey(rowKey) {
 				return fmt.Errorf("row key %q names no record", rowKey)
 			}
 		}
@@ -110,11 +95,15 @@ func (s *SweepPrefixes) validate(int64) error {
 
 func (c *DeleteRetained) validate(int64) error {
 	for _, rowKey := range c.RowKeys {
-		if !rowkey.IsRetained(rowKey) {
+		if !isRetainedKey(rowKey) {
 			return fmt.Errorf("row key %q names no retained copy", rowKey)
 		}
 	}
 	return nil
+}
+
+func isRetainedKey(rowKey []byte) bool {
+	return len(rowKey) >= objectKeyHeaderSize+retainedKeySuffixSize && rowKey[0] == prefixRetained
 }
 
 func (a *Acknowledge) validate(int64) error {

@@ -53,8 +53,8 @@ func TestEveryValidatedCommandApplies(t *testing.T) {
 	for seed := range uint64(20) {
 		random, replica := rand.New(rand.NewPCG(seed, 0)), newTestReplica(t, topology.ClusterA)
 		for range 2000 {
-			kind := max(1, random.IntN(len(commandTypes)+8)-8) // A third are Writes.
-			command := reflect.New(commandTypes[kind]).Interface().(Command)
+			kind := max(1, random.IntN(len(commandConstructors)+8)-8) // A third are Writes.
+			command := commandConstructors[kind]()
 			fillRandomly(random, reflect.ValueOf(command).Elem())
 			data := EncodeCommand(command, make([]byte, random.IntN(4)))
 			if ValidateCommand(data, release.MaxClusterVersion) != nil {
@@ -62,11 +62,11 @@ func TestEveryValidatedCommandApplies(t *testing.T) {
 				continue
 			}
 			replica.runBatch(data)
-			appliedKinds[getKind(command)] = true
+			appliedKinds[command.getKind()] = true
 		}
 	}
-	if refusalCount == 0 || len(appliedKinds) != len(commandTypes)-1 {
-		t.Errorf("%d commands were refused and %d kinds applied, expected some and %d", refusalCount, len(appliedKinds), len(commandTypes)-1)
+	if refusalCount == 0 || len(appliedKinds) != len(commandConstructors)-1 {
+		t.Errorf("%d commands were refused and %d kinds applied, expected some and %d", refusalCount, len(appliedKinds), len(commandConstructors)-1)
 	}
 }
 
@@ -78,7 +78,7 @@ func TestShorterTupleInheritsNothingFromThePreviousCommand(t *testing.T) {
 	} {
 		_, _, err := decoder.decode(EncodeCommand(previous))
 		require.NoError(t, err)
-		empty := msgp.AppendArrayHeader([]byte{byte(getKind(previous))}, 0)
+		empty := msgp.AppendArrayHeader([]byte{byte(previous.getKind())}, 0)
 		actual, _, err := decoder.decode(empty)
 		require.NoError(t, err)
 		expected, _, err := DecodeCommand(empty)

@@ -19,10 +19,6 @@ func BenchmarkVersionedKey(b *testing.B) {
 		}
 	}
 	replica.put(testKey, "body")
-	for sublevel := range 16 { // The average of a node's level 0.
-		replica.putVersion(makeNamedKey(fmt.Sprint("other", sublevel)), "body")
-		require.NoError(b, replica.store.Flush())
-	}
 	measure := func(name string, operation func()) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

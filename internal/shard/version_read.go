@@ -4,8 +4,6 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 )
 
 //msgp:ignore VersionCursor versionSource
@@ -13,15 +11,14 @@ import (
 // openSnapshot returns the shard as of one moment. The current version of a key depends on
 // several rows, and reading them at different moments could show one that was never current.
 func (s *Shard) openSnapshot() (source cursorSource, release func(), err error) {
-	source = cursorSource{creationCount: s.emptyRanges.GetCommittedCount(), additionCount: s.emptyRanges.GetAdditionCount()}
-	source.state = new(*s.published.Load())
+	source = cursorSource{creationCount: s.emptyRanges.getCommittedCount(), additionCount: s.emptyRanges.getAdditionCount()}
 	snapshot, err := s.table.Load().NewSnapshot()
 	if err != nil {
 		return source, nil, err
 	}
-	source.rows = snapshot
+	source.view = view{rows: snapshot, state: new(*s.published.Load())}
 	source.state.prefixes = prefixSummary{}
-	if _, err := rowcodec.GetValue(snapshot, rowkey.PurgeSummary, &source.state.prefixes); err != nil {
+	if _, err := getValue(snapshot, prefixSummaryKey, &source.state.prefixes); err != nil {
 		snapshot.Close()
 		return source, nil, err
 	}
@@ -44,44 +41,23 @@ func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
 // loadCurrentVersion loads the current version of an object, which may be a delete marker.
 // If there is none, it loads the row of the null version.
 func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key object.Key) error {
-	if err := s.loadHighestNamedVersion(source, row, key); err != nil {
-		return err
-	}
-	var null recordRow
-	err := null.load(source.view, key)
-	if !isAbove(&row.Record, &null.Record) {
-		*row = null
-	}
-	return err
-}
-
-// loadHighestNamedVersion leaves row.Record invisible if the object has no visible version except the null version.
-func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key object.Key) error {
-	row.Record.Content.Version = object.Version{}
-	summary, _, err := source.loadSummary(key)
-	if err == nil && summary.IsHeadVisible {
-		err = row.load(source.view, key.MakeVersionKey(summary.getHead()))
-	}
-	if err != nil || row.Record.IsVisible() { // A prefix tombstone may cover the head.
-		return err
-	}
-	var highest object.VersionID
-	err = s.scanNamedVersions(source, key, func(record *object.Record) bool {
-		highest = record.GetPosition()
+	var newest object.Version
+	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
+		newest = record.Content.Version
 		return false
 	})
-	if err != nil || highest == (object.VersionID{}) {
+	if err == nil {
+		err = row.load(source.view, key)
+	}
+	if err != nil || newest == (object.Version{}) || row.Record.IsVisible() && row.Record.Content.Version.After(newest) {
 		return err
 	}
-	return row.load(source.view, key.MakeVersionKey(highest))
+	return row.load(source.view, key.MakeVersionKey(object.VersionID(newest)))
 }
 
 // scanNamedVersions visits the versions of an object except the null version, newest first, until visit returns false.
 func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit func(*object.Record) bool) error {
-	if summary, isKnown, err := source.loadSummary(key); err != nil || isKnown && !summary.IsHeadVisible && !summary.hasOthers() {
-		return err
-	}
-	first := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion})
+	first := key.MakeVersionKey(object.VersionID(object.HighestVersion))
 	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
 	if err != nil {
 		return err
@@ -135,7 +111,7 @@ func (s *versionSource) precedes(other *versionSource) bool {
 	case s.Record == nil || other.Record == nil:
 		return s.Record == nil
 	}
-	return object.CompareVersions(s.Record, other.Record) > 0
+	return s.Record.Content.Version.After(other.Record.Content.Version)
 }
 
 // NewVersionCursor returns an unpositioned cursor over the objects of prefix.Bucket whose names start with prefix.Name.
@@ -177,14 +153,14 @@ func (c *VersionCursor) Next() bool {
 }
 
 // NextKey moves past every version of Key.
-func (c *VersionCursor) NextKey() bool { return c.advanceTo(c.Key.MakeSuccessor()) }
+func (c *VersionCursor) NextKey() bool { return c.advanceTo(makeFollowingKey(c.Key)) }
 
-// SkipThrough moves past the versions of Key that are at or above position, which Record must be among.
-func (c *VersionCursor) SkipThrough(position object.VersionID) bool {
-	if null := &c.null; !null.hasEnded && null.Key == c.Key && position.Compare(null.Record.GetPosition()) <= 0 {
+// SkipThrough moves past the versions of Key that are at or above version, which Record must be among.
+func (c *VersionCursor) SkipThrough(version object.Version) bool {
+	if null := &c.null; !null.hasEnded && null.Key == c.Key && !version.After(null.Record.Content.Version) {
 		null.recordMove(null.Next())
 	}
-	c.named.advanceTo(c.Key.MakeVersionKey(position).MakeSuccessor())
+	c.named.advanceTo(makeFollowingKey(c.Key.MakeVersionKey(object.VersionID(version))))
 	return c.selectRecord()
 }
 

@@ -105,9 +105,6 @@ func (h *testVersionHistory) runWrite(t *rapid.T, endpoint *testEndpoint) {
 
 // checkCurrentVersions requires a read of each key to return the first version that a listing shows.
 func (r *testReplica) checkCurrentVersions() {
-	if r.state.isSummarized() {
-		r.checkSummaries()
-	}
 	listed, _ := r.listVersions()
 	for _, name := range versionedNames {
 		var expected, actual object.VersionInfo

@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowqueue"
 )
 
 func TestCompletionInVersionedBucketResizesTheEntryOfItsVersion(t *testing.T) {
 	link := newTestLink(t)
 	a := link.a
 	a.put(testKey, "null version")
-	a.writeMany(OperationDelete, "other/%d", 2*rowqueue.PageLength) // The page of the null version's entry is deleted.
+	a.writeMany(OperationDelete, "other/%d", 2*queuePageLength) // The page of the null version's entry is deleted.
 	link.finishMaintenance()
 	a.startUpload(OperationCreateUpload)
 	part := a.uploadPart(1, 1)

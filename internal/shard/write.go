@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/rowcodec"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -59,18 +57,12 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 
 // changeRecord runs a put, delete or edit.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
-	if status, err := w.evaluatePending(tx); err != nil || status != StatusApplied {
-		return status, err
-	}
 	if w.Versioning != VersioningOff {
 		return w.changeVersion(tx, result)
 	}
 	row, err := tx.loadRecord(w.Key)
 	if err != nil {
 		return 0, err
-	}
-	if w.Operation == OperationEdit && w.MayMissVersioning {
-		return w.editCurrentVersion(tx, row, result)
 	}
 	if w.Operation == OperationEdit {
 		return w.editRecord(tx, row, result)
@@ -97,31 +89,17 @@ func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object
 			return status, err
 		}
 	}
-	if change.Content.Flags = flags; row.key.IsObject() {
-		if err := w.prepareNullVersion(tx, row, &change.Content); err != nil {
-			return 0, err
-		}
-	}
-	replaced := row.Record.Content
+	change.Content.Flags = flags
 	if err := w.writeRegisters(tx, row, previous, &change, object.AllRegisters, body, result); err != nil {
 		return 0, err
-	}
-	if row.key.IsObject() {
-		if err := w.finishNullVersion(tx, &replaced, &change.Content); err != nil {
-			return 0, err
-		}
 	}
 	return StatusApplied, tx.endCompletedUpload(row.key, &change.Content, true, w.Time)
 }
 
 // writeRegisters issues the next version to the given registers of change, and merges them into row.
 func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
-	result.Version = tx.issueVersion()
-	if w.HasKeyUnits && (w.Versioning != VersioningOff || w.MayMissVersioning) {
-		if err := w.writeSnapshot(tx, row); err != nil {
-			return err
-		}
-	}
+	tx.state.Version.Sequence++
+	result.Version = tx.state.Version
 	change.SetVersions(object.AllRegisters, object.Version{})
 	change.SetVersions(registers, tx.state.Version)
 	if !w.IsLegacy && row.Record.GetLatestVersion().Epoch < w.Epoch {
@@ -132,7 +110,7 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change
 	}
 
 	var record object.Record
-	if w.EditFlags&EditBound != 0 && w.Operation == OperationEdit {
+	if w.EditFlags&EditBound != 0 {
 		record = object.BindEdit(row.Record, *change)
 	} else {
 		record = object.Merge(row.Record, *change)
@@ -186,14 +164,14 @@ func (f *FenceBucket) apply(tx *transaction) (any, error) {
 	tx.state.observeEpochAndRevision(0, f.Revision)
 	if f.Revision >= tx.fences[f.Bucket] {
 		tx.fences[f.Bucket] = f.Revision
-		tx.batch.SetValue(tx.batch.MakePositionKey(rowkey.PrefixFence, uint64(f.Bucket)), f)
+		tx.setValue(tx.makePositionKey(prefixFence, uint64(f.Bucket)), f)
 	}
 	return nil, nil
 }
 
 func (s *Shard) loadFences() error {
 	s.fences = map[object.BucketID]uint64{}
-	return rowcodec.ScanValues(s.table.Load(), []byte{rowkey.PrefixFence}, []byte{rowkey.PrefixFence + 1}, func(_ []byte, fence *FenceBucket) bool {
+	return scanValues(s.table.Load(), []byte{prefixFence}, []byte{prefixFence + 1}, func(_ []byte, fence *FenceBucket) bool {
 		s.fences[fence.Bucket] = fence.Revision
 		return true
 	})

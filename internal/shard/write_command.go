@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -16,8 +15,7 @@ const (
 	// OperationPut sets all four registers from Record. An inline body follows
 	// the command; otherwise every blob of Record.Content.Parts must be staged.
 	// If Record.Content.Upload is set, it completes that upload, and each part
-	// must be the upload's current part of that number. If Record.Content.Source is
-	// set, it is a self-copy, which Registers and EditFlags describe as they do an edit.
+	// must be the upload's current part of that number.
 	OperationPut Operation = iota + 1
 	// OperationDelete writes a tombstone, whether or not the key has a record.
 	OperationDelete
@@ -48,29 +46,13 @@ type Write struct {
 	Record     *object.Record // Its versions are ignored.
 	Registers  object.Registers
 	UploadID   *object.UploadID
-	Part       *object.UploadedPart
+	Part       *UploadedPart
 	EditFlags  EditFlags
 	IsLegacy   bool        // See commandDecoder.getTarget.
 	Packed     *PackedBody // Replaces the inline body that would follow the command.
 	Versioning Versioning
-	// HasKeyUnits selects the rules of release.VersionKeyUnits.
-	HasKeyUnits bool
-	// MayMissVersioning says that an epoch which a forced failover skipped may have enabled versioning. A request with a version ID does not set it.
-	MayMissVersioning bool
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
-}
-
-// GetClusterVersion implements release.VersionedCommand.
-func (w *Write) GetClusterVersion() release.ClusterVersion {
-	if w.HasKeyUnits || w.MayMissVersioning || w.isSelfCopy() {
-		return release.VersionKeyUnits
-	}
-	return release.VersionInitial
-}
-
-func (w *Write) isSelfCopy() bool {
-	return w.Operation == OperationPut && w.Record.Content.Source != nil
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -36,8 +37,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"late-commit"}},
 		"no tombstone for an unknown key": {patch{
 			"internal/shard/write.go",
-			"result.Version = tx.issueVersion()\n",
-			"result.Version = tx.issueVersion()\nif w.Operation == OperationDelete && !row.exists { return nil }\n",
+			"result.Version = tx.state.Version\n",
+			"result.Version = tx.state.Version\nif w.Operation == OperationDelete && !row.exists { return nil }\n",
 		}, []string{"failback"}},
 		"wall-clock ordering": {patch{
 			"internal/shard/merge.go",
@@ -55,8 +56,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"slow-link"}},
 		"early tombstone collection": {patch{
 			"internal/replication/stable.go",
-			"object.MinVersion(shipped, w.GetPeerShippedVersion())",
-			"object.MaxVersion(shipped, w.GetPeerShippedVersion())",
+			"object.MinVersion(shipped, w.getPeerShippedVersion())",
+			"object.MaxVersion(shipped, w.getPeerShippedVersion())",
 		}, []string{"failback"}},
 		"condition is ignored": {patch{
 			"internal/gateway/write.go",
@@ -77,7 +78,7 @@ func TestChaosCatchesDefects(t *testing.T) {
 func (p patch) requireChaosViolation(t *testing.T, faults []string) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "epochstore")
-	if output, err := runGo(t, "build", "-overlay", p.writeOverlay(t), "-o", binary, "./cmd/epochstore"); err != nil {
+	if output, err := p.runGo(t, "build", "-o", binary, "./cmd/epochstore"); err != nil {
 		t.Fatalf("build with the defect: %v\n%s", err, output)
 	}
 	for seed := uint64(1); seed <= maxSeedCount; seed++ {
@@ -119,51 +120,41 @@ func TestVirtualTimeTestsCatchDefects(t *testing.T) {
 
 // requireTestFailure fails unless a test of the patched product fails with expectedOutput.
 func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedOutput string) {
-	if strings.HasPrefix(testName, "TestSeeded") {
-		p.requireSeededFailure(t, testName, expectedOutput)
-		return
-	}
 	t.Parallel()
-	output, _ := runGo(t, "test", "-overlay", p.writeOverlay(t), "-vet=off", "-failfast", "-run", "^"+testName+"$", packagePath)
+	output, _ := p.runGo(t, "test", "-vet=off", "-failfast", "-run", "^"+testName+"$", packagePath)
 	if !strings.Contains(string(output), "--- FAIL: "+testName) || !strings.Contains(string(output), expectedOutput) {
 		t.Fatalf("%s did not fail with %q:\n%.4000s", testName, expectedOutput, output)
 	}
 	t.Logf("%.600s", output)
 }
 
-// requireSeededFailure is requireTestFailure for a seeded test of the simulation. The replay makes the result the same in
-// every run of one commit. Any commit changes what a seed does, so the search continues far beyond the usual first failure.
-func (p patch) requireSeededFailure(t *testing.T, testName, expectedOutput string) {
+// TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one
+// seed in eight has one; in others the replicas detect their loss and refuse to vote.
+func TestSimulationCatchesMissingFsync(t *testing.T) {
 	t.Parallel()
-	output, _ := runGo(t, "run", "./internal/tools/simulation/replay", "-overlay", p.writeOverlay(t),
-		"-run", "^"+testName+"$", "-seed-count", "200", "-parallel", "4", "-stop-at", expectedOutput)
-	for failure := range strings.SplitSeq(string(output), "FAIL -run ") {
-		if strings.Contains(failure, "--- FAIL: "+testName) && strings.Contains(failure, expectedOutput) {
-			t.Logf("%.600s", failure)
+	const batchSize, lastSeed = 12, 72
+	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
+	var output []byte
+	for seed := 1; seed <= lastSeed; seed += batchSize {
+		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/tools/simulation",
+			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(batchSize))
+		if _, violations, found := strings.Cut(string(output), "violations in"); found {
+			t.Logf("seeds from %d have violations in%.600s", seed, violations)
 			return
 		}
 	}
-	t.Fatalf("no seed of %s failed with %q:\n%.4000s", testName, expectedOutput, output)
+	t.Fatalf("%d seeds found no violation; the last batch printed:\n%.4000s", lastSeed, output)
 }
 
-// About one seed in four violates the guarantees. In others the replicas detect their loss and refuse to vote.
-func TestSimulationCatchesMissingFsync(t *testing.T) {
-	patch{"internal/storage/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}.requireSeededFailure(t, "TestSeededFaults", "violations in")
-}
-
-// writeOverlay returns the argument of go build -overlay that applies the patch.
-func (p patch) writeOverlay(t *testing.T) string {
+// runGo runs a subcommand of the go tool on the patched sources.
+func (p patch) runGo(t *testing.T, subcommand string, arguments ...string) ([]byte, error) {
 	t.Helper()
 	patched := writeFile(t, strings.Replace(readPatchTarget(t, p.path, p.original), p.original, p.replacement, 1))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{p.path: patched}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return writeFile(t, string(overlay))
-}
-
-func runGo(t *testing.T, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(t.Context(), "go", arguments...)
+	command := exec.CommandContext(t.Context(), "go", append([]string{subcommand, "-overlay", writeFile(t, string(overlay))}, arguments...)...)
 	command.Dir = repositoryRoot
 	return command.CombinedOutput()
 }

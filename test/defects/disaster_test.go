@@ -11,9 +11,9 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		testName, expectedOutput string
 	}{
 		"skipped epochs are ignored": {patch{
-			"internal/control/epoch.go",
-			"if c.SkipsEpochs {",
-			"if false {",
+			"internal/control/force.go",
+			"next.SkipsEpochs = true",
+			"next.SkipsEpochs = false",
 		}, "TestSeededForcedFailoverPastUnknownEpochs", "although cluster b has not shipped"},
 		"a restore ignores collected deletes": {patch{
 			"internal/replication/restore/restore.go",
@@ -22,8 +22,8 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		}, "TestSeededShardRestore", "the clusters differ"},
 		"a restore trusts its packs": {patch{
 			"internal/replication/restore/bodies.go",
-			"copier.ReplacePacks(ctx, lost,",
-			"copier.ReplacePacks(ctx, lost[:0],",
+			"copier.ReplaceBodies(ctx, lost)",
+			"copier.ReplaceBodies(ctx, lost[:0])",
 		}, "TestRestoredShardServesOnlyOnceItHasItsBodies", "a request for a packed body failed"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -17,17 +17,12 @@ func TestSimulationCatchesFragmentDefects(t *testing.T) {
 			"err := error(nil);",
 		}, "TestAcknowledgedPackSurvivesPowerLoss", failedRequest},
 		"an orphan is collected while its commit is in flight": {patch{
-			"internal/shard/packtable/table.go",
+			"internal/shard/pack_read.go",
 			"&& !isHeld &&",
 			"&& (!isHeld || true) &&",
 		}, "TestFragmentIsNoOrphanWhileItsCommitIsInFlight", failedRequest},
-		"full redundancy is claimed without the disks": {patch{
-			"internal/admin/packs.go",
-			"status.HasFullRedundancy = false",
-			"continue",
-		}, "TestSeededProcedures", "the status claimed full redundancy"},
 		"repair ignores redundancy": {patch{
-			"internal/pack/fragments/repair.go",
+			"internal/maintenance/fragments/repair.go",
 			"cmp.Compare(x.spareCount, y.spareCount)",
 			"cmp.Compare(x.number, y.number)",
 		}, "TestPackWithFewestSpareFragmentsIsRepairedFirst", "without a spare fragment"},

@@ -16,14 +16,14 @@ func TestPackingDefectsAreCaught(t *testing.T) {
 			"",
 		}, "./internal/tools/simulation", "TestOverwritesDuringPackingAreKept", "expected the latest body"},
 		"a trimmed manifest leaves the original readable": {patch{
-			"internal/shard/packtable/manifest.go",
+			"internal/shard/manifest_update.go",
 			"usage.Manifest.Key = pack.Key{}",
 			"",
 		}, "./internal/tools/simulation", "TestCompactErasesDeletedObjects", "is not erased"},
 		"a log copy is released for a degraded pack": {patch{
-			"internal/shard/packtable/transaction.go",
-			"layout.IsComplete()",
-			"layout != nil",
+			"internal/shard/relocation.go",
+			"!layout.IsComplete()",
+			"layout == nil",
 		}, "./internal/shard", "TestBodyIsNotRelocatedToDegradedPack", "released for a degraded pack"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,7 +19,7 @@ func TestSimulationCatchesDefectsOfPurgesAndUploads(t *testing.T) {
 		}, "lacks the acknowledged part"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.requireSeededFailure(t, "TestPurgesAndUploadsAcrossEpochs", test.expectedOutput)
+			test.requireTestFailure(t, "./internal/tools/simulation", "TestPurgesAndUploadsAcrossEpochs", test.expectedOutput)
 		})
 	}
 }
@@ -56,10 +56,10 @@ func TestShardTestsCatchDefectsOfPurgesAndUploads(t *testing.T) {
 			upload, "content.Upload == nil ||", "content.Upload == nil || !isIssuedHere ||",
 		}, "TestCompletedObjectEndsItsUploadOnThePeer", "expected open = false"},
 		"blobs do not count references": {patch{
-			"internal/shard/blobtable/transaction.go", "blob.ExtraReferenceCount++", "",
+			"internal/shard/blob.go", "blob.ExtraReferenceCount++", "",
 		}, "TestUploadContinuesAfterFailoverAndShipsEachBlobOnce", "expected readable = true"},
 		"a new object stays in a cached empty range": {patch{
-			"internal/shard/record.go", "tx.emptyRanges.RecordCreation(row.key)", "",
+			"internal/shard/record.go", "tx.emptyRanges.recordCreation(row.key)", "",
 		}, "TestListingReadsEachRunOfTombstonesOnce", "listed"},
 	} {
 		t.Run(name, func(t *testing.T) {

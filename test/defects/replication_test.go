@@ -6,10 +6,10 @@ import "testing"
 
 func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 	patch{
-		"internal/replication/pull/puller.go",
-		"outcomes, err := p.worker.receiver.MergeOffers(ctx, merge, data)",
-		"var outcomes []byte; go p.worker.receiver.MergeOffers(p.worker.Context, merge, data)",
-	}.requireSeededFailure(t, "TestSeededPullsNeverRegress", "reads neither lag nor regress")
+		"internal/replication/puller.go",
+		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",
+		"var outcomes []byte; go p.worker.receiveOffers(p.worker.context, &header{}, reply)",
+	}.requireTestFailure(t, "./internal/tools/simulation", "TestSeededPullsNeverRegress", "reads neither lag nor regress")
 }
 
 func TestReplicationTestsCatchDefects(t *testing.T) {
@@ -19,13 +19,13 @@ func TestReplicationTestsCatchDefects(t *testing.T) {
 		testName, expectedOutput string
 	}{
 		"an offer from before the failover prevents a pull": {patch{
-			"internal/replication/pull/puller.go", "received.ReadEpoch < p.epoch", "false",
+			"internal/replication/puller.go", "received.ReadEpoch < p.epoch", "false",
 		}, "TestOfferReadBeforeTheEpochEndedDoesNotPreventPull", "with pull result 0"},
 		"a filter omits purges": {patch{
-			"internal/replication/sender/pull_source.go", "prefixes = append(prefixes, entry.Key)", "",
+			"internal/replication/pull_source.go", "prefixes = append(prefixes, entry.Key)", "",
 		}, "TestPurgeAppliesWithTheFilter", `the read of "album/0"`},
 		"a change coalesces into a shipment that has read its record": {patch{
-			"internal/replication/sender/shipment_table.go", "position >= t.nextPositions[priority]", "true",
+			"internal/replication/shipment_table.go", "position >= t.nextPositions[priority]", "true",
 		}, "TestChangeAtAnyStepOfAShipmentShips", "has shipped"},
 	} {
 		t.Run(name, func(t *testing.T) {

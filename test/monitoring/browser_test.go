@@ -107,12 +107,10 @@ func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
 	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects", "b → a blocked")
 	tab.checkLayout("outage")
 
-	evaluateScript[bool](tab, `(import("/assets/drain.js").then((drain) => drain.showDrainReport("1")), true)`)
 	f.RequireNoError(f.StartNode(dead))
 	f.BootCluster(clusterA)
 	f.expectDiagnosis([]*consoleTab{tab})
 	tab.waitForText("All 7 nodes are healthy", "Epoch 1 · cluster a drained", "8 superseded")
-	tab.waitForText("Shipped objects 41") // A report that was opened earlier follows the drain.
 	f.requireContains(f.RunCommand("status"), "8 superseded")
 	tab.runActions(chromedp.Click(chromedp.CSS(`[data-epoch="1"]`)))
 	tab.waitForText("Shipped objects 41 With a superseded part 8", "photos/key6", "photos/"+markupKey)

@@ -69,12 +69,12 @@ func TestCommandsFollowAFailoverAndItsDrain(t *testing.T) {
 	if x, y := inspection.Clusters[clusterA], inspection.Clusters[clusterB]; y.State != admin.RecordPresent || y.Size != 3 || x.Versions["content"] != y.Versions["content"] {
 		t.Errorf("key20 is %+v on a and %+v on b, expected the same version of 3 bytes", x, y)
 	}
-	f.requireContains(f.RunCommand("drain-report"), "Epoch 1, a -> b: drained", "40 objects settled (120 B), 7 of them", "40 were settled by the drain", "content 33 7", "photos/key6")
+	f.requireContains(f.RunCommand("drain-report"), "Epoch 1, a -> b: drained", "40 objects settled (120 B), 7 of them", "content 33 7", "photos/key6")
 	if report, _ := runJSON[admin.DrainReport](f, "drain-report", "1"); len(report.SupersededKeys) != overwrittenCount || report.AreKeysIncomplete {
 		t.Errorf("the report lists %+v, expected all %d superseded keys", report.SupersededKeys, overwrittenCount)
 	}
 	list := f.RunCommand("drain-report", "--list")
-	f.requireContains(list, "superseded content,headers,tags,acl retained photos/key6 - upload 20", "applied content,headers,tags,acl - photos/key20 - upload 20")
+	f.requireContains(list, "superseded content,headers,tags,acl retained photos/key6", "applied content,headers,tags,acl - photos/key20")
 	if lineCount := strings.Count(list, "\n"); lineCount != backlogCount {
 		t.Errorf("the list has %d lines, expected %d:\n%s", lineCount, backlogCount, list)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -36,9 +35,9 @@ func (f *fixture) mergeRecord(site topology.Site, name string, record object.Rec
 	defer peer.Close()
 
 	key := object.Key{Bucket: configuration.GetBucket(bucket).ID, Name: name}
-	address := routing.Address{Cluster: site, Shard: topology.FindShard(key, configuration.ShardCount)}
-	shardClient := shardrpc.NewClient(peer, func() *control.Configuration { return configuration })
-	f.RequireNoError(shardClient.Propose(f.NewContext(), address, &shard.Merge{SenderIncarnation: 1, RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))
+	address := shardrpc.Address{Cluster: site, Shard: topology.FindShard(key, configuration.ShardCount)}
+	router := shardrpc.NewRouter(peer, func() *control.Configuration { return configuration })
+	f.RequireNoError(router.Propose(f.NewContext(), address, &shard.Merge{SenderIncarnation: 1, RestoreMissing: true, Offers: []shard.Offer{{Key: key, Record: record}}}))
 }
 
 func TestVerifyFindsAndRepairsDivergenceUnderLoad(t *testing.T) {

@@ -82,16 +82,16 @@ func TestLargeCatalogDoesNotStopObjectWrites(t *testing.T) {
 		t.Errorf("user list printed %d users, expected %d", count, *catalogSize+1)
 	}
 
-	startNode := func(id topology.NodeID, description string) {
+	startNode := func(id topology.NodeID, situation string) {
 		startedAt, standby := time.Now(), cluster.NewClient(cluster.GetEndpoints(b)[id.GetIndex()])
 		cluster.RequireNoError(cluster.StartNode(id))
 		cluster.WaitUntil("the node serves the CORS rules", func() bool {
 			rules, err := standby.GetBucketCors(t.Context(), getName(0))
 			return err == nil && rules != nil && rules.CORSRules[0].AllowedOrigin[0] == origin
 		})
-		t.Logf("a %s serves after %.1f s", description, time.Since(startedAt).Seconds())
+		t.Logf("a %s serves after %.1f s", situation, time.Since(startedAt).Seconds())
 		if buckets, err := standby.ListBuckets(t.Context()); len(buckets) != *catalogSize+1 {
-			t.Errorf("the %s lists %d buckets (error: %v), expected %d", description, len(buckets), err, *catalogSize+1)
+			t.Errorf("the %s lists %d buckets (error: %v), expected %d", situation, len(buckets), err, *catalogSize+1)
 		}
 	}
 	cluster.KillNode(topology.NewNodeID(b, 0))

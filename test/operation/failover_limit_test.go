@@ -5,6 +5,7 @@ package operation
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/admin/console"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
@@ -76,6 +78,18 @@ func (c bucketClient) expectObjects(expected map[string]string) {
 	}
 }
 
+func fetchPage(cluster *testcluster.Cluster, url string) (statusCode int, body string) {
+	request, err := http.NewRequestWithContext(cluster.NewContext(), http.MethodGet, url, nil)
+	cluster.RequireNoError(err)
+	request.SetBasicAuth(console.UserName, cluster.GetConfig().Console.Password)
+	response, err := cluster.NewTransport().RoundTrip(request)
+	cluster.RequireNoError(err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	cluster.RequireNoError(err)
+	return response.StatusCode, string(content)
+}
+
 func getClusterStatus(cluster *testcluster.Cluster, site topology.Site) *admin.ClusterStatus {
 	return runJSONCommand[admin.Status](cluster, "status").Clusters[site]
 }
@@ -123,7 +137,8 @@ func TestForcedFailoverWaitsForTheEpochsThatItSkipped(t *testing.T) {
 	cluster.RequireNoError(cluster.StartCluster(witness))
 	cluster.BootCluster(b)
 	cluster.WaitUntil("b reports its backlog", func() bool { return cluster.GetStatus().GetBacklog(b) == len(expected) })
-	expectUndrained() // The simulation's TestSeededForcedFailoverPastUnknownEpochs checks that this lasts.
+	time.Sleep(2 * time.Second)
+	expectUndrained()
 
 	cluster.HealLink()
 	cluster.WaitUntil("every epoch is drained", func() bool { return len(cluster.GetStatus().UndrainedEpochs) == 0 })
@@ -150,7 +165,7 @@ func TestAutomaticFailoverWaitsForAnOperatorPastTheLagLimit(t *testing.T) {
 	node, err := cluster.GetConfig().FindNode(topology.NewNodeID(b, 0))
 	cluster.RequireNoError(err)
 	cluster.WaitUntil("the metric is set", func() bool {
-		_, metrics := cluster.FetchPage("http://" + node.AdminAddress + "/metrics")
+		_, metrics := fetchPage(cluster, "http://"+node.AdminAddress+"/metrics")
 		return strings.Contains(metrics, `epochstore_failover_blocked{node="b0",site="b"} 1`)
 	})
 

@@ -18,7 +18,6 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// The simulation's TestIsolatedNodeRefusesReadsAtMaxCatalogAge covers the limit itself.
 func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{})
@@ -27,13 +26,13 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	cluster.RequireNoError(client.MakeBucket(t.Context(), "photos", minio.MakeBucketOptions{}))
 	_, err := client.PutObject(t.Context(), "photos", "key", strings.NewReader("body"), 4, minio.PutObjectOptions{UserMetadata: map[string]string{"x-amz-acl": "public-read"}})
 	cluster.RequireNoError(err)
-	expectStatus := func(description string, index int, path string, expected int) {
+	expectStatus := func(situation string, index int, path string, expected int) {
 		t.Helper()
 		response, err := (&http.Client{Transport: transport}).Get(cluster.GetEndpoints(a)[index] + path)
 		cluster.RequireNoError(err)
 		defer response.Body.Close()
 		if primary := response.Header.Get("x-epochstore-primary"); response.StatusCode != expected || primary != "" {
-			t.Errorf("GET %s %s returned status %d and x-epochstore-primary %q, expected %d and none", path, description, response.StatusCode, primary, expected)
+			t.Errorf("GET %s %s returned status %d and x-epochstore-primary %q, expected %d and none", path, situation, response.StatusCode, primary, expected)
 		}
 	}
 
@@ -53,9 +52,11 @@ func TestIsolatedClusterStopsServingARevokedObject(t *testing.T) {
 	cluster.KillNode(restarted)
 	cluster.BootCluster(a)
 
-	expectStatus("after a restart", restarted.GetIndex(), "/photos/key", http.StatusServiceUnavailable)
+	time.Sleep(time.Until(isolatedAt.Add(controlrpc.MaxCatalogAge)))
+	expectStatus("after the limit", 0, "/photos/key", http.StatusServiceUnavailable)
+	expectStatus("after the limit and a restart", restarted.GetIndex(), "/photos/key", http.StatusServiceUnavailable)
 	cluster.RunCommand("allow-stale-reads", "a")
-	expectStatus("with the operator's exemption", restarted.GetIndex(), "/photos/key", http.StatusOK)
+	expectStatus("with the operator's exemption", 0, "/photos/key", http.StatusOK)
 }
 
 func TestRestartedNodeRefusesAKeyThatWasRevokedMeanwhile(t *testing.T) {

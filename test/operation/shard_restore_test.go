@@ -26,7 +26,7 @@ func wipeNodes(cluster *testcluster.Cluster, indexes ...int) {
 
 func waitForShardHealth(cluster *testcluster.Cluster, expectedCode int) {
 	cluster.WaitUntil("the shard health check of a answers "+http.StatusText(expectedCode), func() bool {
-		statusCode, _ := cluster.FetchPage(cluster.GetEndpoints(a)[0] + "/_epochstore/health/shards")
+		statusCode, _ := fetchPage(cluster, cluster.GetEndpoints(a)[0]+"/_epochstore/health/shards")
 		return statusCode == expectedCode
 	})
 }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -16,8 +15,8 @@ func checkPublicAccessBlock(c client) {
 	c.send("GET", "?publicAccessBlock", "").expectError(404, "NoSuchPublicAccessBlockConfiguration")
 	c.putObject("by-acl", "content", "x-amz-acl", "public-read")
 	c.putObject("by-policy", "content")
-	multipart := c.createUpload("video", "x-amz-acl", "public-read")
-	multipart.putPart(1, "part")
+	video := c.createUpload("video", "x-amz-acl", "public-read")
+	video.putPart(1, "part")
 	c.setPolicy(publicStatement)
 	c.send("GET", "?policyStatus", "").expectTexts("IsPublic", "true")
 
@@ -26,7 +25,7 @@ func checkPublicAccessBlock(c client) {
 		c.send("PUT", target, "", "x-amz-acl", "authenticated-read").expectDenial()
 	}
 	c.send("PUT", "new", "", "x-amz-acl", "public-read", "x-amz-copy-source", c.bucket+"/by-acl").expectDenial()
-	multipart.completeWith(multipart.parts).expectDenial()
+	video.completeWith(video.parts).expectDenial()
 	anonymous.expectObject("by-acl", "content")
 
 	setBlock("IgnorePublicAcls")
@@ -46,29 +45,24 @@ func checkPublicAccessBlock(c client) {
 	anonymous.expectObject("by-acl", "content")
 }
 
-func formatOwnership(ownership string) string {
-	return "<OwnershipControls><Rule><ObjectOwnership>" + ownership + "</ObjectOwnership></Rule></OwnershipControls>"
-}
-
-func (c client) setOwnership(ownership string) response {
-	return c.send("PUT", "?ownershipControls", formatOwnership(ownership))
-}
-
 func checkObjectOwnership(c client) {
+	setOwnership := func(ownership string) response {
+		return c.send("PUT", "?ownershipControls", "<OwnershipControls><Rule><ObjectOwnership>"+ownership+"</ObjectOwnership></Rule></OwnershipControls>")
+	}
 	guest := c.withUser(issueKey(c.cluster, "create", "guest"))
 	c.send("GET", "?ownershipControls", "").expectError(404, "OwnershipControlsNotFoundError")
 	c.send("PUT", "?acl", "", "x-amz-grant-write", "id="+guest.user.ID).expectStatus(200)
-	c.setOwnership("Nobody").expectError(400, "MalformedXML")
-	c.setOwnership("BucketOwnerPreferred").expectStatus(200)
+	setOwnership("Nobody").expectError(400, "MalformedXML")
+	setOwnership("BucketOwnerPreferred").expectStatus(200)
 	guest.putObject("kept", "content")
-	multipart := guest.createUpload("transferred", "x-amz-acl", "bucket-owner-full-control")
-	multipart.putPart(1, "part")
-	multipart.completeWith(multipart.parts).expectStatus(200)
+	video := guest.createUpload("transferred", "x-amz-acl", "bucket-owner-full-control")
+	video.putPart(1, "part")
+	video.completeWith(video.parts).expectStatus(200)
 	c.send("GET", "", "").expectTexts("DisplayName", "guest", "root")
 
-	c.setOwnership("BucketOwnerEnforced").expectError(400, "InvalidBucketAclWithObjectOwnership")
+	setOwnership("BucketOwnerEnforced").expectError(400, "InvalidBucketAclWithObjectOwnership")
 	c.send("PUT", "?acl", "", "x-amz-acl", "private").expectStatus(200)
-	c.setOwnership("BucketOwnerEnforced").expectStatus(200)
+	setOwnership("BucketOwnerEnforced").expectStatus(200)
 	c.setPolicy(formatStatement("Allow", guest.user.ID, "PutObject", "/*", ""))
 	guest.putObject("uploaded", "content", "x-amz-acl", "bucket-owner-full-control")
 	guest.send("GET", "kept", "").expectDenial()
@@ -78,29 +72,11 @@ func checkObjectOwnership(c client) {
 	c.send("GET", "", "").expectTexts("DisplayName", "root", "root", "root")
 
 	c.send("DELETE", "?ownershipControls", "").expectStatus(204)
-	c.send("GET", "", "").expectTexts("DisplayName", "root", "root", "root")
-	c.setOwnership("ObjectWriter").expectStatus(200)
 	c.send("GET", "", "").expectTexts("DisplayName", "guest", "root", "root")
 	c.send("PUT", "", "", "x-amz-object-ownership", "BucketOwnerEnforced").expectError(409, "BucketAlreadyOwnedByYou")
 	c.bucket += "-enforced"
 	c.send("PUT", "", "", "x-amz-object-ownership", "BucketOwnerEnforced").expectStatus(200)
 	c.send("GET", "?ownershipControls", "").expectTexts("ObjectOwnership", "BucketOwnerEnforced")
-}
-
-func checkBucketTags(c client) {
-	formatTags := func(count int) string {
-		var elements strings.Builder
-		for index := range count {
-			fmt.Fprintf(&elements, "<Tag><Key>k%d</Key><Value>v</Value></Tag>", index)
-		}
-		return "<Tagging><TagSet>" + elements.String() + "</TagSet></Tagging>"
-	}
-	c.send("PUT", "?tagging", formatTags(50)).expectStatus(204)
-	c.send("PUT", "?tagging", formatTags(2)).expectStatus(204)
-	c.send("PUT", "?tagging", formatTags(51)).expectError(400, "InvalidTag")
-	c.send("GET", "?tagging", "").expectTexts("Key", "k0", "k1")
-	c.send("DELETE", "?tagging", "").expectStatus(204)
-	c.send("GET", "?tagging", "").expectError(404, "NoSuchTagSet")
 }
 
 func checkLifecycle(c client) {

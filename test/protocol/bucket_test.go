@@ -68,15 +68,15 @@ func TestFailoverLacksUnshippedUploadsAndProtectsUndrainedBuckets(t *testing.T) 
 	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
 	old := newClient(t, cluster)
 	cluster.CutLink()
-	multipart := old.createUpload("video")
-	multipart.putPart(1, "content")
+	video := old.createUpload("video")
+	video.putPart(1, "content")
 	old.putObject("unshipped", "content")
 	cluster.StopCluster(topology.ClusterA)
 	cluster.FailOver(topology.ClusterB)
 
 	promoted := old.withNode(topology.ClusterB, 0)
-	multipart.client = promoted
-	multipart.completeWith(multipart.parts).expectError(404, "NoSuchUpload")
+	video.client = promoted
+	video.completeWith(video.parts).expectError(404, "NoSuchUpload")
 	promoted.send("GET", "", "").expectTexts("Key").expectHeader("x-epochstore-undrained", "true")
 	promoted.send("DELETE", "", "").expectError(503, "ServiceUnavailable")
 
@@ -85,8 +85,8 @@ func TestFailoverLacksUnshippedUploadsAndProtectsUndrainedBuckets(t *testing.T) 
 	cluster.WaitUntilDrained()
 	promoted.send("DELETE", "", "").expectError(409, "BucketNotEmpty")
 	promoted.expectObject("unshipped", "content")
-	multipart.client = old
-	multipart.completeWith(multipart.parts).expectError(503, "ServiceUnavailable").expectHeader("x-epochstore-primary", "b")
+	video.client = old
+	video.completeWith(video.parts).expectError(503, "ServiceUnavailable").expectHeader("x-epochstore-primary", "b")
 }
 
 func TestIsolatedClusterServesObjectsButNeverCallsABucketMissing(t *testing.T) {

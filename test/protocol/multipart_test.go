@@ -43,28 +43,28 @@ func (u *upload) completeWith(parts string, headers ...string) response {
 func checkMultipart(c client) {
 	first, source := generateContent(gateway.MinPartSize+1), "0123456789"
 	c.putObject("source", source)
-	multipart := c.createUpload("video", "Content-Type", "video/mp4", "x-amz-tagging", "t=1")
-	multipart.putPart(2, first)
-	multipart.putPart(7, "", "x-amz-copy-source", c.bucket+"/source", "x-amz-copy-source-range", "bytes=2-5")
-	parts := multipart.parts
-	multipart.putPart(9, "unused")
+	video := c.createUpload("video", "Content-Type", "video/mp4", "x-amz-tagging", "t=1")
+	video.putPart(2, first)
+	video.putPart(7, "", "x-amz-copy-source", c.bucket+"/source", "x-amz-copy-source-range", "bytes=2-5")
+	parts := video.parts
+	video.putPart(9, "unused")
 	c.expectNoObject("video")
 
-	c.send("GET", multipart.target+"&max-parts=1&part-number-marker=2", "").expectTexts("PartNumber", "7").expectTexts("IsTruncated", "true")
+	c.send("GET", video.target+"&max-parts=1&part-number-marker=2", "").expectTexts("PartNumber", "7").expectTexts("IsTruncated", "true")
 	aborted := c.createUpload("aborted")
 	c.send("GET", "?uploads", "").expectTexts("Key", "aborted", "video")
 	c.send("DELETE", aborted.target, "").expectStatus(204)
 	c.send("PUT", aborted.target+"&partNumber=1", "content").expectError(404, "NoSuchUpload")
-	c.send("PUT", multipart.target+"&partNumber=10001", "content").expectError(400, "InvalidArgument")
+	c.send("PUT", video.target+"&partNumber=10001", "content").expectError(400, "InvalidArgument")
 
-	multipart.completeWith("").expectError(400, "MalformedXML")
-	multipart.completeWith(multipart.parts).expectError(400, "EntityTooSmall")
-	multipart.completeWith(formatPart(2, computeETag("other"))).expectError(400, "InvalidPart")
-	multipart.completeWith(parts+parts).expectError(400, "InvalidPartOrder")
+	video.completeWith("").expectError(400, "MalformedXML")
+	video.completeWith(video.parts).expectError(400, "EntityTooSmall")
+	video.completeWith(formatPart(2, computeETag("other"))).expectError(400, "InvalidPart")
+	video.completeWith(parts+parts).expectError(400, "InvalidPartOrder")
 	firstDigest, secondDigest := md5.Sum([]byte(first)), md5.Sum([]byte("2345"))
 	etag := fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstDigest[:], secondDigest[:]...)))
 	for range 2 { // A client repeats a completion whose response was lost.
-		multipart.completeWith(parts).expectStatus(200).expectTexts("ETag", etag)
+		video.completeWith(parts).expectStatus(200).expectTexts("ETag", etag)
 	}
 	c.send("GET", "?uploads", "").expectTexts("Key")
 	c.send("PUT", "copy", "", "x-amz-copy-source", c.bucket+"/video").expectTexts("ETag", computeETag(first+"2345"))
@@ -90,12 +90,12 @@ func checkMultipartChecksums(c client) {
 		{"crc64nvme", "FULL_OBJECT", computeChecksum("crc64nvme", first+second)},
 	} {
 		header := "x-amz-checksum-" + test.algorithm
-		multipart := c.createUpload(test.algorithm, "x-amz-checksum-algorithm", test.algorithm, "x-amz-checksum-type", test.kind)
-		multipart.putPart(1, first, header, computeChecksum(test.algorithm, first))
-		multipart.putPart(2, second)
-		multipart.completeWith(multipart.parts, header, computeChecksum(test.algorithm, "other")).expectError(400, "BadDigest")
+		video := c.createUpload(test.algorithm, "x-amz-checksum-algorithm", test.algorithm, "x-amz-checksum-type", test.kind)
+		video.putPart(1, first, header, computeChecksum(test.algorithm, first))
+		video.putPart(2, second)
+		video.completeWith(video.parts, header, computeChecksum(test.algorithm, "other")).expectError(400, "BadDigest")
 		c.expectNoObject(test.algorithm)
-		multipart.completeWith(multipart.parts, header, test.expected).expectStatus(200)
+		video.completeWith(video.parts, header, test.expected).expectStatus(200)
 		c.send("HEAD", test.algorithm, "", "x-amz-checksum-mode", "ENABLED").expectHeader(header, test.expected).expectHeader("x-amz-checksum-type", test.kind)
 		c.send("HEAD", test.algorithm+"?partNumber=2", "", "x-amz-checksum-mode", "ENABLED").expectHeader(header, computeChecksum(test.algorithm, second))
 	}

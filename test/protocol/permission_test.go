@@ -39,13 +39,11 @@ func checkPermissions(c client) {
 		"x-amz-grant-read-acp", grant("acl-reader"), "x-amz-grant-write-acp", grant("acl-writer"),
 	}
 	c.send("PUT", "?acl", "", bucketACL...).expectStatus(200)
-	c.setOwnership("ObjectWriter").expectStatus(200)
 	uploader := c.withUser(users["uploader"])
 	uploader.putObject("shared", "content", objectACL...)
 	c.putObject("private", "content")
 	c.putObject("public", "content", "x-amz-acl", "public-read")
 	c.putObject("members", "content", "x-amz-acl", "authenticated-read")
-	c.putObject("upload", "content") // Its completion gets 412, so the upload stays open.
 	uploadTarget := uploader.createUpload("upload").target
 	c.cluster.WaitUntilDrained()
 
@@ -77,7 +75,7 @@ func checkPermissions(c client) {
 		{"PUT", uploadTarget + "&partNumber=1", "content", nil, "uploader"},
 		{"PUT", uploadTarget + "&partNumber=1", "", copyFrom("private"), ""},
 		{"GET", uploadTarget, "", nil, "uploader"},
-		{"POST", uploadTarget, "<CompleteMultipartUpload>" + formatPart(1, computeETag("content")) + "</CompleteMultipartUpload>", []string{"If-None-Match", "*"}, "uploader"},
+		{"POST", uploadTarget, "<CompleteMultipartUpload>" + formatPart(1, computeETag("content")) + "</CompleteMultipartUpload>", []string{"If-Match", "*"}, "uploader"},
 		{"HEAD", "", "", nil, "lister"},
 		{"GET", "", "", nil, "lister"},
 		{"GET", "?list-type=2", "", nil, "lister"},
@@ -101,14 +99,11 @@ func checkPermissions(c client) {
 	}
 }
 
-// isExpectedStatus counts 404 and 409 as allowed, and expects 412 of an allowed conditional
-// request: they describe the resource, which a denial must not.
+// isExpectedStatus counts 404 and 409 as allowed: they describe the resource, which a denial must not.
 func (p permissionCase) isExpectedStatus(status int, cluster topology.Site, isAllowed bool) bool {
 	switch isStandby := cluster == topology.ClusterB; {
 	case isStandby && p.method != "GET" && p.method != "HEAD":
 		return status == 503 || status == 403 && !isAllowed
-	case isAllowed && slices.Contains(p.headers, "If-None-Match"):
-		return status == 412
 	case isAllowed:
 		return status < 300 || status == 404 || status == 409
 	default:
@@ -117,8 +112,8 @@ func (p permissionCase) isExpectedStatus(status int, cluster topology.Site, isAl
 }
 
 func checkGrants(c client) {
-	otherUser := issueKey(c.cluster, "create", "friend")
-	c.withUser(otherUser).send("PUT", "", "").expectError(409, "BucketAlreadyExists")
+	friend := issueKey(c.cluster, "create", "friend")
+	c.withUser(friend).send("PUT", "", "").expectError(409, "BucketAlreadyExists")
 	c.putObject("key", "content")
 	formatACL := func(grantee string) string {
 		return fmt.Sprintf(`<AccessControlPolicy><AccessControlList><Grant><Grantee>%s</Grantee>
@@ -127,16 +122,16 @@ func checkGrants(c client) {
 	c.send("PUT", "key?acl", formatACL("<ID>nobody</ID>")).expectError(400, "InvalidArgument")
 	c.send("PUT", "key?acl", "", "x-amz-acl", "misspelled").expectError(400, "InvalidArgument")
 	c.send("PUT", "key?acl", "").expectError(400, "InvalidRequest")
-	c.send("PUT", "key?acl", formatACL("<ID>"+otherUser.ID+"</ID>")).expectStatus(200)
-	c.withUser(otherUser).expectObject("key", "content")
+	c.send("PUT", "key?acl", formatACL("<ID>"+friend.ID+"</ID>")).expectStatus(200)
+	c.withUser(friend).expectObject("key", "content")
 	stored := c.send("GET", "key?acl", "").expectTexts("Permission", "FULL_CONTROL", "READ").body
 	c.send("PUT", "key?acl", stored).expectStatus(200)
 	c.send("GET", "key?acl", "").expectBody(stored)
 
 	c.send("PUT", "key?acl", "", "x-amz-acl", "private").expectStatus(200)
-	c.withUser(otherUser).withNode(topology.ClusterA, 2).send("GET", "key", "").expectError(403, "AccessDenied")
+	c.withUser(friend).withNode(topology.ClusterA, 2).send("GET", "key", "").expectError(403, "AccessDenied")
 	c.cluster.WaitUntilDrained()
-	c.withUser(otherUser).withNode(topology.ClusterB, 2).send("GET", "key", "").expectError(403, "AccessDenied")
+	c.withUser(friend).withNode(topology.ClusterB, 2).send("GET", "key", "").expectError(403, "AccessDenied")
 
 	// A change to a bucket's ACL is in force on every node when it returns.
 	anonymous := c.withUser(user{})

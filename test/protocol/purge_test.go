@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"strings"
-
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/topology"
@@ -12,8 +10,8 @@ func checkPurge(c client) {
 	for _, key := range []string{"alice", "alice/", "alice/1", "alice/album/é", "alice2/1"} {
 		c.putObject(key, "old", "x-amz-acl", "public-read")
 	}
-	multipart := c.createUpload("alice/video")
-	multipart.putPart(1, "part")
+	video := c.createUpload("alice/video")
+	video.putPart(1, "part")
 	c.createUpload("bob/video")
 
 	c.send("DELETE", "?purge", "").expectError(501, "NotImplemented")
@@ -24,7 +22,7 @@ func checkPurge(c client) {
 	c.send("DELETE", "alice/?purge", "").expectStatus(200)
 	c.expectNoObject("alice/album/é")
 	c.send("PUT", "alice/1?acl", "", "x-amz-acl", "private").expectError(404, "NoSuchKey")
-	multipart.completeWith(multipart.parts).expectError(404, "NoSuchUpload")
+	video.completeWith(video.parts).expectError(404, "NoSuchUpload")
 	c.putObject("alice/1", "new", "If-None-Match", "*")
 	c.withUser(user{}).send("GET", "alice/1", "").expectError(403, "AccessDenied")
 
@@ -52,21 +50,4 @@ func checkPurgePermissions(c client) {
 	c.expectNoObject("alice/1")
 	c.send("PUT", "?acl", "", "x-amz-acl", "public-read-write").expectStatus(200)
 	c.withUser(user{}).send("DELETE", "alice/?purge", "").expectError(403, "AccessDenied")
-}
-
-func checkOperatorPurge(c client) {
-	c.setVersioning("Enabled").expectStatus(200)
-	c.putObject("alice/originals/1", "content")
-	c.putObject("alice/previews/1", "content")
-	requireHTTPS := formatStatement("Deny", "*", "DeleteObject*", "/*", `"Bool": {"aws:SecureTransport": false}`)
-	for _, action := range []string{"DeleteObject", "DeleteObjectVersion", "AbortMultipartUpload"} {
-		c.setPolicy(requireHTTPS, formatStatement("Deny", "*", action, "/alice/originals/*", ""))
-		if output, err := c.cluster.TryCommand("purge", c.bucket, "alice/", "--yes"); err == nil || !strings.Contains(output+err.Error(), "--override-policy") {
-			c.t.Fatalf("with a Deny of %s, purge printed %q with error %v", action, output, err)
-		}
-	}
-	c.cluster.RunCommand("purge", c.bucket, "alice/previews/", "--yes")
-	c.send("GET", "?versions", "").expectTexts("Key", "alice/originals/1")
-	c.cluster.RunCommand("purge", c.bucket, "alice/", "--yes", "--override-policy")
-	c.send("GET", "?versions", "").expectTexts("Key")
 }

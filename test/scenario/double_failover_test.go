@@ -13,17 +13,17 @@ import (
 
 // The capped link needs 24 s for the videos of one cluster, so a drain can be interrupted in the middle.
 const (
-	largeBodyCount = 12
-	largeBodySize  = 2 << 20
-	slowLinkRate   = 1 << 20
+	videoCount   = 12
+	videoSize    = 2 << 20
+	slowLinkRate = 1 << 20
 )
 
-// uploadLargeBodies adds large objects to the backlog of site, and their states to expected.
-func (f *fixture) uploadLargeBodies(site topology.Site, expected map[string]objectState) {
+// uploadVideos adds large objects to the backlog of site, and their states to expected.
+func (f *fixture) uploadVideos(site topology.Site, expected map[string]objectState) {
 	f.t.Helper()
-	for index := range largeBodyCount {
+	for index := range videoCount {
 		key := fmt.Sprintf("video/%s%06d", site, index)
-		expected[key] = objectState{body: strings.Repeat(key, largeBodySize/len(key))}
+		expected[key] = objectState{body: strings.Repeat(key, videoSize/len(key))}
 		f.applyChanges(site, key, uploadObject(expected[key].body))
 	}
 }
@@ -42,7 +42,7 @@ func testTwoFailovers(t *testing.T, clockOffset time.Duration, isDrainFirst bool
 	f := startFixture(t)
 	f.SetClockOffset(clusterB, clockOffset)
 	first, second, third := uploadObject("epoch 1"), uploadObject("epoch 2"), uploadObject("epoch 3")
-	largeBody := strings.Repeat("v", largeBodySize)
+	video := strings.Repeat("v", videoSize)
 	cases := []struct {
 		changesByEpoch [3][]change
 		expected       objectState
@@ -50,11 +50,11 @@ func testTwoFailovers(t *testing.T, clockOffset time.Duration, isDrainFirst bool
 		{[3][]change{{first}, {second}, {third}}, objectState{body: "epoch 3"}},
 		{[3][]change{{first}, {second}, nil}, objectState{body: "epoch 2"}},
 		{[3][]change{{first}, {deleteObject}, nil}, objectState{}},
-		{[3][]change{{uploadObject(largeBody)}, {deleteObject}, nil}, objectState{}},
+		{[3][]change{{uploadObject(video)}, {deleteObject}, nil}, objectState{}},
 		{[3][]change{{deleteObject}, {second}, {deleteObject}}, objectState{}},
-		{[3][]change{nil, {uploadObject(largeBody)}, {deleteObject}}, objectState{}},
+		{[3][]change{nil, {uploadObject(video)}, {deleteObject}}, objectState{}},
 		{[3][]change{{first}, {deleteObject}, {third}}, objectState{body: "epoch 3"}},
-		{[3][]change{{first}, {uploadObject(largeBody)}, {setTag("3")}}, objectState{body: largeBody, tag: "3"}},
+		{[3][]change{{first}, {uploadObject(video)}, {setTag("3")}}, objectState{body: video, tag: "3"}},
 		{[3][]change{{first}, {second, setTag("2"), setACL("public-read")}, {setACL("private")}}, objectState{body: "epoch 2", tag: "2"}},
 	}
 	expected := map[string]objectState{}
@@ -68,11 +68,11 @@ func testTwoFailovers(t *testing.T, clockOffset time.Duration, isDrainFirst bool
 
 	f.CutLink()
 	writeEpoch(1)
-	f.uploadLargeBodies(clusterA, expected)
+	f.uploadVideos(clusterA, expected)
 	f.StopCluster(clusterA)
 	f.FailOver(clusterB)
 	writeEpoch(2)
-	f.uploadLargeBodies(clusterB, expected)
+	f.uploadVideos(clusterB, expected)
 	f.BootCluster(clusterA)
 
 	var before struct{ a, b int }

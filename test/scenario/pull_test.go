@@ -34,10 +34,10 @@ func (f *fixture) sendToClusterB(method, key string, isSigned bool, header http.
 }
 
 // While the bodies of a backlog wait for a slow link, requests see the photos that they ask for.
-func TestRequestsPullMediumBodiesDuringByteBoundDrain(t *testing.T) {
-	const mediumBodyCount, mediumBodySize = 40, 30 << 10
+func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
+	const photoCount, photoSize = 40, 30 << 10
 	f := startFixture(t)
-	expected, keys := map[string]objectState{"purged/photo": {}}, make([]string, mediumBodyCount)
+	expected, keys := map[string]objectState{"purged/photo": {}}, make([]string, photoCount)
 	for index := range keys {
 		keys[index] = fmt.Sprint("photo", index)
 		f.applyChanges(clusterA, keys[index], uploadObject("outdated"), setACL("public-read"))
@@ -51,14 +51,9 @@ func TestRequestsPullMediumBodiesDuringByteBoundDrain(t *testing.T) {
 	f.applyChanges(clusterA, "purged/photo", uploadObject("outdated"))
 	f.WaitUntilDrained()
 	f.CutLink()
-	f.uploadLargeBodies(clusterA, expected)
-	for index := range 64 { // Inline bodies can overtake chunks, but they ship in order among themselves.
-		key := fmt.Sprint("queued", index)
-		expected[key] = objectState{body: key + strings.Repeat("q", 512<<10)}
-		f.applyChanges(clusterA, key, uploadObject(expected[key].body))
-	}
+	f.uploadVideos(clusterA, expected)
 	for _, key := range slices.Concat(keys, taggedKeys, []string{"created"}) {
-		expected[key] = objectState{body: key + strings.Repeat("p", mediumBodySize)}
+		expected[key] = objectState{body: key + strings.Repeat("p", photoSize)}
 		f.applyChanges(clusterA, key, uploadObject(expected[key].body))
 	}
 	f.RunCommand("purge", bucket, "purged/", "--yes")
@@ -84,14 +79,14 @@ func TestRequestsPullMediumBodiesDuringByteBoundDrain(t *testing.T) {
 			t.Errorf("the response for %q is stale: %+.40v", key, response)
 		}
 	}
-	for _, key := range keys[:mediumBodyCount/2] {
+	for _, key := range keys[:photoCount/2] {
 		response := f.sendToClusterB(http.MethodGet, key, true, http.Header{})
 		requireCurrent(key, response, response.body == expected[key].body)
 		if repeated := f.sendToClusterB(http.MethodGet, key, true, http.Header{}); repeated.pulled != "" {
 			t.Errorf("the second read of %q has x-epochstore-pulled: %s", key, repeated.pulled)
 		}
 	}
-	for _, key := range slices.Concat(taggedKeys, keys[mediumBodyCount/2:]) { // The new uploads are private and have no tags.
+	for _, key := range slices.Concat(taggedKeys, keys[photoCount/2:]) { // The new uploads are private and have no tags.
 		response := f.sendToClusterB(http.MethodGet, key, false, nil)
 		requireCurrent(key, response, response.status == http.StatusForbidden)
 	}
@@ -101,8 +96,8 @@ func TestRequestsPullMediumBodiesDuringByteBoundDrain(t *testing.T) {
 	if requireCurrent("created", response, response.status == http.StatusPreconditionFailed); response.status == http.StatusOK {
 		f.applyChanges(clusterB, "created", uploadObject(expected["created"].body))
 	}
-	if status := f.GetStatus(); pulledCount < mediumBodyCount/4 || len(status.UndrainedEpochs) == 0 {
-		t.Errorf("%d requests pulled, expected at least %d during the drain; the status is %+v", pulledCount, mediumBodyCount/4, status)
+	if status := f.GetStatus(); pulledCount < photoCount/4 || len(status.UndrainedEpochs) == 0 {
+		t.Errorf("%d requests pulled, expected at least %d during the drain; the status is %+v", pulledCount, photoCount/4, status)
 	}
 	f.SetLinkRate(0)
 	f.requireConvergence(expected)

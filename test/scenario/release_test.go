@@ -15,7 +15,7 @@ func TestDemoRunsFromArchiveAndFromClone(t *testing.T) {
 		cd "$D/archive"
 		sha256sum --check epochstore-9.9.9.sha256
 		tar -xzf epochstore-9.9.9-*.tar.gz --strip-components 1
-		test -f deploy/epochstore@.service -a -f docs/deployment.md -a -f journal/README.md
+		test -f deploy/epochstore@.service -a -f docs/deployment.md
 		./epochstore --version`)
 	if !strings.HasSuffix(version, "epochstore version 9.9.9\n") {
 		t.Errorf("the output of the installation does not end with its version:\n%s", version)

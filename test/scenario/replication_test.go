@@ -61,8 +61,8 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	const intact, corrupt = "the intact marker", "a corrupt marker!"
 	f := startFixture(t)
 	f.CutLink()
-	damagedObject := objectState{body: strings.Repeat("d", largeBodySize)}
-	f.applyChanges(clusterA, "damaged video", uploadObject(damagedObject.body))
+	damagedVideo := objectState{body: strings.Repeat("d", videoSize)}
+	f.applyChanges(clusterA, "damaged video", uploadObject(damagedVideo.body))
 	var fragments []string
 	for _, id := range f.ListNodes(clusterA) {
 		f.WaitUntil("each node has a fragment", func() bool {
@@ -76,7 +76,7 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 	f.applyChanges(clusterA, "damaged", uploadObject(damaged.body))
 	// The other objects follow it in the backlog. The photos also evict it from the 16 MiB that each log caches.
 	expected := map[string]objectState{}
-	f.uploadLargeBodies(clusterA, expected)
+	f.uploadVideos(clusterA, expected)
 	for index := range 320 {
 		key := fmt.Sprint("photo", index)
 		expected[key] = objectState{body: key + strings.Repeat("p", 60<<10)}
@@ -104,7 +104,7 @@ func TestUnshippableObjectStallsNoOther(t *testing.T) {
 		f.replaceOnDisk(id, corrupt, intact)
 	}
 	f.invertFirstBytes(fragments)
-	expected["damaged"], expected["damaged video"] = damaged, damagedObject
+	expected["damaged"], expected["damaged video"] = damaged, damagedVideo
 	f.requireConvergence(expected)
 }
 

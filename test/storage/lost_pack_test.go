@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -28,7 +29,7 @@ func TestUnreadablePacksAreHealedFromTheOtherCluster(t *testing.T) {
 	f.WaitUntilDrained()
 	const packedCopyCount = 2 * (1 + 1 + 3)
 	f.WaitUntil("every body is packed", func() bool { return f.verifyBodies().CopyCount == packedCopyCount })
-	f.WaitUntil("every pack is at full redundancy", func() bool { return isAtFullRedundancy(f.Cluster) }) // The last fragments may follow the commit.
+	time.Sleep(time.Second) // The last fragments may follow the commit.
 	for _, node := range f.nodes {
 		f.RequireNoError(filepath.WalkDir(f.ListPackDirectories(node)[0], func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() || filepath.Dir(path) == f.ListPackDirectories(node)[0] {

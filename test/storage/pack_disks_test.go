@@ -48,8 +48,12 @@ func TestDiskLifeCycle(t *testing.T) {
 		return disk.Status{}
 	}
 	waitForState := func(directory string, expected disk.State) {
-		cluster.WaitUntil(fmt.Sprintf("%s is %q and every pack is at full redundancy", directory, expected), func() bool {
-			return findDisk(directory).State == expected && isAtFullRedundancy(cluster)
+		cluster.WaitUntil(fmt.Sprintf("%s is %q and every pack is at full strength", directory, expected), func() bool {
+			var status admin.Status
+			state := findDisk(directory).State
+			cluster.RequireNoError(json.Unmarshal([]byte(cluster.RunCommand("status", "--json")), &status))
+			packs := status.Clusters[topology.ClusterA].Packs
+			return state == expected && packs != nil && packs.IsAtFullStrength
 		})
 	}
 	listFragments := func(directory string) []string {
@@ -102,12 +106,4 @@ func TestDiskLifeCycle(t *testing.T) {
 			t.Fatalf("the body of object %d differs; error: %v", index, err)
 		}
 	}
-}
-
-// isAtFullRedundancy describes the packs of cluster a.
-func isAtFullRedundancy(cluster *testcluster.Cluster) bool {
-	var status admin.Status
-	cluster.RequireNoError(json.Unmarshal([]byte(cluster.RunCommand("status", "--json")), &status))
-	packs := status.Clusters[topology.ClusterA].Packs
-	return packs != nil && packs.HasFullRedundancy
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/require"
@@ -43,7 +42,7 @@ func TestInvalidCommandsStopNoReplica(t *testing.T) {
 	network, err := transport.New(transport.Options{Self: sender, Nodes: file.GetNodes(), TLS: tlsConfig})
 	require.NoError(t, err)
 	defer network.Close()
-	shardClient := shardrpc.NewClient(network, remote.GetConfiguration)
+	router := shardrpc.NewRouter(network, remote.GetConfiguration)
 	withoutBody := object.Record{Content: object.Content{Size: 4}}
 	for expected, command := range map[string]shard.Command{
 		"unknown kind":     &unknownCommand{},
@@ -52,7 +51,7 @@ func TestInvalidCommandsStopNoReplica(t *testing.T) {
 		"has size 4":       &shard.Write{Epoch: 1, Operation: shard.OperationPut, Record: &withoutBody},
 		"offer 0":          &shard.Merge{SenderIncarnation: 1, Offers: []shard.Offer{{Record: withoutBody, HasBody: true}}},
 	} {
-		if err := shardClient.Propose(t.Context(), routing.Address{Cluster: clusterA}, command); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := router.Propose(t.Context(), shardrpc.Address{Cluster: clusterA}, command); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the proposal of %T returned %v, expected an error with %q", command, err, expected)
 		}
 	}

@@ -41,23 +41,23 @@ var nextReleasePatches = map[string][]string{
 		func (z *Content) marshalKnownFields(`,
 	},
 	"internal/shard/command.go": {
-		"func getKind(", `func getKind(command Command) commandKind {
-			if w, isWrite := command.(*Write); isWrite && w.Key.Name > "next/" && w.Key.Name < "next0" {
+		"func (*Write) getKind()", `func (w *Write) getKind() commandKind {
+			if w.Key.Name > "next/" && w.Key.Name < "next0" {
 				return 200
 			}
-			return getKnownKind(command)
+			return kindWrite
 		}
-		func getKnownKind(`,
-		"[...]reflect.Type{", "[...]reflect.Type{200: reflect.TypeFor[Write](),",
+		func (*Write) getKnownKind()`,
+		"[...]func() Command{", "[...]func() Command{200: func() Command { return new(Write) },",
 	},
-	"internal/shard/write_command.go": {
-		"func (w *Write) GetClusterVersion(", `func (w *Write) GetClusterVersion() release.ClusterVersion {
-			if getKind(w) != getKnownKind(w) {
+	"internal/shard/validate.go": {
+		"func (w *Write) validate(", `func (w *Write) GetClusterVersion() release.ClusterVersion {
+			if w.getKind() != kindWrite {
 				return release.MaxClusterVersion
 			}
-			return w.getKnownClusterVersion()
+			return 0
 		}
-		func (w *Write) getKnownClusterVersion(`,
+		func (w *Write) validate(`,
 	},
 }
 
@@ -135,7 +135,7 @@ func TestNodesUpgradeOneAtATimeAndRollBackUntilTheLast(t *testing.T) {
 		}
 	}
 	require.NoError(t, cluster.TerminateNode(cluster.NewContext(), last))
-	time.Sleep(3 * time.Second) // The node's last report expires, and the coordinator plans again.
+	time.Sleep(3 * time.Second)
 	if version := getStatus().ClusterVersion; version != release.MaxClusterVersion {
 		t.Fatalf("the cluster version is %d while node %s is down, expected %d", version, last, release.MaxClusterVersion)
 	}

@@ -2,10 +2,10 @@ package metrics
 
 import (
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/pack/packing"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/maintenance/packing"
 	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 func collectDisks(out output, disks []disk.Status) {
@@ -53,7 +53,6 @@ func collectShardPacks(out output, packs admin.ShardPacks) {
 	out.addGauge("shard_pack_bytes", "Bytes of the bodies in those packs, live or dead.", float64(packs.Totals.BodyBytes))
 	out.addGauge("shard_pack_live_bytes", "Bytes of the live bodies in those packs.", float64(packs.Totals.LiveBytes))
 	out.addGauge("shard_degraded_packs", "Packs with a missing, damaged or unreachable fragment.", float64(packs.Counts.DegradedPacks))
-	out.addGauge("shard_unchecked_packs", "Packs from the other cluster that await their check.", float64(packs.Counts.UncheckedPacks))
 	out.addGauge("shard_critical_packs", "Degraded packs that cannot lose another fragment.", float64(packs.Counts.CriticalPacks))
 	out.addGauge("shard_unreadable_packs", "Packs with too few fragments to be decoded.", float64(packs.Counts.UnreadablePacks))
 }

@@ -132,8 +132,6 @@ func collectReplication(out output, statistics replication.Statistics) {
 	out.addCounter("replication_received_offers_total", "Offers received from the other cluster.", statistics.OffersReceived)
 	out.addCounter("replication_superseded_offers_total", "Received offers that needed no log write.", statistics.OffersSuperseded)
 	out.addCounter("replication_sent_body_bytes_total", "Body bytes sent to the other cluster.", statistics.BodyBytesSent)
-	out.addCounter("replication_direct_packs_total", "Packs sent to the other cluster's disks as fragments.", statistics.DirectPacks)
-	out.addCounter("replication_relayed_packs_total", "Packs sent as plain bodies, for the other cluster to encode.", statistics.RelayedPacks)
 	out.addCounter("replication_failures_total", "Failed attempts to ship an object's content.", statistics.ShippingFailures)
 	out.addCounter("replication_pulls_total", "Objects requested from the other cluster ahead of its drain.", statistics.Pulls)
 	out.addGauge("replication_retrying_objects", "Objects whose last attempt failed.", float64(statistics.RetryingObjects))

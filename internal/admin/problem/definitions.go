@@ -5,9 +5,7 @@ import "time"
 // The kinds of problems.
 const (
 	ViewOutdated           Kind = "ViewOutdated"
-	ControlStateLost       Kind = "ControlStateLost"
 	ControlUnavailable     Kind = "ControlUnavailable"
-	DisksOutdated          Kind = "DisksOutdated"
 	NoPrimary              Kind = "NoPrimary"
 	FailoverBlocked        Kind = "FailoverBlocked"
 	ClusterDown            Kind = "ClusterDown"
@@ -37,7 +35,6 @@ const (
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
-	BucketRevived          Kind = "BucketRevived"
 	DamageFound            Kind = "DamageFound"
 	PackDiskSlow           Kind = "PackDiskSlow"
 	Evacuating             Kind = "Evacuating"
@@ -48,12 +45,8 @@ const (
 var definitions = []definition{
 	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
-	{ControlStateLost, Critical, 30 * time.Second, "Most control voters have lost their disks",
-		`Start them on their original disks, or run "epochstore control recover". No site needs to stop.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
-		`Start any control voter that is stopped, and repair the network between the sites. If three voters' disks are lost, run "epochstore control recover".`},
-	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old or empty disks",
-		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
+		"Start the stopped control voters, or repair the network between the sites."},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
 		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
 	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",
@@ -92,7 +85,7 @@ var definitions = []definition{
 		"Stop no other node of the cluster until every copy is complete."},
 	{PackDiskLost, Warning, time.Minute, "Pack disks of cluster {site} have failed",
 		`Mount a new disk and run "epochstore disk add", or run "epochstore disk retire".`},
-	{PacksDegraded, Warning, time.Hour, "Packs of cluster {site} are below full redundancy",
+	{PacksDegraded, Warning, time.Hour, "Packs of cluster {site} are below full strength",
 		"Repair is automatic. If the count does not fall, start the stopped nodes or add disk space."},
 	{ReplicationStalled, Warning, 5 * time.Minute, "Replication from cluster {site} is stalled",
 		"Check cluster {peer} for full disks and unavailable shards, and read the logs of cluster {site}."},
@@ -112,8 +105,6 @@ var definitions = []definition{
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
 	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",
 		`Run "epochstore compact", which erases it or names the obstacle.`},
-	{BucketRevived, Warning, 0, "Deleted buckets were kept for their new objects",
-		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
 	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",

@@ -92,12 +92,6 @@ func (c *Client) SetObjectOwnership(ctx context.Context, bucket *control.Bucket,
 	return err
 }
 
-// SetBucketTags replaces the tags of bucket.
-func (c *Client) SetBucketTags(ctx context.Context, bucket *control.Bucket, tags []object.Pair) error {
-	_, err := c.submitAsPrimary(ctx, control.SetBucketTags{Bucket: bucket.GetReference(), Tags: tags})
-	return err
-}
-
 // SetBucketLifecycle replaces the lifecycle rules of bucket, and returns a configuration that has them.
 func (c *Client) SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules) (*control.Configuration, error) {
 	return c.submitAsPrimary(ctx, control.SetBucketLifecycle{Bucket: bucket.GetReference(), Rules: rules})

@@ -17,13 +17,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -64,8 +64,6 @@ type Client struct {
 	renewNow     chan struct{}
 	recoverNow   chan struct{}
 	isRecovering atomic.Bool // Set while recoveryFileName exists.
-
-	lastAuditedStep atomic.Value // The request ID of the latest AuditStep.
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -111,7 +109,6 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	}
 	options.Transport.SetNodes(known.Nodes)
 	options.Transport.SetRetiredNodes(known.Retired)
-	options.Transport.SetRevocations(known.CertificateRevocations)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
 	c.checkAdoptable, c.onAdopt, c.minRevision = c.stopIfUnusable, c.installConfiguration, minRevision
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
@@ -142,7 +139,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
-	c.goroutines.Go(func() { c.recoverLostChanges(ctx) })
+	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 	c.goroutines.Go(func() { c.adoptRenewals(ctx) })
 	if c.options.SecretsKey != nil {
 		c.goroutines.Go(func() { c.encryptStoredSecrets(ctx) })
@@ -181,7 +178,7 @@ func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
 
 // installConfiguration persists a newer Configuration and then publishes it.
 func (c *Client) installConfiguration(configuration *control.Configuration) error {
-	err := c.saveLostChanges(configuration)
+	err := c.saveLostBuckets(configuration)
 	if err == nil {
 		err = c.files.SaveConfiguration(configuration)
 	}

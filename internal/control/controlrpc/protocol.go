@@ -13,14 +13,14 @@ import (
 
 // Methods of the control leader.
 const (
-	methodRead = transport.FirstControlMethod + iota
+	methodRead transport.Method = 200 + iota
 	methodSubmit
 	methodFindUser
 )
 
 // Methods of every node.
 const (
-	methodExchange = transport.FirstControlExchangeMethod + iota
+	methodExchange transport.Method = 210 + iota
 	methodSealNode
 	methodReportShards
 	methodGetInventory

@@ -2,17 +2,18 @@ package controlrpc
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
-// saveLostChanges records what the node would lose by adopting next.
-func (c *Client) saveLostChanges(next *control.Configuration) error {
-	lost := c.GetConfiguration().FindLostChanges(next)
-	if len(lost.ListCommands()) == 0 {
+// saveLostBuckets records what the node would lose by adopting next.
+func (c *Client) saveLostBuckets(next *control.Configuration) error {
+	lost := c.GetConfiguration().FindLostBuckets(next)
+	if len(lost.Buckets) == 0 && len(lost.RevokedKeyIDs) == 0 {
 		return nil
 	}
 	c.isRecovering.Store(true)
@@ -20,28 +21,39 @@ func (c *Client) saveLostChanges(next *control.Configuration) error {
 	return c.files.SaveRecovery(lost)
 }
 
-func (c *Client) submitLostChanges(ctx context.Context, lost control.LostChanges) error {
-	for _, command := range lost.ListCommands() {
-		if _, err := c.Submit(ctx, command); err != nil {
+// submitLostBuckets splits lost into commands that fit a log entry even if every bucket has the largest settings.
+func (c *Client) submitLostBuckets(ctx context.Context, lost control.RecoverBuckets) error {
+	const batchSize = 4
+	if len(lost.RevokedKeyIDs) > 0 {
+		if _, err := c.Submit(ctx, control.RecoverBuckets{Generation: lost.Generation, RevokedKeyIDs: lost.RevokedKeyIDs}); err != nil {
+			return err
+		}
+	}
+	for buckets := range slices.Chunk(lost.Buckets, batchSize) {
+		batch := control.RecoverBuckets{Generation: lost.Generation, Buckets: buckets, Owners: map[object.UserID]*control.User{}}
+		for _, bucket := range buckets {
+			batch.Owners[bucket.Owner] = lost.Owners[bucket.Owner]
+		}
+		if _, err := c.Submit(ctx, batch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// recoverLostChanges submits what saveLostChanges has recorded, in this run or an earlier one.
-func (c *Client) recoverLostChanges(ctx context.Context) {
+// recoverLostBuckets submits what saveLostBuckets has recorded, in this run or an earlier one.
+func (c *Client) recoverLostBuckets(ctx context.Context) {
 	for ctx.Err() == nil {
 		lost, found, err := c.files.LoadRecovery()
 		if found {
 			c.isRecovering.Store(true)
-			if err = c.submitLostChanges(ctx, lost); err == nil {
+			if err = c.submitLostBuckets(ctx, lost); err == nil {
 				c.isRecovering.Store(false)
 				err = c.files.RemoveRecovery()
 			}
 		}
 		if err != nil {
-			c.options.Logger.Warn("changes of the replaced control group not recovered yet", "error", err)
+			c.options.Logger.Warn("buckets of the replaced control group not recovered yet", "error", err)
 			_ = wait.Sleep(ctx, time.Second)
 			continue
 		}

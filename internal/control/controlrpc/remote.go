@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -31,9 +31,6 @@ const (
 // Remote calls the control group and follows its Configuration. Nodes and
 // operator commands both use it.
 type Remote struct {
-	// CommandLine describes an operator's submissions in the audit log. Set it before the first one.
-	CommandLine string
-
 	transport *transport.Transport
 	now       func() time.Time
 	leader    atomic.Uint32 // The NodeID that last answered as the leader.
@@ -47,7 +44,6 @@ type Remote struct {
 	checkAdoptable func(*control.Configuration) error
 	source         atomic.Uint32 // The NodeID that sent configuration.
 	minRevision    uint64        // The Revision that the node knew before its catalog was damaged, or zero.
-	hasSeenCommit  atomic.Bool   // Some node has answered with a Revision above InitialRevision, adopted or not.
 
 	transferLock *semaphore.Weighted      // Guards transfer.
 	transfer     *control.CatalogTransfer // Nil unless one is incomplete.
@@ -112,7 +108,6 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *contr
 	r.source.Store(uint32(source))
 	r.transport.SetNodes(complete.Nodes)
 	r.transport.SetRetiredNodes(complete.Retired)
-	r.transport.SetRevocations(complete.CertificateRevocations)
 	if r.onAdopt != nil {
 		return r.onAdopt(complete)
 	}
@@ -124,10 +119,10 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *contr
 func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leaderResponse[readResponse], error) {
 	request.Revision = r.GetConfiguration().Revision
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
-	if answer.err != nil && !errors.Is(answer.err, transport.ErrRevoked) {
+	if answer.err != nil {
 		return answer, control.ErrUnavailable
 	}
-	return answer, answer.err
+	return answer, nil
 }
 
 // Submit commits command at most once and returns a Configuration that includes
@@ -138,11 +133,6 @@ func (r *Remote) Submit(ctx context.Context, command control.Command) (*control.
 	if err != nil {
 		return nil, err
 	}
-	request.CommandLine = r.CommandLine
-	return r.sendSubmission(ctx, request)
-}
-
-func (r *Remote) sendSubmission(ctx context.Context, request control.Submission) (*control.Configuration, error) {
 	leaveWindow, err := r.submissions.admitSubmission(ctx, &request)
 	if err != nil {
 		return nil, err
@@ -170,9 +160,6 @@ func (r *Remote) exchangeWith(ctx context.Context, node topology.NodeID, offer *
 	response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
 	if err != nil {
 		return err
-	}
-	if response.Revision > control.InitialRevision {
-		r.hasSeenCommit.Store(true)
 	}
 	// The node has answered, even if a large catalog takes several exchanges to arrive.
 	if err := r.adoptFrom(ctx, node, response.Configuration); !errors.Is(err, control.ErrUnavailable) {
@@ -248,7 +235,7 @@ func callLeader[Response any](ctx context.Context, r *Remote, method transport.M
 		case answer := <-answers:
 			delete(outstanding, answer.voter)
 			switch {
-			case isFinalResponse(answer.err), errors.Is(answer.err, transport.ErrRevoked):
+			case isFinalResponse(answer.err):
 				r.leader.Store(uint32(answer.voter))
 				return answer
 			case !errors.Is(answer.err, control.ErrNotLeader) && !errors.Is(answer.err, transport.ErrNotSent):

@@ -6,15 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
-	// EncryptionBatchSize is the number of access keys in one command.
-	EncryptionBatchSize     = 512
+	encryptionBatchSize     = 512
 	encryptionRetryInterval = time.Second
 )
 
@@ -29,7 +28,7 @@ func (c *Client) DecryptSecret(key *control.AccessKey) (string, error) {
 // checkSecretsKey returns an error if a node that serves S3 could not decrypt the secrets of configuration.
 func (c *Client) checkSecretsKey(configuration *control.Configuration) error {
 	expected, actual := configuration.SecretsKeyID, c.options.SecretsKey.GetID()
-	if expected == "" || c.options.SecretsKey.FindKey(expected) != nil || c.self.GetSite() == topology.Witness {
+	if expected == "" || expected == actual || c.self.GetSite() == topology.Witness {
 		return nil
 	}
 	return fmt.Errorf("secrets_key_id of node %s is %q, but the deployment uses %q; copy %s and the configuration file from another node",
@@ -45,7 +44,7 @@ func (c *Client) encryptStoredSecrets(ctx context.Context) {
 		}
 		command := control.EncryptSecrets{SecretsKeyID: c.options.SecretsKey.GetID()}
 		if configuration.Revision > control.InitialRevision && slices.Contains(configuration.Voters, c.self) && c.isSecretsKeyShared(ctx, configuration) {
-			for _, key := range configuration.ListPlaintextKeys(EncryptionBatchSize) {
+			for _, key := range configuration.ListPlaintextKeys(encryptionBatchSize) {
 				command.Keys = append(command.Keys, key.EncryptSecret(c.options.SecretsKey))
 			}
 			if _, err := c.Submit(ctx, command); err == nil {

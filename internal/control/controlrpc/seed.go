@@ -7,7 +7,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // getSeededGroup returns the control group if this node leads it. A new group is first seeded
@@ -25,21 +24,16 @@ func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 		return nil, control.ErrNotLeader
 	}
 	defer s.isSeeding.Store(false)
-	if s.seedGroup(ctx, group, known) != nil || s.raiseToMinVersion(ctx, group) != nil {
+	if seedGroup(ctx, group, known) != nil || s.raiseToMinVersion(ctx, group) != nil {
 		return nil, control.ErrNotLeader
 	}
 	return group, nil
 }
 
-func (s *Server) seedGroup(ctx context.Context, group *multiraft.Group, known *control.Configuration) error {
-	if known.Revision == control.InitialRevision { // Voters that have all lost their disks must not start the deployment again.
-		if s.client.Exchange(ctx, known.ListNodeIDs(topology.Clusters[:]...), nil); s.client.hasSeenCommit.Load() || ctx.Err() != nil {
-			return control.ErrNotLeader
-		}
-	}
+func seedGroup(ctx context.Context, group *multiraft.Group, known *control.Configuration) error {
 	for page := (control.SeedPage{AttemptID: rand.Text()}); control.GetState(group).Configuration == nil; {
 		// A new witness has no root user until it has adopted another voter's Configuration.
-		if !known.StartsGroup() || page.Configuration != nil {
+		if known.Revision < control.InitialRevision || page.Configuration != nil {
 			return control.ErrNotLeader
 		}
 		page.CatalogPage = known.ReadCatalogPage(page.Next, control.CatalogPageSize)

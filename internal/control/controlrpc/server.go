@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -130,12 +130,8 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	if err != nil {
 		return nil, err
 	}
-	current := control.GetState(group).Configuration
-	if err := current.ValidateSubmission(&request); err != nil {
+	if err := control.GetState(group).Configuration.ValidateSubmission(&request); err != nil {
 		return nil, err
-	}
-	if operator := transport.GetOperator(ctx); operator != nil { // Only a node may state an entry.
-		request.AuditEntry, request.CommandLine = current.NewAuditEntry(operator, request.CommandLine, s.client.now()), ""
 	}
 	leaveWindow, err := s.proposals.admitSubmission(ctx, &request)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -57,8 +56,8 @@ func (r *Remote) AllowStaleReads(ctx context.Context, node topology.NodeID) erro
 	return err
 }
 
-func (c *Client) handleAllowStaleReads(ctx context.Context, _ topology.NodeID, _ struct{}) (struct{}, error) {
+func (c *Client) handleAllowStaleReads(context.Context, topology.NodeID, struct{}) (struct{}, error) {
 	c.updateLease(func(state *leaseState) { state.allowsStaleReads = true })
-	c.options.Logger.Warn("an operator allowed reads without the control group", "operator", pki.GetOperatorName(transport.GetOperator(ctx).Certificate))
+	c.options.Logger.Warn("an operator allowed reads without the control group")
 	return struct{}{}, nil
 }

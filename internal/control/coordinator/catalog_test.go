@@ -15,10 +15,10 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-func expectReadResult(t *testing.T, node *testNode, description string, expected error) {
+func expectReadResult(t *testing.T, node *testNode, situation string, expected error) {
 	t.Helper()
 	if _, err := node.BeginRead(t.Context()); !errors.Is(err, expected) {
-		t.Errorf("BeginRead %s returned %v, expected %v", description, err, expected)
+		t.Errorf("BeginRead %s returned %v, expected %v", situation, err, expected)
 	}
 }
 

@@ -1,19 +1,25 @@
+// Package coordinator runs the control plane of a node. It keeps the node's
+// Raft groups in step with the configuration and, on the control leader, makes
+// the decisions that depend on time and on the health of nodes.
+//
+// The coordinator keeps no state that a new leader needs. Each decision is a
+// function of the configuration and the nodes' latest reports, and becomes a
+// command that the state machine checks again.
 package coordinator
 
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -31,10 +37,8 @@ type Options struct {
 	Client       *controlrpc.Client // Opened and not yet started.
 	Host         *multiraft.Host    // Its control groups use Client.NewStateMachine.
 	GetDiskUsage func() controlrpc.DiskUsage
-	// ThreadDirectory is /proc/self/task, or nil.
-	ThreadDirectory fs.FS
-	Now             func() time.Time // The wall clock.
-	Logger          *slog.Logger
+	Now          func() time.Time // The wall clock.
+	Logger       *slog.Logger
 }
 
 // Coordinator is the control plane of one node.
@@ -70,11 +74,7 @@ func Start(options Options) *Coordinator {
 		options.Host.SetGroups(configuration.ListAssignments(options.Node))
 		c.observeConfiguration(configuration)
 	})
-	runQueue := new(runQueueMeter)
-	if options.ThreadDirectory != nil {
-		c.goroutines.Go(func() { runQueue.run(ctx, options.ThreadDirectory) })
-	}
-	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage), runQueue})
+	c.client.Start(localReplicas{options.Host, c.sampleDiskUsage(ctx, options.GetDiskUsage)})
 
 	c.goroutines.Go(func() { c.runTransitions(ctx) })
 	c.startPlanner(ctx, new(failureDetector).planRound)

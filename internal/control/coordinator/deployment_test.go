@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
@@ -20,8 +19,10 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/tools/rafttest"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -122,10 +123,14 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	}
 	network, err := transport.New(d.network.NewOptions(id))
 	require.NoError(t, err)
+	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20})
+	require.NoError(t, err)
+	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
+	require.NoError(t, err)
 	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
 	require.NoError(t, err)
-	raft := rafttest.Open(t, rafttest.Options{
-		Transport: network, FS: disk, Logger: logger, IndexMemoryBytes: 8 << 20,
+	host, err := multiraft.Open(multiraft.Options{
+		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,
 		NewStateMachine: func(group multiraft.GroupID) multiraft.StateMachine {
 			if group.IsControl() {
 				return client.NewStateMachine()
@@ -133,7 +138,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 			return shard.New(id.GetSite())
 		},
 	})
-	host := raft.Host
+	require.NoError(t, err)
 	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
 	require.NoError(t, network.Listen(id.String()))
 	// In a full node, the replication service logs the active epoch.
@@ -149,8 +154,8 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		logging.Wait()
 		err := network.Close()
 		coordinator.Close()
-		raft.Close()
-		require.NoError(t, err)
+		host.Close()
+		require.NoError(t, errors.Join(err, store.Close(), log.Close()))
 	}}
 }
 

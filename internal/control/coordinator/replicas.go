@@ -19,13 +19,6 @@ import (
 type localReplicas struct {
 	*multiraft.Host
 	diskUsage *atomic.Pointer[controlrpc.DiskUsage]
-	runQueue  *runQueueMeter
-}
-
-func (r localReplicas) GetLatencies() multiraft.Latencies {
-	latencies := r.Host.GetLatencies()
-	latencies.RunQueueWait = r.runQueue.getWait()
-	return latencies
 }
 
 func (r localReplicas) GetDiskUsage() controlrpc.DiskUsage { return *r.diskUsage.Load() }

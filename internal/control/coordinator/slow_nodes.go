@@ -16,9 +16,6 @@ const (
 	// and by at least minExcessFactor times. It is normal again below half of that excess.
 	excessFactor    = 4
 	minExcessFactor = 1.5
-	// senderSensitivity divides that excess in a cluster that is sending a drain. Without users, a starved node
-	// delays its heartbeats less, and the nodes that take over its shards have capacity to spare.
-	senderSensitivity = 2
 	// An outlier also has gapRatio times the latency of all but the slowest few nodes.
 	gapRatio = 1.5
 	// A node is busy, not slow, at busyRatio times both the median traffic and the most that it has served at a normal latency.
@@ -44,9 +41,12 @@ type signal struct {
 	symptom control.Symptom
 	// Less than minExcess above the median does not pay for moving work. maxExcess does, unless the median is as high.
 	minExcess, maxExcess time.Duration
-	sensitivity          float64
 	latencies            map[topology.NodeID]time.Duration
 	sorted               []time.Duration
+}
+
+func newSignal(symptom control.Symptom, minExcess, maxExcess time.Duration, latencies map[topology.NodeID]time.Duration) signal {
+	return signal{symptom, minExcess, maxExcess, latencies, slices.Sorted(maps.Values(latencies))}
 }
 
 func getLowerMedian[T cmp.Ordered](sorted []T) T { return sorted[(len(sorted)-1)/2] }
@@ -60,7 +60,7 @@ func (s signal) getSeverity(node topology.NodeID) float64 {
 		return 0
 	}
 	median := getLowerMedian(s.sorted)
-	return s.sensitivity * float64(latency-median) / max(float64(min(max(excessFactor*median, s.minExcess), s.maxExcess)), minExcessFactor*float64(median))
+	return float64(latency-median) / max(float64(min(max(excessFactor*median, s.minExcess), s.maxExcess)), minExcessFactor*float64(median))
 }
 
 // isOutlier also requires a gap between node and all but the slowest few nodes.
@@ -77,7 +77,7 @@ func (s signal) isElevated(node topology.NodeID) bool { return s.getSeverity(nod
 // ends, and a node gets the lower median over at least two peers, so no single peer can make it slow.
 func (v *view) measureSignals(site topology.Site) []signal {
 	syncs, roundTrips := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
-	processorWaits, runQueueWaits := map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}
+	processorWaits := map[topology.NodeID]time.Duration{}
 	byPeer := map[topology.NodeID]map[topology.NodeID]time.Duration{}
 	for _, node := range v.configuration.ListNodeIDs(site) {
 		byPeer[node] = map[topology.NodeID]time.Duration{}
@@ -88,9 +88,6 @@ func (v *view) measureSignals(site topology.Site) []signal {
 		}
 		reported := v.reports[node].Latencies
 		processorWaits[node] = reported.ProcessorWait
-		if reported.RunQueueWait > 0 {
-			runQueueWaits[node] = reported.RunQueueWait
-		}
 		if reported.Sync > 0 {
 			syncs[node] = reported.Sync
 		}
@@ -106,37 +103,11 @@ func (v *view) measureSignals(site topology.Site) []signal {
 			roundTrips[node] = getLowerMedian(slices.Sorted(maps.Values(latencies)))
 		}
 	}
-	medians := maps.Clone(roundTrips)
-	for node := range medians {
-		if v.isAlive(node) {
-			roundTrips[node] = max(medians[node], findSendDelay(v.reports[node].Latencies.RoundTrips, medians))
-		}
-	}
-	sensitivity := 1.0
-	if site != v.configuration.GetPrimary() && v.configuration.HasUndrainedEpoch() {
-		sensitivity = senderSensitivity
-	}
-	newSignal := func(symptom control.Symptom, minExcess, maxExcess time.Duration, latencies map[topology.NodeID]time.Duration) signal {
-		return signal{symptom, minExcess, maxExcess, sensitivity, latencies, slices.Sorted(maps.Values(latencies))}
-	}
 	return []signal{
 		newSignal(control.SymptomRoundTrip, 5*time.Millisecond, 12*time.Millisecond, roundTrips),
 		newSignal(control.SymptomRoundTrip, 6*time.Millisecond, 6*time.Millisecond, processorWaits), // A slow network hides it in the round trips.
-		newSignal(control.SymptomRoundTrip, 1500*time.Microsecond, 1500*time.Microsecond, runQueueWaits),
-		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs), // A quorum commits without the slowest disk.
+		newSignal(control.SymptomSync, 20*time.Millisecond, 100*time.Millisecond, syncs),            // A quorum commits without the slowest disk.
 	}
-}
-
-// findSendDelay returns the shortest of a leader's roundTrips if none of its followers' medians explains it, and
-// otherwise zero. A saturated interface delays only the connections that carry entries, so it raises no median.
-func findSendDelay(roundTrips, medians map[topology.NodeID]time.Duration) (delay time.Duration) {
-	for follower, roundTrip := range roundTrips {
-		if len(roundTrips) < 2 || roundTrip < 2*medians[follower] {
-			return 0
-		}
-		delay = min(cmp.Or(delay, roundTrip), roundTrip)
-	}
-	return delay
 }
 
 func (v *view) getTraffic(node topology.NodeID) float64 {

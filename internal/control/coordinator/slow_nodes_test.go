@@ -21,10 +21,8 @@ type latencyRing struct {
 	random   *rand.Rand
 	// factors scales the round trips of each node. Otherwise their median is 3 ms, and their p99 is 14 ms.
 	factors        []float64
-	delays         []time.Duration       // Added to the round trips of each node.
-	sendDelays     map[int]time.Duration // Added only to the round trips of a leader to its followers.
+	delays         []time.Duration // Added to the round trips of each node.
 	processorWaits map[int]time.Duration
-	runQueueWaits  map[int]time.Duration
 	loads          []float64 // Scales the traffic of each node, which is otherwise 40 MB a second.
 }
 
@@ -49,10 +47,10 @@ func (r *latencyRing) drawReports() {
 		for _, follower := range []int{(leader + 1) % len(r.factors), (leader + 2) % len(r.factors)} {
 			for range 10 {
 				milliseconds := 3 * math.Exp(0.66*r.random.NormFloat64()) * max(r.factors[leader], r.factors[follower])
-				roundTrips[getRingNode(follower)] += (time.Duration(milliseconds*float64(time.Millisecond)) + r.delays[leader] + r.delays[follower] + r.sendDelays[leader]) / 10
+				roundTrips[getRingNode(follower)] += (time.Duration(milliseconds*float64(time.Millisecond)) + r.delays[leader] + r.delays[follower]) / 10
 			}
 		}
-		latencies := multiraft.Latencies{RoundTrips: roundTrips, ProcessorWait: r.processorWaits[leader], RunQueueWait: r.runQueueWaits[leader], TrafficBytes: uint64(40e6 * r.loads[leader])}
+		latencies := multiraft.Latencies{RoundTrips: roundTrips, ProcessorWait: r.processorWaits[leader], TrafficBytes: uint64(40e6 * r.loads[leader])}
 		r.view.reports[getRingNode(leader)] = controlrpc.ReceivedReport{NodeReport: controlrpc.NodeReport{Latencies: latencies}}
 	}
 }
@@ -102,15 +100,6 @@ func TestOnlyTheImpairedNodeIsSlow(t *testing.T) {
 	}
 }
 
-// Its heartbeats queue behind its entries, whereas its replies to other leaders do not.
-func TestLeaderWithASaturatedInterfaceIsSlow(t *testing.T) {
-	for _, nodeCount := range []int{5, 40} {
-		ring := newLatencyRing(nodeCount)
-		ring.sendDelays = map[int]time.Duration{1: 60 * time.Millisecond}
-		ring.requireDetection(t, "a saturated interface")
-	}
-}
-
 func TestStarvedNodeIsSlowAlthoughItsRoundTripsAreNoOutlier(t *testing.T) {
 	ring := newLatencyRing(10)
 	ring.factors[1], ring.processorWaits = 3, map[int]time.Duration{1: 4 * time.Millisecond}
@@ -119,19 +108,6 @@ func TestStarvedNodeIsSlowAlthoughItsRoundTripsAreNoOutlier(t *testing.T) {
 	}
 	ring.processorWaits[1] = 8 * time.Millisecond
 	ring.requireDetection(t, "a starved node")
-}
-
-func TestNodeWithStolenTimeIsSlowOnlyWhileItSendsADrain(t *testing.T) {
-	for _, nodeCount := range []int{5, 40} {
-		ring := newLatencyRing(nodeCount)
-		ring.view.configuration.Epoch, ring.view.configuration.DrainedThrough = 2, 1
-		ring.factors[1], ring.processorWaits = 3, map[int]time.Duration{1: 4 * time.Millisecond}
-		if ring.runUntilChange(time.Minute); len(ring.health.SlowNodes) > 0 {
-			t.Fatalf("%v of a drained standby are slow", ring.health.SlowNodes)
-		}
-		ring.view.configuration.DrainedThrough = 0
-		ring.requireDetection(t, "a sender with stolen time")
-	}
 }
 
 func TestReplicasOfHotShardAreSlowOnlyAtLoadThatTheyHaveServed(t *testing.T) {
@@ -206,16 +182,4 @@ func TestRecoveryTakesLongerAfterEachRecurrence(t *testing.T) {
 	expectRecoveryAfter(8 * time.Minute)
 	ring.runUntilChange(20 * time.Minute)
 	expectRecoveryAfter(15 * time.Second)
-}
-
-// The waits were measured during a drain: on hosts with stolen time, and beside 16 busy loops on 8 processors.
-func TestNodeBesideBusyLoopsIsSlow(t *testing.T) {
-	ring := newLatencyRing(5)
-	ring.factors[1], ring.processorWaits = 2, map[int]time.Duration{1: 4 * time.Millisecond}
-	ring.runQueueWaits = map[int]time.Duration{0: 660e3, 1: 870e3, 2: 300e3, 3: 400e3, 4: 350e3}
-	if ring.runUntilChange(time.Minute); len(ring.health.SlowNodes) > 0 {
-		t.Fatalf("%v are slow at run queue waits of %v", ring.health.SlowNodes, ring.runQueueWaits)
-	}
-	ring.runQueueWaits[1] = 3300 * time.Microsecond
-	ring.requireDetection(t, "a node beside busy loops")
 }

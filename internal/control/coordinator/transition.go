@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -50,9 +50,6 @@ func (c *Coordinator) prepareTransition(ctx context.Context, observed observatio
 
 	var command control.Command = control.ActivateEpoch{Epoch: observed.configuration.Pending.Epoch}
 	leasesEndAt := observed.pendingSince.Add(controlrpc.LeaseExpiry)
-	if observed.configuration.Pending.Reason == control.ReasonRecovery {
-		leasesEndAt = time.Now().Add(controlrpc.LeaseExpiry) // The old group could renew leases until this one had a quorum.
-	}
 	if observed.configuration.IsSwitchingOver() {
 		// The nodes are sealed last, so that they serve reads while the shards drain.
 		command = c.drainShards(ctx, observed)

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -47,13 +47,13 @@ func (o *Operator) Failover(ctx context.Context, cluster topology.Site) (*contro
 }
 
 // ForceFailover is Failover for a control group that has lost its quorum: it
-// starts a new group on the nodes of cluster. The caller guarantees that the other
+// starts a new group on the nodes of cluster. The caller vouches that the other
 // cluster is stopped, because nothing else fences it.
 func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
 	if configuration, err := o.Failover(ctx, cluster); !errors.Is(err, control.ErrUnavailable) {
 		return configuration, err
 	}
-	o.Exchange(ctx, listMembers(o.GetConfiguration()), nil)
+	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness), nil)
 	known := o.GetConfiguration()
 	if running := o.Exchange(ctx, known.ListNodeIDs(cluster.GetPeer()), nil); len(running) > 0 {
 		return nil, fmt.Errorf("nodes %v of cluster %s are running; stop them, or restore the control group's quorum", running, cluster.GetPeer())
@@ -71,9 +71,10 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*c
 	if err != nil {
 		return nil, err
 	}
-	if err := o.startControlGroup(ctx, reachable, forced); err != nil {
+	if err := o.Adopt(forced); err != nil {
 		return nil, err
 	}
+	o.Exchange(ctx, reachable, forced)
 	return o.waitUntilWritable(ctx, cluster)
 }
 

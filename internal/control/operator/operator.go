@@ -10,12 +10,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -35,7 +35,7 @@ type Operator struct {
 // first successful call, GetConfiguration returns a placeholder.
 func New(t *transport.Transport, nodes []topology.Node) *Operator {
 	placeholder := &control.Configuration{Nodes: nodes}
-	placeholder.Voters = listMembers(placeholder)
+	placeholder.Voters = placeholder.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness)
 	return &Operator{Remote: controlrpc.NewRemote(t, placeholder, time.Now), transport: t}
 }
 
@@ -62,15 +62,12 @@ func (o *Operator) Close() error { return o.transport.Close() }
 
 // WaitUntil returns the first current Configuration that satisfies condition.
 func (o *Operator) WaitUntil(ctx context.Context, condition func(*control.Configuration) bool) (*control.Configuration, error) {
-	for hadLeader := false; ; {
+	for {
 		configuration, err := o.Refresh(ctx)
 		if err == nil && condition(configuration) {
 			return configuration, nil
 		}
-		if hadLeader && ctx.Err() != nil {
-			err = nil // The end of ctx caused it.
-		}
-		if hadLeader = err == nil; wait.Sleep(ctx, pollInterval) != nil {
+		if wait.Sleep(ctx, pollInterval) != nil {
 			return nil, errors.Join(context.Cause(ctx), err)
 		}
 	}

@@ -1,16 +1,15 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -36,7 +35,6 @@ func (o *Operator) issueKey(ctx context.Context, name string, secretsKey *pki.Se
 	if configuration.SecretsKeyID == "" { // Some node may not have the key yet.
 		secretsKey = nil
 	}
-	secretsKey = cmp.Or(secretsKey.FindKey(configuration.SecretsKeyID), secretsKey) // A newer key may not be in use yet.
 	key := control.GenerateAccessKey()
 	if _, err := o.Submit(ctx, newCommand(key.EncryptSecret(secretsKey), secretsKey.GetID())); err != nil {
 		return control.AccessKey{}, err

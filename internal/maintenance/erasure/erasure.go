@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -72,7 +72,7 @@ type Service struct {
 
 // Start runs a pass whenever one is due.
 func Start(options Options) *Service {
-	ctx, stop := context.WithCancel(admission.WithClass(context.Background(), admission.ClassMaintenance))
+	ctx, stop := context.WithCancel(scheduler.WithClass(context.Background(), scheduler.ClassMaintenance))
 	s := &Service{options: options, stop: stop, passLock: semaphore.NewWeighted(1)}
 	if s.loadProgress().StartedAt.IsZero() {
 		s.saveProgress(progress{StartedAt: options.Now()})

@@ -27,7 +27,7 @@ const (
 
 // Authority is the certificate authority of one deployment.
 type Authority struct {
-	certificate tls.Certificate // During a rotation, its chain also holds the other trusted authority.
+	certificate tls.Certificate
 }
 
 // NewAuthority generates a self-signed authority.
@@ -63,17 +63,13 @@ func newMutualTLS(certificate tls.Certificate, roots *x509.CertPool) *tls.Config
 	}
 }
 
-func newIdentityTemplate(identity string) *x509.Certificate {
-	return &x509.Certificate{
+func (a *Authority) issueIdentity(identity string, hosts ...string) (tls.Certificate, error) {
+	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: identity},
 		DNSNames:    []string{identity},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-}
-
-func (a *Authority) issueIdentity(identity string, hosts ...string) (tls.Certificate, error) {
-	template := newIdentityTemplate(identity)
 	addHosts(template, hosts)
 	return createCertificate(template, &a.certificate)
 }

@@ -93,13 +93,9 @@ func savePair(directory, name string, certificate tls.Certificate) error {
 		return err
 	}
 	certificatePath, keyPath := GetPaths(directory, name)
-	return errors.Join(writePEM(certificatePath, "CERTIFICATE", certificate.Certificate...), writePEM(keyPath, "PRIVATE KEY", key))
+	return errors.Join(writePEM(certificatePath, "CERTIFICATE", certificate.Leaf.Raw), writePEM(keyPath, "PRIVATE KEY", key))
 }
 
-func writePEM(path, blockType string, blocks ...[]byte) error {
-	var encoded []byte
-	for _, block := range blocks {
-		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: block})...)
-	}
-	return os.WriteFile(path, encoded, 0o600)
+func writePEM(path, blockType string, content []byte) error {
+	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content}), 0o600)
 }

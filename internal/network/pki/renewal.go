@@ -3,18 +3,13 @@ package pki
 import (
 	"crypto/rand"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
 // Renew extends the authority's validity and writes its certificate to directory. Its name and key
 // stay, so the old and the new certificate both verify everything that it has issued or will issue.
 func (a *Authority) Renew(directory string) error {
-	if len(a.certificate.Certificate) > 1 {
-		return errors.New("the authority is being rotated; finish that instead")
-	}
 	template := *a.certificate.Leaf
 	template.SerialNumber, template.NotAfter = nil, time.Now().Add(validity)
 	encoded, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, a.certificate.PrivateKey)
@@ -24,10 +19,7 @@ func (a *Authority) Renew(directory string) error {
 	return writePEM(GetAuthorityPath(directory), "CERTIFICATE", encoded)
 }
 
-// HasIssued reports whether the authority, or the other one of its rotation, signed certificate.
+// HasIssued reports whether the authority signed certificate.
 func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
-	return slices.ContainsFunc(a.certificate.Certificate, func(encoded []byte) bool {
-		issuer, err := x509.ParseCertificate(encoded)
-		return err == nil && certificate.CheckSignatureFrom(issuer) == nil
-	})
+	return certificate.CheckSignatureFrom(a.certificate.Leaf) == nil
 }

@@ -27,7 +27,7 @@ func Wrap(inner net.Conn) net.Conn {
 	c := &connection{TCPConn: tcp, raw: raw}
 	c.reading.attempt = func(descriptor uintptr) bool { return c.reading.call(syscall.SYS_RECVFROM, descriptor, 0) }
 	c.writing.attempt = func(descriptor uintptr) bool {
-		return c.writing.call(syscall.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL) || c.writing.isSingleAttempt
+		return c.writing.call(syscall.SYS_SENDTO, descriptor, syscall.MSG_NOSIGNAL)
 	}
 	return c
 }
@@ -46,8 +46,6 @@ type transfer struct {
 	buffer  []byte
 	size    int
 	errno   syscall.Errno
-
-	isSingleAttempt bool
 }
 
 // call reports false if the socket is not ready.
@@ -95,22 +93,6 @@ func (c *connection) Write(data []byte) (written int, err error) {
 		written += t.size
 	}
 	return written, nil
-}
-
-// TryWrite implements TryWriter.
-func (c *connection) TryWrite(data []byte) int {
-	t := &c.writing
-	if !t.mutex.TryLock() {
-		return 0
-	}
-	defer t.mutex.Unlock()
-	t.buffer, t.isSingleAttempt = data, true
-	err := c.raw.Write(t.attempt)
-	t.buffer, t.isSingleAttempt = nil, false
-	if err != nil || t.errno != 0 {
-		return 0
-	}
-	return t.size
 }
 
 // wrapError returns the error that the net package would: the poller's, else errno.

@@ -10,20 +10,6 @@ package rawsocket
 
 import "net"
 
-// TryWriter is a connection that can write without waiting.
-type TryWriter interface {
-	// TryWrite returns the length of the prefix of data that it wrote. It leaves errors to the next Write.
-	TryWrite(data []byte) int
-}
-
-// TryWrite calls the method of that name. It writes nothing unless connection is a TryWriter.
-func TryWrite(connection net.Conn, data []byte) int {
-	if writer, ok := connection.(TryWriter); ok {
-		return writer.TryWrite(data)
-	}
-	return 0
-}
-
 // WrapListener returns a listener that applies Wrap to each accepted connection.
 func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
 

@@ -79,7 +79,7 @@ func (t *Transport) getConnection(to topology.NodeID, lane Lane) (*connection, e
 	if target == nil {
 		return nil, fmt.Errorf("%w: node %q has no known address", ErrNotSent, to)
 	}
-	return target.dialers[lane].getConnection()
+	return target.links[lane].getConnection()
 }
 
 // submitLocal runs the handler on the caller's goroutine.

@@ -17,15 +17,14 @@ const maxQueueSize = 32 << 20
 
 // connection is one TLS session with its send queue. Senders append frames to
 // the queue and one writer goroutine drains it, so frames that are queued
-// together share one TLS record and one system call. Raft's frames bypass that goroutine if they can.
+// together share one TLS record and one system call.
 type connection struct {
-	transport  *Transport
-	dialer     *laneDialer     // The owner of a dialed connection; nil for an accepted one.
-	context    context.Context // Canceled by close, which also closes the socket.
-	cancel     context.CancelFunc
-	calls      callTable
-	hasSocket  atomic.Bool                // The dial has succeeded; the handshake may still run.
-	credential atomic.Pointer[Credential] // Of the peer. Nil until the TLS handshake has ended.
+	transport *Transport
+	link      *link           // The owner of a dialed connection; nil for an accepted one.
+	context   context.Context // Canceled by close, which also closes the socket.
+	cancel    context.CancelFunc
+	calls     callTable
+	hasSocket atomic.Bool // The dial has succeeded; the handshake may still run.
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.
@@ -33,17 +32,12 @@ type connection struct {
 	// unsentReplyBytes counts the bytes that an acceptor has queued or is writing.
 	unsentReplyBytes atomic.Int64
 	// receivedPieces holds the incomplete requests of CallPaced by ID. Only the reader uses it.
-	replyDelays    replyDelayMeter
 	receivedPieces map[string][][]byte
-	pieceMemory    int64 // The bytes that receivedPieces occupies.
 
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
 	queueDrained  sync.Cond
-	writeEnded    sync.Cond
 	queue         []byte
-	spareQueue    []byte // The empty buffer that replaces queue during a write.
-	writer        writerState
 	queuedCallID  uint64 // The highest call ID that entered the queue.
 	writtenCallID uint64 // Calls above this ID have not left the queue.
 	hasSent       bool   // An acceptor queued a frame since the last monitor tick.
@@ -53,10 +47,10 @@ type connection struct {
 	liveness      liveness
 }
 
-func newConnection(t *Transport, owner *laneDialer) *connection {
-	c := &connection{transport: t, dialer: owner, receivedPieces: map[string][][]byte{}}
+func newConnection(t *Transport, owner *link) *connection {
+	c := &connection{transport: t, link: owner, receivedPieces: map[string][][]byte{}}
 	c.context, c.cancel = context.WithCancel(t.context)
-	c.queueFilled.L, c.queueDrained.L, c.writeEnded.L = &c.mutex, &c.mutex, &c.mutex
+	c.queueFilled.L, c.queueDrained.L = &c.mutex, &c.mutex
 	return c
 }
 
@@ -77,13 +71,7 @@ func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte
 		c.queuedCallID = header.callID
 	}
 	c.isAwaitingBytes.Store(true)
-	c.appendFrameLocked(header, parts)
-	if c.dialer.lane == LaneRaft { // Its sender has already gathered all that it has for this peer.
-		c.writeInlineLocked()
-	}
-	if c.hasUnsentDataLocked() {
-		c.queueFilled.Signal()
-	}
+	c.enqueueLocked(header, parts)
 	return callHandle{table: &c.calls, id: header.callID}, nil
 }
 
@@ -103,29 +91,16 @@ func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 }
 
 func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
-	c.appendFrameLocked(header, parts)
+	previousSize := len(c.queue)
+	c.queue = appendFrame(c.transport.buffers.growBuffer(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
+	c.addUnsentBytes(len(c.queue) - previousSize)
+	c.hasSent = true
+	c.transport.counters.framesSent.Add(1)
 	c.queueFilled.Signal()
 }
 
-func (c *connection) appendFrameLocked(header frameHeader, parts [][]byte) {
-	size := getPayloadSize(parts)
-	c.queue = c.transport.buffers.growBuffer(c.queue, frameHeaderSize+size)
-	c.appendHeaderLocked(header, size)
-	for _, part := range parts {
-		c.queue = append(c.queue, part...)
-	}
-	c.addUnsentBytes(size)
-}
-
-func (c *connection) appendHeaderLocked(header frameHeader, payloadSize int) {
-	c.queue = appendFrameHeader(c.queue, header, payloadSize)
-	c.addUnsentBytes(frameHeaderSize)
-	c.hasSent = true
-	c.transport.counters.framesSent.Add(1)
-}
-
 func (c *connection) addUnsentBytes(size int) {
-	if c.dialer == nil {
+	if c.link == nil {
 		c.unsentReplyBytes.Add(int64(size))
 		c.transport.unsentReplyBytes.Add(int64(size))
 	}
@@ -134,20 +109,44 @@ func (c *connection) addUnsentBytes(size int) {
 // serve runs the writer and the reader of a completed handshake until either fails.
 func (c *connection) serve(s *session) error {
 	c.mutex.Lock()
-	c.isEstablished, c.writer.session = true, s
+	c.isEstablished = true
 	c.liveness = liveness{}
 	if !c.isClosed {
 		c.refusal = nil
 	}
 	c.mutex.Unlock()
-	if !c.transport.startGoroutine(func() { c.close(c.writeFrames()) }) {
+	if !c.transport.startGoroutine(func() { c.close(c.writeFrames(s)) }) {
 		return ErrClosed
 	}
 	return c.readFrames(s)
 }
 
+func (c *connection) writeFrames(s *session) error {
+	var batch []byte
+	for {
+		c.mutex.Lock()
+		for len(c.queue) == 0 && !c.isClosed {
+			c.queueFilled.Wait()
+		}
+		if c.isClosed {
+			c.mutex.Unlock()
+			return nil
+		}
+		batch, c.queue = c.queue, batch
+		c.writtenCallID = c.queuedCallID
+		c.queueDrained.Signal()
+		c.mutex.Unlock()
+
+		err := s.write(batch)
+		c.addUnsentBytes(-len(batch))
+		if err != nil {
+			return err
+		}
+		batch = c.transport.buffers.recycleBuffer(batch)
+	}
+}
+
 func (c *connection) readFrames(s *session) error {
-	defer c.discardPieces()
 	reader := frameReader{source: s.tls}
 	for {
 		header, payload, err := reader.readFrame()
@@ -158,7 +157,7 @@ func (c *connection) readFrames(s *session) error {
 		isRequest := header.kind == frameMessage || header.kind == frameCall
 		switch {
 		case header.kind == frameKeepalive:
-		case isRequest != (c.dialer == nil):
+		case isRequest != (c.link == nil):
 			return fmt.Errorf("frame kind %d arrived in the wrong direction", header.kind)
 		case isRequest:
 			c.serveRequest(s.peer, header, payload)
@@ -170,7 +169,7 @@ func (c *connection) readFrames(s *session) error {
 
 func (c *connection) serveRequest(from topology.NodeID, header frameHeader, payload []byte) {
 	c.mutex.Lock()
-	for len(c.queue)+c.writer.directBytes >= maxQueueSize {
+	for len(c.queue) >= maxQueueSize {
 		c.queueDrained.Wait()
 	}
 	c.mutex.Unlock()
@@ -194,8 +193,8 @@ func (c *connection) close(cause error) {
 	c.mutex.Unlock()
 
 	c.cancel()
-	if c.dialer != nil {
-		c.dialer.detachConnection(c, wasEstablished, cause)
+	if c.link != nil {
+		c.link.detachConnection(c, wasEstablished, cause)
 	}
 	failCalls()
 }
@@ -203,8 +202,8 @@ func (c *connection) close(cause error) {
 // discardQueueLocked drops the queued frames and refuses new requests. The
 // returned function fails the pending calls and must run without the mutex.
 func (c *connection) discardQueueLocked(cause error) (failCalls func()) {
-	if c.dialer != nil {
-		cause = fmt.Errorf("connection to %s: %w", c.dialer.node.ID, cause)
+	if c.link != nil {
+		cause = fmt.Errorf("connection to %s: %w", c.link.node.ID, cause)
 	}
 	c.addUnsentBytes(-len(c.queue))
 	c.queue, c.refusal = nil, newNotSentError(cause)

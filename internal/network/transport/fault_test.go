@@ -60,23 +60,6 @@ func TestReplicationOutlastsAStalledLink(t *testing.T) {
 	})
 }
 
-func TestConnectionOutlastsAStallWhileItsPeerSends(t *testing.T) {
-	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
-		caller, peer := startNode(network, a0), startNode(network, b0)
-		require.NoError(t, callEcho(caller, b0, transport.LaneRequest))
-		require.NoError(t, callEcho(peer, a0, transport.LaneBackground))
-		network.Cut(a0, b0)
-		go func() {
-			defer network.Heal()
-			for range 20 {
-				peer.Send(a0, transport.LaneBackground, methodIgnore)
-				time.Sleep(500 * time.Millisecond)
-			}
-		}()
-		require.NoError(t, callEcho(caller, b0, transport.LaneRequest))
-	})
-}
-
 func TestRestartedPeerIsReachedWithoutBackoff(t *testing.T) {
 	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
 		caller := startNode(network, a0)

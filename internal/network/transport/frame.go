@@ -45,11 +45,15 @@ func checkPayloadSize(size int) error {
 	return nil
 }
 
-func appendFrameHeader(buffer []byte, header frameHeader, payloadSize int) []byte {
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(payloadSize))
+func appendFrame(buffer []byte, header frameHeader, parts [][]byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(getPayloadSize(parts)))
 	buffer = append(buffer, byte(header.kind))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(header.method))
-	return binary.LittleEndian.AppendUint64(buffer, header.callID)
+	buffer = binary.LittleEndian.AppendUint64(buffer, header.callID)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
 }
 
 type frameReader struct {

@@ -8,11 +8,11 @@ import (
 
 // Every frame that the parser accepts encodes back to the bytes that it consumed.
 func FuzzReadFrame(f *testing.F) {
-	call := append(appendFrameHeader(nil, frameHeader{kind: frameCall, method: 300, callID: 7}, 7), "payload"...)
+	call := appendFrame(nil, frameHeader{kind: frameCall, method: 300, callID: 7}, [][]byte{[]byte("pay"), []byte("load")})
 	f.Add(call)
 	f.Add(call[:len(call)-1])
-	f.Add(append(appendFrameHeader(call, frameHeader{kind: frameError, callID: 7}, 1), 1))
-	f.Add(appendFrameHeader(nil, frameHeader{kind: frameKindCount}, 0))
+	f.Add(appendFrame(call, frameHeader{kind: frameError, callID: 7}, [][]byte{{1}}))
+	f.Add(appendFrame(nil, frameHeader{kind: frameKindCount}, nil))
 	f.Add(bytes.Repeat([]byte{0xff}, frameHeaderSize))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := frameReader{source: iotest.HalfReader(bytes.NewReader(input))}
@@ -22,7 +22,7 @@ func FuzzReadFrame(f *testing.F) {
 			if err != nil {
 				break
 			}
-			encoded = append(appendFrameHeader(encoded, header, len(payload)), payload...)
+			encoded = appendFrame(encoded, header, [][]byte{payload})
 			if _, err := decodeReply(header.kind, payload); (err == nil) != (header.kind == frameReply) {
 				t.Fatalf("frame kind %d decoded with error %v", header.kind, err)
 			}

@@ -74,8 +74,6 @@ func (t *Transport) dispatchRequest(method Method, request *Request) {
 		required = AccessRetired
 	}
 	switch {
-	case request.hasRevokedCertificate():
-		request.ReplyError(ErrRevoked)
 	case !found:
 		request.sendRefusal(fmt.Errorf("node %s does not serve method %d", t.options.Self, method))
 	case registered.access&required == 0:
@@ -93,17 +91,6 @@ func (r *Request) Reply(parts ...[]byte) {
 		return
 	}
 	r.sendResponse(frameReply, parts...)
-}
-
-// ReplyAndWait is Reply for a caller that may block for as long as the peer does not read. The payload
-// bypasses the send queue, which saves a copy and a change of processor. The connection closes if ctx ends meanwhile.
-func (r *Request) ReplyAndWait(ctx context.Context, parts ...[]byte) {
-	if size := getPayloadSize(parts); r.connection == nil || r.callID == 0 || size > MaxPayloadSize {
-		r.Reply(parts...)
-		return
-	}
-	defer context.AfterFunc(ctx, r.connection.cancel)()
-	r.connection.writeFrameDirectly(frameHeader{kind: frameReply, callID: r.callID}, parts)
 }
 
 // TryReply is Reply for a payload that the caller can ask for again. It answers
@@ -126,9 +113,6 @@ func (r *Request) ReplyError(err error) { r.sendResponse(frameError, encodeError
 func (r *Request) GetContext() context.Context {
 	if r.connection == nil {
 		return r.transport.context
-	}
-	if operator := r.getOperator(); operator != nil {
-		return context.WithValue(r.connection.context, operatorContextKey{}, operator)
 	}
 	return r.connection.context
 }

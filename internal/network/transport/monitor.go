@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"github.com/epochstore/epochstore/internal/topology"
-)
+import "time"
 
 // One ticker per transport drives call timeouts and failure detection, so the
 // hot path arms no timer. Silence is counted in ticks, not measured on a clock:
@@ -22,8 +18,7 @@ const (
 	refusalTicks   = 10 // Time that requests wait for a handshake.
 	timeoutTicks   = 25 // Silence after which the connection is closed.
 	// congestedTimeoutTicks replaces timeoutTicks for replication between the
-	// clusters. It saturates that link by design, and TCP then stalls for seconds. The
-	// other lanes get as long while bytes from their peer arrive on any connection.
+	// clusters. It saturates that link by design, and TCP then stalls for seconds.
 	congestedTimeoutTicks = 150
 )
 
@@ -35,9 +30,6 @@ type liveness struct {
 	// unacknowledgedTicks counts, on an acceptor, the ticks since the oldest
 	// received byte that no send has followed.
 	unacknowledgedTicks int
-	// peerSilentTicks counts, on a dialer, the ticks since Transport.CountReads changed to peerReadCount.
-	peerSilentTicks int
-	peerReadCount   uint64
 }
 
 func (t *Transport) runMonitor() {
@@ -52,7 +44,7 @@ func (t *Transport) runMonitor() {
 		now := time.Now()
 		t.local.expireCalls(now)
 		for _, c := range t.listConnections() {
-			if c.dialer == nil {
+			if c.link == nil {
 				c.acknowledgeReceipt()
 			} else {
 				c.checkPeer(now)
@@ -93,11 +85,7 @@ func (c *connection) checkPeer(now time.Time) {
 	case !c.isEstablished || c.isAwaitingBytes.Load() || pendingCallCount > 0:
 		c.liveness.silentTicks++
 	}
-	c.liveness.peerSilentTicks++
-	if count := c.transport.CountReads(c.dialer.node.ID); count != c.liveness.peerReadCount {
-		c.liveness.peerSilentTicks, c.liveness.peerReadCount = 0, count
-	}
-	silentTicks, isPeerSending := c.liveness.silentTicks, c.liveness.peerSilentTicks < refusalTicks
+	silentTicks := c.liveness.silentTicks
 	switch {
 	case c.isClosed:
 	case c.isEstablished && silentTicks == keepaliveTicks:
@@ -110,23 +98,15 @@ func (c *connection) checkPeer(now time.Time) {
 	c.mutex.Unlock()
 
 	failCalls()
-	if silentTicks >= c.getTimeoutTicks(isPeerSending) {
+	if silentTicks >= c.getTimeoutTicks() {
 		c.close(errPeerSilent)
 	}
 }
 
-// CountReads returns a number that rises whenever bytes arrive from node, which is in the other cluster.
-func (t *Transport) CountReads(node topology.NodeID) uint64 {
-	if p := (*t.peers.Load())[node]; p != nil {
-		return p.readCount.Load()
-	}
-	return 0
-}
-
-func (c *connection) getTimeoutTicks(isPeerSending bool) int {
-	d := c.dialer
+func (c *connection) getTimeoutTicks() int {
+	l := c.link
 	// A dial is never extended: a new one beats the kernel's backoff between SYN packets.
-	if c.hasSocket.Load() && (isPeerSending || d.lane == LaneReplication || d.lane == LaneBulk || d.lane == LaneBackground) && AreInOppositeClusters(c.transport.options.Self, d.node.ID) {
+	if c.hasSocket.Load() && (l.lane == LaneReplication || l.lane == LaneBulk || l.lane == LaneBackground) && AreInOppositeClusters(c.transport.options.Self, l.node.ID) {
 		return congestedTimeoutTicks
 	}
 	return timeoutTicks

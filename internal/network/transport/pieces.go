@@ -19,53 +19,33 @@ const (
 	assemblePayloadSize = requestIDSize + 4 + 2
 )
 
-// The limits on the memory of incomplete requests. One connection cannot take all of a node's.
-const (
-	maxConnectionPieceMemory = 2 * MaxPayloadSize
-	maxNodePieceMemory       = 4 * MaxPayloadSize
-	pieceOverhead            = 512 // Exceeds the memory of an entry in connection.receivedPieces.
-)
-
 // Pacer decides when, and in which pieces, a request is sent.
 type Pacer interface {
 	// AdmitPiece waits until the next size of remainingSize bytes may be sent. onReceipt is called
 	// once the peer has read them, or with the error that prevents this. It must not block.
-	// replyDelay is the time for which the confirmation has queued on its way back.
-	AdmitPiece(ctx context.Context, remainingSize int) (size int, onReceipt func(replyDelay time.Duration, err error), err error)
+	AdmitPiece(ctx context.Context, remainingSize int) (size int, onReceipt func(error), err error)
 }
 
 // CallPaced is CallAsync to another node, in the pieces that pacer admits. It returns when all are queued, or when ctx ends.
 func (t *Transport) CallPaced(ctx context.Context, to topology.NodeID, lane Lane, method Method, deadline time.Time, pacer Pacer, done func(reply []byte, err error), parts ...[]byte) {
-	t.CallStreamed(ctx, to, lane, method, deadline, pacer, done, func(send func(parts ...[]byte) error) error { return send(parts...) })
-}
-
-// Producer passes a request to send in consecutive sections. send returns when one is queued.
-type Producer func(send func(parts ...[]byte) error) error
-
-// CallStreamed is CallPaced for a request that is produced while it is sent.
-func (t *Transport) CallStreamed(ctx context.Context, to topology.NodeID, lane Lane, method Method, deadline time.Time, pacer Pacer, done func(reply []byte, err error), produce Producer) {
-	if err := t.submitPaced(ctx, to, lane, method, pacer, pendingCall{done: done, deadline: deadline}, produce); err != nil {
+	if err := t.submitPaced(ctx, to, lane, method, pacer, pendingCall{done: done, deadline: deadline}, parts); err != nil {
 		t.counters.requestsNotSent.Add(1)
 		done(nil, err)
 	}
 }
 
-func (t *Transport) submitPaced(ctx context.Context, to topology.NodeID, lane Lane, method Method, pacer Pacer, call pendingCall, produce Producer) error {
+func (t *Transport) submitPaced(ctx context.Context, to topology.NodeID, lane Lane, method Method, pacer Pacer, call pendingCall, parts [][]byte) error {
+	size := getPayloadSize(parts)
+	if err := checkPayloadSize(size); err != nil {
+		return newNotSentError(err)
+	}
 	c, err := t.getConnection(to, lane)
 	if err != nil {
 		return err
 	}
 	id := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
-	size := 0
-	err = produce(func(parts ...[]byte) error {
-		size += getPayloadSize(parts)
-		if err := checkPayloadSize(size); err != nil {
-			return newNotSentError(err)
-		}
-		return c.sendPieces(ctx, id, pacer, call.deadline, parts)
-	})
 	assemble := [][]byte{id, binary.LittleEndian.AppendUint32(nil, uint32(size)), binary.LittleEndian.AppendUint16(nil, uint16(method))}
-	if err == nil {
+	if err = c.sendPieces(ctx, id, pacer, call.deadline, parts); err == nil {
 		_, err = c.sendRequest(methodAssemble, call, assemble)
 	}
 	if err != nil { // The ID alone makes the peer discard the pieces.
@@ -80,9 +60,9 @@ func (c *connection) sendPieces(ctx context.Context, id []byte, pacer Pacer, dea
 		if err != nil {
 			return newNotSentError(err)
 		}
-		receipt := pendingCall{done: func(reply []byte, err error) { onReceipt(c.replyDelays.measureDelay(reply), err) }, deadline: deadline}
+		receipt := pendingCall{done: func(_ []byte, err error) { onReceipt(err) }, deadline: deadline}
 		if _, err := c.sendRequest(methodPiece, receipt, append(sliceParts(parts, offset, offset+pieceSize), id)); err != nil {
-			onReceipt(0, err)
+			onReceipt(err)
 			return err
 		}
 		offset += pieceSize
@@ -107,33 +87,9 @@ func receivePiece(request *Request) {
 		request.sendRefusal(fmt.Errorf("a piece of %d bytes has no request ID", len(request.Payload)))
 		return
 	}
-	c, id, piece := request.connection, string(request.Payload[size:]), request.Payload[:size]
-	if nodeMemory := c.addPieceMemory(getPieceMemory(piece)); nodeMemory > maxNodePieceMemory || c.pieceMemory > maxConnectionPieceMemory {
-		request.sendRefusal(fmt.Errorf("incomplete requests take %d bytes on the connection and %d on the node; the limits are %d and %d",
-			c.pieceMemory, nodeMemory, maxConnectionPieceMemory, maxNodePieceMemory))
-		c.discardPieces() // The peer may have abandoned any of them.
-		return
-	}
-	c.receivedPieces[id] = append(c.receivedPieces[id], piece)
-	request.Reply(encodeCurrentTime())
-}
-
-func getPieceMemory(pieces ...[]byte) (size int64) {
-	for _, piece := range pieces {
-		size += int64(cap(piece)) + pieceOverhead
-	}
-	return size
-}
-
-func (c *connection) addPieceMemory(size int64) (nodeMemory int64) {
-	c.pieceMemory += size
-	return c.transport.pieceMemory.Add(size)
-}
-
-// discardPieces drops every incomplete request, so that assembleRequest refuses it.
-func (c *connection) discardPieces() {
-	c.receivedPieces = map[string][][]byte{}
-	c.addPieceMemory(-c.pieceMemory)
+	pieces, id := request.connection.receivedPieces, string(request.Payload[size:])
+	pieces[id] = append(pieces[id], request.Payload[:size])
+	request.Reply()
 }
 
 // assembleRequest passes the received pieces of a request to its handler.
@@ -142,7 +98,6 @@ func (t *Transport) assembleRequest(request *Request) {
 	id := string(header[:min(requestIDSize, len(header))])
 	pieces := request.connection.receivedPieces[id]
 	delete(request.connection.receivedPieces, id)
-	request.connection.addPieceMemory(-getPieceMemory(pieces...))
 	if size := getPayloadSize(pieces); len(header) != assemblePayloadSize || int(binary.LittleEndian.Uint32(header[requestIDSize:])) != size {
 		request.sendRefusal(fmt.Errorf("the %d bytes received do not match the header %x", size, header))
 		return

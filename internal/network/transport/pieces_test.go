@@ -16,10 +16,10 @@ type lockstepPacer struct {
 	receipts  chan error
 }
 
-func (p lockstepPacer) AdmitPiece(ctx context.Context, remainingSize int) (int, func(time.Duration, error), error) {
+func (p lockstepPacer) AdmitPiece(ctx context.Context, remainingSize int) (int, func(error), error) {
 	select {
 	case err := <-p.receipts:
-		return min(p.pieceSize, remainingSize), func(_ time.Duration, err error) { p.receipts <- err }, err
+		return min(p.pieceSize, remainingSize), func(err error) { p.receipts <- err }, err
 	case <-ctx.Done():
 		return 0, nil, ctx.Err()
 	}
@@ -72,23 +72,5 @@ func TestInterruptedPacedCallIsNotSent(t *testing.T) {
 			t.Errorf("the next call returned %q and error %v, expected %q", reply, err, pacedPayload)
 		}
 		synctest.Wait()
-	})
-}
-
-func TestPieceMemoryIsReleasedWhenTheSenderStops(t *testing.T) {
-	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
-		caller, receiver := startNode(network, a0), startNode(network, b0)
-		if _, err := callPaced(t.Context(), caller, methodEcho, 4); err != nil || receiver.GetPieceMemory() != 0 {
-			t.Fatalf("a complete call returned error %v and left %d bytes", err, receiver.GetPieceMemory())
-		}
-		network.SetDelay(a0, b0, 100*time.Millisecond)
-		go func() { _, _ = callPaced(t.Context(), caller, methodEcho, 1) }()
-		time.Sleep(500 * time.Millisecond)
-		heldSize := receiver.GetPieceMemory()
-		caller.Close()
-		time.Sleep(time.Minute)
-		if size := receiver.GetPieceMemory(); heldSize == 0 || size != 0 {
-			t.Errorf("the pieces took %d bytes during the call and %d after it, expected more than 0 and 0", heldSize, size)
-		}
 	})
 }

@@ -44,19 +44,19 @@ func AreInOppositeClusters(x, y topology.NodeID) bool {
 	return (site == topology.ClusterA || site == topology.ClusterB) && y.GetSite() == site.GetPeer()
 }
 
-// findRelay returns the dialer of a witness if a request should be relayed, else nil.
-func (t *Transport) findRelay(to topology.NodeID, lane Lane) *laneDialer {
+// findRelay returns the link to a witness if a request should take it, else nil.
+func (t *Transport) findRelay(to topology.NodeID, lane Lane) *link {
 	if lane != LaneControl || !AreInOppositeClusters(t.options.Self, to) {
 		return nil
 	}
 	peers := *t.peers.Load()
-	if target := peers[to]; target == nil || target.dialers[lane].isUsable() {
+	if target := peers[to]; target == nil || target.links[lane].isUsable() {
 		return nil
 	}
 	for id, candidate := range peers {
-		if id.GetSite() == topology.Witness && candidate.dialers[lane].isUsable() {
+		if id.GetSite() == topology.Witness && candidate.links[lane].isUsable() {
 			t.counters.requestsRelayed.Add(1)
-			return &candidate.dialers[lane]
+			return &candidate.links[lane]
 		}
 	}
 	return nil

@@ -1,18 +1,16 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -65,52 +63,25 @@ func (s *session) handshake(ctx context.Context) (err error) {
 	if state.NegotiatedProtocol != protocolName {
 		return fmt.Errorf("peer does not speak wire format %q", protocolName)
 	}
-	s.socket.owner.credential.Store(&Credential{Certificate: state.PeerCertificates[0], Address: fmt.Sprint(s.socket.RemoteAddr())})
 	if name := state.PeerCertificates[0].Subject.CommonName; name != pki.Operator {
 		s.peer, err = topology.ParseNodeID(name)
-	}
-	if t := s.socket.owner.transport; AreInOppositeClusters(t.options.Self, s.peer) {
-		s.socket.distantPeer = (*t.peers.Load())[s.peer]
 	}
 	return err
 }
 
-// encrypt returns the TLS records of data. They are valid until the next call, and must be sent before it.
-func (s *session) encrypt(data []byte) ([]byte, error) {
-	s.socket.cork()
-	_, err := s.tls.Write(data)
-	return s.socket.uncork(), err
-}
-
-// write encrypts data and then parts, and sends them with as few records and system calls as possible.
-func (s *session) write(data []byte, parts ...[]byte) error {
-	records := recordWriters.Get().(*bufio.Writer)
-	defer recordWriters.Put(records)
-	defer records.Reset(nil)
-	records.Reset(s.tls)
-	for len(data)+len(parts) > 0 {
+// write encrypts data and sends it with as few system calls as possible.
+func (s *session) write(data []byte) error {
+	for len(data) > 0 {
+		size := min(len(data), maxSocketWriteSize)
 		s.socket.cork()
-		for room := maxSocketWriteSize; room > 0 && len(data)+len(parts) > 0; {
-			if len(data) == 0 {
-				data, parts = parts[0], parts[1:]
-			}
-			size := min(len(data), room)
-			_, _ = records.Write(data[:size]) // Flush reports the error.
-			data, room = data[size:], room-size
-		}
-		err := records.Flush()
-		if ciphertext := s.socket.uncork(); err == nil {
-			_, err = s.socket.Conn.Write(ciphertext)
-		}
-		if err != nil {
+		_, err := s.tls.Write(data[:size])
+		if err := errors.Join(err, s.socket.uncork()); err != nil {
 			return err
 		}
+		data = data[size:]
 	}
 	return nil
 }
-
-// recordWriters gather short parts into whole TLS records.
-var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordSize) }}
 
 func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*session, error) {
 	raw, err := t.options.Dial(c.context, node)
@@ -175,10 +146,10 @@ func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 		return err
 	}
 	timeout.Stop()
-	if remote := (*t.peers.Load())[s.peer]; remote != nil {
+	if dialer := (*t.peers.Load())[s.peer]; dialer != nil {
 		// The peer runs, so stop waiting before dialing it.
 		for lane := range laneCount {
-			remote.dialers[lane].resetBackoff()
+			dialer.links[lane].resetBackoff()
 		}
 	}
 	return c.serve(s)

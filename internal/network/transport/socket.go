@@ -9,20 +9,14 @@ import (
 
 // maxSocketWriteSize bounds the plaintext that is encrypted for one system
 // call, so that the ciphertext is still in the cache when the kernel copies it.
-// With the records' headers, it fits in one call of package rawsocket.
-const maxSocketWriteSize = 15 * maxRecordSize
-
-// maxRecordSize is the most plaintext that a TLS record holds.
-const maxRecordSize = 16 << 10
+const maxSocketWriteSize = 256 << 10
 
 // socket lies between crypto/tls and the network. It counts traffic and
 // gathers TLS records, which crypto/tls would write 16 KiB at a time.
 type socket struct {
 	net.Conn
 	owner *connection
-	// These are set during the handshake. distantPeer is nil unless the connection crosses the link.
-	lane        Lane
-	distantPeer *peer
+	lane  Lane // Set during the handshake.
 
 	// writeMutex orders the writer goroutine against the reader, which writes
 	// TLS alerts. It is never held while the network blocks.
@@ -44,9 +38,6 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		s.owner.hasReceived.Store(true)
 		s.owner.isAwaitingBytes.Store(false)
 		s.countBytes(&s.owner.transport.counters.bytesReceived, size)
-		if s.distantPeer != nil {
-			s.distantPeer.readCount.Add(1)
-		}
 	}
 	return size, err
 }
@@ -59,8 +50,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	s.writeMutex.Unlock()
-	s.countWrite(data)
-	return s.Conn.Write(data)
+	return s.writeThrough(data)
 }
 
 // cork makes Write buffer its data until uncork.
@@ -70,19 +60,19 @@ func (s *socket) cork() {
 	s.isCorked, s.corked = true, s.corked[:0]
 }
 
-// uncork returns the buffered data, which the caller must write to s.Conn before the next cork.
-func (s *socket) uncork() []byte {
+func (s *socket) uncork() error {
 	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	s.isCorked = false
-	s.countWrite(s.corked)
-	return s.corked
+	s.writeMutex.Unlock()
+	_, err := s.writeThrough(s.corked)
+	return err
 }
 
-func (s *socket) countWrite(data []byte) {
+func (s *socket) writeThrough(data []byte) (int, error) {
 	counters := &s.owner.transport.counters
 	counters.socketWrites.Add(1)
 	s.countBytes(&counters.bytesSent, len(data))
+	return s.Conn.Write(data)
 }
 
 func (s *socket) countBytes(total *atomic.Uint64, size int) {

@@ -12,7 +12,7 @@ type Statistics struct {
 	SocketWrites       uint64
 	RequestsNotSent    uint64 // Refused at once: the peer is down or the queue is full.
 	RequestsRelayed    uint64 // Sent through a witness.
-	ConnectionFailures uint64 // Lanes to peers that went down; repeated dial failures count once.
+	ConnectionFailures uint64 // Links that went down; repeated dial failures count once.
 }
 
 type counters struct {

@@ -1,7 +1,6 @@
 package transport_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"net"
 	"testing"
@@ -12,8 +11,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// startTCPPair returns a0 and a1, which a0 reaches over loopback TCP.
-func startTCPPair(t testing.TB) (dialer, acceptor *transport.Transport) {
+// startTCPPair returns a0, which reaches a1 over loopback TCP.
+func startTCPPair(t testing.TB) *transport.Transport {
 	t.Helper()
 	listener, err := transport.ListenTCP("127.0.0.1:0")
 	require.NoError(t, err)
@@ -27,44 +26,16 @@ func startTCPPair(t testing.TB) (dialer, acceptor *transport.Transport) {
 		t.Cleanup(func() { _ = started.Close() })
 		return registerHandlers(started)
 	}
-	acceptor = startTransport(a1)
-	require.NoError(t, acceptor.Listen(listener.Addr().String()))
-	return startTransport(a0), acceptor
+	require.NoError(t, startTransport(a1).Listen(listener.Addr().String()))
+	return startTransport(a0)
 }
 
-func TestCallsOverTCP(t *testing.T) {
-	dialer, _ := startTCPPair(t)
-	checkConcurrentEchoes(t, dialer, a1)
-}
-
-func TestRaftMessagesKeepTheirOrderAndNeverBlockOnAFullSocket(t *testing.T) {
-	const messageCount, messageSize = 1000, 20 << 10
-	sender, receiver := startTCPPair(t)
-	numbers := make(chan uint32)
-	receiver.Handle(methodUnderTest, func(request *transport.Request) {
-		select { // The receiver reads nothing more until all are sent.
-		case numbers <- binary.LittleEndian.Uint32(request.Payload):
-		case <-t.Context().Done():
-		}
-	})
-	require.NoError(t, callEcho(sender, a1, transport.LaneRaft))
-	for number := range uint32(messageCount) {
-		if !sender.Send(a1, transport.LaneRaft, methodUnderTest, binary.LittleEndian.AppendUint32(nil, number), make([]byte, messageSize)) {
-			t.Fatalf("message %d was refused", number)
-		}
-	}
-	for expected := range uint32(messageCount) {
-		if number := <-numbers; number != expected {
-			t.Fatalf("received message %d, expected %d", number, expected)
-		}
-	}
-}
+func TestCallsOverTCP(t *testing.T) { checkConcurrentEchoes(t, startTCPPair(t), a1) }
 
 func BenchmarkConcurrentEchoes(b *testing.B) {
 	for _, size := range []int{1 << 10, 1 << 20} {
 		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
-			caller, _ := startTCPPair(b)
-			payload := make([]byte, size)
+			caller, payload := startTCPPair(b), make([]byte, size)
 			b.SetBytes(2 * int64(size))
 			b.ReportAllocs()
 			b.SetParallelism(4)

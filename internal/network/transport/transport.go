@@ -17,7 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/rawsocket"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -96,13 +95,11 @@ type Transport struct {
 	local    callTable // Calls to Options.Self.
 
 	unsentReplyBytes atomic.Int64 // The sum over all connections.
-	pieceMemory      atomic.Int64 // The sum over all connections.
 
 	// Copy-on-write maps: readers take no lock, writers hold mutex.
 	peers        atomic.Pointer[map[topology.NodeID]*peer]
 	handlers     atomic.Pointer[map[Method]registration]
 	retiredNodes atomic.Pointer[map[topology.NodeID]bool]
-	revocations  atomic.Pointer[[]pki.Revocation]
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -130,14 +127,10 @@ func New(options Options) (*Transport, error) {
 	t.handlers.Store(&map[Method]registration{})
 	t.SetNodes(options.Nodes)
 	t.SetRetiredNodes(nil)
-	t.SetRevocations(nil)
 	t.registerRelay()
 	t.Handle(methodPiece, receivePiece)
 	t.Handle(methodAssemble, t.assembleRequest)
 	t.startGoroutine(t.runMonitor)
-	if options.GetRenewedTLS != nil {
-		t.startGoroutine(t.closeUntrustedConnections)
-	}
 	return t, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -117,47 +116,6 @@ func TestConcurrentCallsReceiveTheirOwnReplies(t *testing.T) {
 		startNode(network, a1)
 		checkConcurrentEchoes(t, caller, a1)
 		checkConcurrentEchoes(t, caller, a0)
-	})
-}
-
-func TestWaitingRepliesInterleaveWithQueuedOnes(t *testing.T) {
-	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
-		network.StartTransport(a1).Handle(methodEcho, func(request *transport.Request) {
-			if len(request.Payload)%3 == 1 {
-				request.Reply(request.Payload)
-			} else {
-				go request.ReplyAndWait(t.Context(), slices.Collect(slices.Chunk(request.Payload, 4092))...)
-			}
-		})
-		checkConcurrentEchoes(t, startNode(network, a0), a1)
-	})
-}
-
-func TestRepliesToStalledPeerEndWithTheirContext(t *testing.T) {
-	runInBubble(t, func(t *testing.T, network *transporttest.Network) {
-		const requestCount = 3
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		caller, requests, ended := startNode(network, a0), make(chan *transport.Request, requestCount), make(chan struct{}, requestCount)
-		startNode(network, a1).Handle(methodUnderTest, func(request *transport.Request) { requests <- request })
-		for range requestCount {
-			caller.CallAsync(a1, transport.LaneBulk, methodUnderTest, time.Minute, func([]byte, error) {})
-		}
-		synctest.Wait()
-		network.Cut(a1, a0)
-		reply := make([]byte, 16<<20)
-		for range requestCount {
-			go func() {
-				(<-requests).ReplyAndWait(ctx, reply)
-				ended <- struct{}{}
-			}()
-		}
-		for _, expected := range []int{0, requestCount} {
-			if synctest.Wait(); len(ended) != expected {
-				t.Errorf("%d replies have ended, expected %d", len(ended), expected)
-			}
-			cancel()
-		}
 	})
 }
 

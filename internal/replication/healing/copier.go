@@ -1,28 +1,20 @@
 package healing
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/maintenance"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/packwriter"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
-	"github.com/epochstore/epochstore/internal/shard/rowkey"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	scanStepLength = 1024
-	// maxScanCount is the number of groups in which lost packs are replaced. The remaining fragments of a pack
-	// are deleted only with its last body, so the disks need room for the bodies of one group.
-	maxScanCount = 8
 	// queryBytes is the size of the bodies at which a query ends. Each query gives one pack.
 	queryBytes = 4 << 20
 	// queryTimeout allows for a slow link.
@@ -32,77 +24,29 @@ const (
 // Copier replaces the packed bodies of a shard by the other cluster's copies.
 type Copier struct {
 	*maintenance.Leader
-	Cluster     topology.Site
-	ShardClient *shardrpc.Client
-	Writer      *packwriter.Writer
-	Scheduler   *admission.Scheduler
-	// PrefersOwnCopies keeps the bodies that can still be read and match their checksums.
-	PrefersOwnCopies bool
+	Cluster topology.Site
+	Router  *shardrpc.Router
+	Writer  *packwriter.Writer
 }
 
-// ReplacePacks replaces the bodies in the packs of the sorted numbers, while isNeeded
-// reports true. It scans the rows, because the manifests are unreadable too.
-func (c *Copier) ReplacePacks(ctx context.Context, numbers []uint64, isNeeded func() bool) error {
-	for group := range slices.Chunk(numbers, max(1, (len(numbers)+maxScanCount-1)/maxScanCount)) {
-		for next := (rowkey.Body{}); next != nil && isNeeded(); {
-			lost, following, err := c.findBodies(ctx, next, group)
-			if err != nil {
-				return err
-			}
-			missing, err := c.replaceBodies(ctx, lost)
-			if err != nil {
-				return err
-			}
-			if next = following; len(missing) > 0 {
-				c.Logger.Error("packed bodies are unreadable, and the other cluster has no copy", "count", len(missing))
-			}
+// FindLostBodies returns, from the next rows, as many bodies in unreadable packs as
+// ReplaceBodies should get at once. It starts at from, and returns a nil next at the end.
+func (c *Copier) FindLostBodies(from shard.BodyKey, isPackReadable func(number uint64) bool) (lost []shard.StoredBody, next shard.BodyKey, err error) {
+	bodies, next, err := c.Shard.ListPackedBodies(from, scanStepLength)
+	var lostBytes uint32
+	for _, body := range bodies {
+		if lostBytes >= queryBytes {
+			return lost, body.Key, err
+		}
+		if !isPackReadable(body.Body.Packed.Pack) {
+			lost, lostBytes = append(lost, body), lostBytes+body.Body.Packed.Length
 		}
 	}
-	return nil
+	return lost, next, err
 }
 
-// findBodies returns about queryBytes of the bodies in the packs of the sorted numbers. It starts at from, and returns a nil next at the end.
-func (c *Copier) findBodies(ctx context.Context, from rowkey.Body, numbers []uint64) (found []shard.StoredBody, next rowkey.Body, err error) {
-	var byteCount uint32
-	for next = from; next != nil && err == nil; {
-		var bodies []shard.StoredBody
-		err = c.Scheduler.RunSlice(ctx, func() (err error) {
-			bodies, next, err = c.Shard.ListPackedBodies(next, scanStepLength)
-			return err
-		})
-		for _, body := range bodies {
-			if byteCount >= queryBytes || len(found) == scanStepLength {
-				return found, body.Key, err
-			}
-			if _, isLost := slices.BinarySearch(numbers, body.Body.Packed.Pack); isLost {
-				found, byteCount = append(found, body), byteCount+body.Body.Packed.Length
-			}
-		}
-	}
-	return found, next, err
-}
-
-// ListUnreadablePacks returns the numbers of the packs that isReadable rejects. isReadable may block.
-func (c *Copier) ListUnreadablePacks(ctx context.Context, isReadable func(*pack.Layout) bool) (numbers []uint64, err error) {
-	for from := uint64(0); ; {
-		var layouts []*pack.Layout
-		err := c.Scheduler.RunSlice(ctx, func() error {
-			return c.Shard.GetPackTable().ScanLayouts(from, func(layout *pack.Layout) bool {
-				layouts, from = append(layouts, layout), layout.ID.Number+1
-				return len(layouts) < scanStepLength
-			})
-		})
-		if err != nil || len(layouts) == 0 {
-			return numbers, cmp.Or(err, ctx.Err())
-		}
-		for _, layout := range slices.DeleteFunc(layouts, isReadable) {
-			numbers = append(numbers, layout.ID.Number)
-		}
-	}
-}
-
-// replaceBodies writes the peer's copies of lost to a new pack, and points their rows at it. It returns the keys of those without a copy.
-func (c *Copier) replaceBodies(ctx context.Context, lost []shard.StoredBody) (missing []rowkey.Body, err error) {
+// ReplaceBodies writes the peer's copies of lost to a new pack, and points their rows at it. It returns the keys of those without a copy.
+func (c *Copier) ReplaceBodies(ctx context.Context, lost []shard.StoredBody) (missing []shard.BodyKey, err error) {
 	if lost, err = c.dropManifests(ctx, lost); err != nil || len(lost) == 0 {
 		return nil, err
 	}
@@ -112,13 +56,7 @@ func (c *Copier) replaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	copies := make([][]byte, len(lost))
-	if c.PrefersOwnCopies {
-		copies, _ = c.Shard.ReadStoredBodies(ctx, lost) // The error is that of a body which is then fetched.
-	}
-	err = shard.CompleteBodies(references, copies, func(query *shard.BodyQuery) (shard.BodyReply, error) {
-		return c.ShardClient.QueryBodies(ctx, routing.Address{Cluster: c.Cluster.GetPeer(), Shard: c.ID}, query)
-	})
+	copies, err := c.Router.ReadPeerCopies(ctx, shardrpc.Address{Cluster: c.Cluster, Shard: c.ID}, references...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +76,7 @@ func (c *Copier) replaceBodies(ctx context.Context, lost []shard.StoredBody) (mi
 	if err := c.dropUnreferencedBlobs(ctx, missing); err != nil || len(relocations) == 0 {
 		return missing, err
 	}
-	if err := target.Commit(ctx, pack.FullRedundancy); err != nil {
+	if err := target.Commit(ctx, pack.FullStrength); err != nil {
 		return nil, err
 	}
 	c.Logger.Warn("replacing unreadable packed bodies by the other cluster's copies", "count", len(relocations))
@@ -163,7 +101,7 @@ func (c *Copier) dropManifests(ctx context.Context, lost []shard.StoredBody) (ot
 
 // dropUnreferencedBlobs keeps replaced content among missing from holding on to a lost pack. Any other
 // body stays in its pack, whose disks may yet return, and which the status reports as unreadable.
-func (c *Copier) dropUnreferencedBlobs(ctx context.Context, missing []rowkey.Body) error {
+func (c *Copier) dropUnreferencedBlobs(ctx context.Context, missing []shard.BodyKey) error {
 	var command shard.DropBlobs
 	for _, key := range missing {
 		if blob, isChunk := key.GetBlob(); isChunk {

@@ -1,24 +1,20 @@
 // Package healing replaces the bodies that a cluster can no longer read by the other cluster's copies.
-// It also checks the packs that the other cluster has encoded.
 package healing
 
 import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/maintenance"
+	"github.com/epochstore/epochstore/internal/maintenance/fragments"
 	"github.com/epochstore/epochstore/internal/multiraft"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/pack/fragments"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -30,20 +26,15 @@ const maxRetryFactor = 32
 // maxCheckedHolds bounds the reservations and open packs that one scan looks up.
 const maxCheckedHolds = 4096
 
-// PackCounter is the part of fragments.Service that a Service uses.
-type PackCounter interface {
-	GetPackCounts(topology.ShardID) fragments.PackCounts
-}
-
 // Options configures a Service.
 type Options struct {
 	Cluster          topology.Site
-	ShardClient      *shardrpc.Client
+	Router           *shardrpc.Router
 	Host             *multiraft.Host
 	Rows             *rowstore.Store
 	Packs            *packstore.Store
-	Fragments        PackCounter
-	Scheduler        *admission.Scheduler
+	Fragments        *fragments.Service
+	Scheduler        *scheduler.Scheduler
 	GetConfiguration func() *control.Configuration
 	// Delay is the least time for which packs are unreadable before they are replaced, so that a restart of their nodes copies nothing.
 	Delay  time.Duration
@@ -72,7 +63,7 @@ func (s *Service) fetchLogBody(ctx context.Context, tableID uint32, row snapshot
 	if err != nil || multiraft.GroupID(tableID).IsControl() {
 		return nil
 	}
-	return s.options.ShardClient.ReadPeerCopy(ctx, routing.Address{Cluster: s.options.Cluster, Shard: topology.ShardID(tableID)}, reference)
+	return s.options.Router.ReadPeerCopy(ctx, shardrpc.Address{Cluster: s.options.Cluster, Shard: topology.ShardID(tableID)}, reference)
 }
 
 // packHealer heals the packs of one shard during one term of leadership.
@@ -86,21 +77,17 @@ type packHealer struct {
 func (s *Service) newPackHealer(leader *maintenance.Leader) *packHealer {
 	options := s.options
 	writer := leader.NewPackWriter(options.Packs, options.GetConfiguration().Clusters[options.Cluster].GetShardIncarnation(leader.ID))
-	return &packHealer{Copier: Copier{Leader: leader, Cluster: options.Cluster, ShardClient: options.ShardClient, Writer: writer, Scheduler: options.Scheduler}, options: options}
+	return &packHealer{Copier: Copier{Leader: leader, Cluster: options.Cluster, Router: options.Router, Writer: writer}, options: options}
 }
 
 // Run checks the packs periodically.
 func (h *packHealer) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() {
-		h.RunPeriodically(ctx, maintenance.Task{Description: "check the packs from the other cluster", Interval: checkInterval, Run: h.checkPacks})
-	})
 	h.RunPeriodically(ctx, maintenance.Task{Description: "heal unreadable packs", Interval: h.options.Delay, Run: h.healIfDue})
 }
 
 // healIfDue scans the rows at the second consecutive check that finds an unreadable pack, and then at doubling intervals.
-func (h *packHealer) healIfDue(ctx context.Context) error {
+// The manifest that lists a pack's rows is unreadable too.
+func (h *packHealer) healIfDue(ctx context.Context) (err error) {
 	if h.options.Fragments.GetPackCounts(h.ID).UnreadablePacks == 0 {
 		h.unreadableCount = 0
 		return nil
@@ -110,24 +97,39 @@ func (h *packHealer) healIfDue(ctx context.Context) error {
 	if h.unreadableCount == 1 || !isPowerOfTwo && h.unreadableCount%maxRetryFactor != 0 {
 		return nil
 	}
-	ctx = admission.WithClass(ctx, admission.ClassRepair)
-	view := h.options.Packs.GetView()
-	numbers, err := h.ListUnreadablePacks(ctx, func(layout *pack.Layout) bool { return view.CountSpareFragments(layout) >= 0 })
-	if err == nil {
-		err = h.closePacks(ctx, numbers)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
+	err = h.closeUnreadablePacks(ctx)
+	for next := (shard.BodyKey{}); next != nil && err == nil; {
+		var lost []shard.StoredBody
+		view := h.options.Packs.GetView()
+		err = h.options.Scheduler.RunSlice(ctx, func() (err error) {
+			lost, next, err = h.FindLostBodies(next, func(number uint64) bool { return h.isPackReadable(view, number) })
+			return err
+		})
+		var missing []shard.BodyKey
+		if err == nil {
+			missing, err = h.ReplaceBodies(ctx, lost)
+		}
+		if len(missing) > 0 {
+			h.Logger.Error("packed bodies are unreadable, and the other cluster has no copy", "count", len(missing))
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return h.ReplacePacks(ctx, numbers, func() bool { return h.options.Fragments.GetPackCounts(h.ID).UnreadablePacks > 0 })
+	return err
 }
 
-// closePacks lets a lost pack that its writer left open end with its last body, not with its hold.
-func (h *packHealer) closePacks(ctx context.Context, numbers []uint64) error {
-	held, err := h.Shard.GetPackTable().ListHeld(maxCheckedHolds)
-	held = slices.DeleteFunc(held, func(number uint64) bool { return !slices.Contains(numbers, number) })
-	if err != nil || len(held) == 0 {
+// closeUnreadablePacks lets a lost pack that its writer left open end with its last body, not with its hold.
+func (h *packHealer) closeUnreadablePacks(ctx context.Context) error {
+	numbers, err := h.Shard.ListHeldPacks(maxCheckedHolds)
+	view := h.options.Packs.GetView()
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return h.isPackReadable(view, number) })
+	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	return h.Commit(ctx, &shard.ReleasePacks{Numbers: held})
+	return h.Commit(ctx, &shard.ReleasePacks{Numbers: numbers})
+}
+
+// isPackReadable reports false only for a committed pack that has too few fragments in view.
+func (h *packHealer) isPackReadable(view *packstore.View, number uint64) bool {
+	layout, err := h.Shard.GetPackLayout(number)
+	return err != nil || layout == nil || view.CountSpareFragments(layout) >= 0
 }

@@ -15,8 +15,6 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
@@ -24,17 +22,18 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack/packstore"
-	"github.com/epochstore/epochstore/internal/pack/packwriter"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	// methodFindCollected carries a shard.CollectedQuery. The reply is a shard.Collected.
-	methodFindCollected = transport.FirstRestoreMethod + iota
+	methodFindCollected transport.Method = 470 + iota
 	// methodFindPurged carries a shard.PurgedQuery. The reply is a shard.DeleteRetained.
 	methodFindPurged
 )
@@ -49,11 +48,10 @@ const (
 // Options configures a Service.
 type Options struct {
 	Cluster          topology.Site
-	ShardClient      *shardrpc.Client
+	Router           *shardrpc.Router
 	Server           *shardrpc.Server
 	Host             *multiraft.Host
 	Packs            *packstore.Store
-	Scheduler        *admission.Scheduler
 	GetConfiguration func() *control.Configuration
 	Logger           *slog.Logger
 }
@@ -98,6 +96,7 @@ type reconciler struct {
 
 	nextKey       object.Key
 	nextRetained  []byte
+	nextRow       shard.BodyKey
 	readablePacks map[uint64]bool // By number.
 }
 
@@ -105,7 +104,7 @@ func (r *reconciler) Run(ctx context.Context) {
 	if r.incarnation = r.Group.GetStatus().GetIncarnation(); r.Shard.IsReconciled(r.incarnation) {
 		return
 	}
-	ctx = admission.WithClass(ctx, admission.ClassRepair)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
 	stages := []func(context.Context) (isDone bool, err error){r.applyCollectedDeletes, r.deletePurgedCopies, r.replaceLostBodies, r.finishRestore}
 	for len(stages) > 0 && ctx.Err() == nil {
@@ -159,8 +158,8 @@ func (r *reconciler) finishRestore(ctx context.Context) (isDone bool, err error)
 }
 
 func (r *reconciler) callPeer(ctx context.Context, method transport.Method, query msgp.Marshaler, reply msgp.Unmarshaler) error {
-	peer := routing.Address{Cluster: r.options.Cluster.GetPeer(), Shard: r.ID}
-	encoded, err := r.options.ShardClient.Call(ctx, peer, transport.LaneBackground, method, codec.Encode(query))
+	peer := shardrpc.Address{Cluster: r.options.Cluster.GetPeer(), Shard: r.ID}
+	encoded, err := r.options.Router.Call(ctx, peer, transport.LaneBackground, method, codec.Encode(query))
 	if err == nil {
 		_, err = reply.UnmarshalMsg(encoded)
 	}

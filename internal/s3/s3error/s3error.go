@@ -57,7 +57,6 @@ const (
 	NoSuchKey                         Code = "NoSuchKey"
 	NoSuchLifecycleConfiguration      Code = "NoSuchLifecycleConfiguration"
 	NoSuchPublicAccessBlock           Code = "NoSuchPublicAccessBlockConfiguration"
-	NoSuchTagSet                      Code = "NoSuchTagSet"
 	NoSuchUpload                      Code = "NoSuchUpload"
 	NoSuchVersion                     Code = "NoSuchVersion"
 	NotImplemented                    Code = "NotImplemented"
@@ -80,7 +79,7 @@ func (c Code) GetStatus() int {
 	case AccessDenied, AccessForbidden, InvalidAccessKeyID, RequestTimeTooSkewed, SignatureDoesNotMatch:
 		return http.StatusForbidden
 	case NoSuchBucket, NoSuchBucketPolicy, NoSuchCORSConfiguration, NoSuchKey, NoSuchUpload, NoSuchVersion, ObjectLockConfigurationNotFound,
-		NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, NoSuchTagSet, OwnershipControlsNotFound:
+		NoSuchLifecycleConfiguration, NoSuchPublicAccessBlock, OwnershipControlsNotFound:
 		return http.StatusNotFound
 	case MethodNotAllowed:
 		return http.StatusMethodNotAllowed
@@ -125,14 +124,4 @@ func GetCode(err error) Code {
 		return protocolError.Code
 	}
 	return ""
-}
-
-// NewNotImplemented returns the refusal of the feature that format names.
-func NewNotImplemented(format string, arguments ...any) error {
-	return New(NotImplemented, format+" is not implemented.", arguments...)
-}
-
-// NewMalformedXML returns the refusal of a document with the fault that format describes.
-func NewMalformedXML(format string, arguments ...any) error {
-	return New(MalformedXML, "The XML document is invalid: "+format+".", arguments...)
 }

@@ -4,19 +4,18 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 )
 
-// StartBlobRenewal keeps an unreferenced blob from becoming idle until stop is called.
-func (c *Client) StartBlobRenewal(address routing.Address, blob object.BlobID) (stop func()) {
+// StartBlobRenewal keeps a staged blob from becoming idle until stop is called.
+func (r *Router) StartBlobRenewal(address Address, blob object.BlobID) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		for wait.Sleep(ctx, shard.BlobRenewalInterval) == nil {
-			_, _ = c.Call(ctx, address, transport.LaneRequest, methodRenewBlob, blob[:]) // If the blob is dropped, its transfer fails.
+			_, _ = r.Call(ctx, address, transport.LaneRequest, methodRenewBlob, blob[:]) // If the blob is dropped, its write is refused.
 		}
 	}()
 	return stop

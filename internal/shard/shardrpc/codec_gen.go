@@ -5,9 +5,9 @@ package shardrpc
 import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/listing"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -100,10 +100,354 @@ func (z *ChunkRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ListEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsPrefix)
+	o = msgp.AppendBool(o, z.IsLatest)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendString(o, z.ETag)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendString(o, string(z.Owner))
+	o = msgp.AppendBool(o, z.IsDeleted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPrefix, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLatest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLatest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Owner")
+				return
+			}
+			z.Owner = object.UserID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListEntry) Msgsize() (s int) {
+	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.StringPrefixSize + len(z.ETag) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	if z.Upload == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Upload.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+	}
+	if z.Version == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Upload = nil
+		} else {
+			if z.Upload == nil {
+				z.Upload = new(object.UploadID)
+			}
+			bts, err = z.Upload.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upload")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Version = nil
+		} else {
+			if z.Version == nil {
+				z.Version = new(object.VersionInfo)
+			}
+			bts, err = z.Version.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListPosition) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name)
+	if z.Upload == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Upload.Msgsize()
+	}
+	if z.Version == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Version.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, uint64(z.Bucket))
+	o = msgp.AppendBool(o, z.IsUploads)
+	o = msgp.AppendUint8(o, uint8(z.Versions))
+	o = msgp.AppendString(o, z.Prefix)
+	o = msgp.AppendString(o, z.Delimiter)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendString(o, z.From)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bucket")
+				return
+			}
+			z.Bucket = object.BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUploads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUploads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions")
+				return
+			}
+			z.Versions = VersionScope(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delimiter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListQuery) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + z.After.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -124,15 +468,6 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Pull))
-	if z.Pending == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Pending.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pending")
-			return
-		}
-	}
 	return
 }
 
@@ -203,25 +538,6 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Pending = nil
-		} else {
-			if z.Pending == nil {
-				z.Pending = new(object.Record)
-			}
-			bts, err = z.Pending.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pending")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -248,11 +564,6 @@ func (z *ObjectReply) Msgsize() (s int) {
 		s += z.Packed.Msgsize()
 	}
 	s += msgp.Uint8Size
-	if z.Pending == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Pending.Msgsize()
-	}
 	return
 }
 
@@ -307,7 +618,7 @@ func (z *UploadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Upload = nil
 		} else {
 			if z.Upload == nil {
-				z.Upload = new(object.Upload)
+				z.Upload = new(shard.Upload)
 			}
 			bts, err = z.Upload.UnmarshalMsg(bts)
 			if err != nil {
@@ -327,7 +638,7 @@ func (z *UploadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Parts) >= int(zb0002) {
 			z.Parts = (z.Parts)[:zb0002]
 		} else {
-			z.Parts = make([]object.UploadedPart, zb0002)
+			z.Parts = make([]shard.UploadedPart, zb0002)
 		}
 		for za0001 := range z.Parts {
 			bts, err = z.Parts[za0001].UnmarshalMsg(bts)
@@ -531,19 +842,24 @@ func (z *listReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
-		o, err = z.Pages[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pages", za0001)
-			return
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Pages[za0001].Entries)))
+		for za0002 := range z.Pages[za0001].Entries {
+			o, err = z.Pages[za0001].Entries[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001, "Entries", za0002)
+				return
+			}
 		}
+		o = msgp.AppendBool(o, z.Pages[za0001].HasMore)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Redirects)))
-	for za0002 := range z.Redirects {
-		o, err = z.Redirects[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Redirects", za0002)
-			return
-		}
+	for za0003 := range z.Redirects {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Redirects[za0003].Shard))
+		o = msgp.AppendUint32(o, uint32(z.Redirects[za0003].Leader))
 	}
 	return
 }
@@ -574,34 +890,107 @@ func (z *listReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Pages) >= int(zb0002) {
 			z.Pages = (z.Pages)[:zb0002]
 		} else {
-			z.Pages = make([]listing.NodePage, zb0002)
+			z.Pages = make([]nodePage, zb0002)
 		}
 		for za0001 := range z.Pages {
-			bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pages", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0001, "Entries")
+					return
+				}
+				if cap(z.Pages[za0001].Entries) >= int(zb0004) {
+					z.Pages[za0001].Entries = (z.Pages[za0001].Entries)[:zb0004]
+				} else {
+					z.Pages[za0001].Entries = make([]ListEntry, zb0004)
+				}
+				for za0002 := range z.Pages[za0001].Entries {
+					bts, err = z.Pages[za0001].Entries[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Pages", za0001, "Entries", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Pages[za0001].HasMore, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pages", za0001, "HasMore")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Redirects")
 			return
 		}
-		if cap(z.Redirects) >= int(zb0003) {
-			z.Redirects = (z.Redirects)[:zb0003]
+		if cap(z.Redirects) >= int(zb0005) {
+			z.Redirects = (z.Redirects)[:zb0005]
 		} else {
-			z.Redirects = make([]routing.Redirect, zb0003)
+			z.Redirects = make([]redirect, zb0005)
 		}
-		for za0002 := range z.Redirects {
-			bts, err = z.Redirects[za0002].UnmarshalMsg(bts)
+		for za0003 := range z.Redirects {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Redirects", za0002)
+				err = msgp.WrapError(err, "Redirects", za0003)
 				return
+			}
+			for zb0006 > 0 {
+				{
+					var zb0007 uint32
+					zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Redirects", za0003, "Shard")
+						return
+					}
+					z.Redirects[za0003].Shard = topology.ShardID(zb0007)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				{
+					var zb0008 uint32
+					zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Redirects", za0003, "Leader")
+						return
+					}
+					z.Redirects[za0003].Leader = topology.NodeID(zb0008)
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -623,12 +1012,13 @@ func (z *listReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *listReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pages {
-		s += z.Pages[za0001].Msgsize()
+		s += 1 + msgp.ArrayHeaderSize
+		for za0002 := range z.Pages[za0001].Entries {
+			s += z.Pages[za0001].Entries[za0002].Msgsize()
+		}
+		s += msgp.BoolSize
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Redirects {
-		s += z.Redirects[za0002].Msgsize()
-	}
+	s += msgp.ArrayHeaderSize + (len(z.Redirects) * (14 + msgp.Uint32Size + msgp.Uint32Size))
 	return
 }
 
@@ -639,11 +1029,10 @@ func (z *listRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
 	for za0001 := range z.Shards {
-		o, err = z.Shards[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0001)
-			return
-		}
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Shards[za0001].ID))
+		o = msgp.AppendUint32(o, z.Shards[za0001].Incarnation)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
 	for za0002 := range z.Queries {
@@ -674,28 +1063,58 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Shards) >= int(zb0002) {
 			z.Shards = (z.Shards)[:zb0002]
 		} else {
-			z.Shards = make([]routing.Reference, zb0002)
+			z.Shards = make([]shardReference, zb0002)
 		}
 		for za0001 := range z.Shards {
-			bts, err = z.Shards[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shards", za0001, "ID")
+						return
+					}
+					z.Shards[za0001].ID = topology.ShardID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Shards[za0001].Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001, "Incarnation")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Queries")
 			return
 		}
-		if cap(z.Queries) >= int(zb0003) {
-			z.Queries = (z.Queries)[:zb0003]
+		if cap(z.Queries) >= int(zb0005) {
+			z.Queries = (z.Queries)[:zb0005]
 		} else {
-			z.Queries = make([]listing.Query, zb0003)
+			z.Queries = make([]ListQuery, zb0005)
 		}
 		for za0002 := range z.Queries {
 			bts, err = z.Queries[za0002].UnmarshalMsg(bts)
@@ -721,14 +1140,87 @@ func (z *listRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *listRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Shards {
-		s += z.Shards[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Shards) * (16 + msgp.Uint32Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Queries {
 		s += z.Queries[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *nodePage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0001 := range z.Entries {
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasMore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if cap(z.Entries) >= int(zb0002) {
+			z.Entries = (z.Entries)[:zb0002]
+		} else {
+			z.Entries = make([]ListEntry, zb0002)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodePage) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -808,6 +1300,124 @@ func (z *objectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *objectRequest) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z redirect) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Shard))
+	o = msgp.AppendUint32(o, uint32(z.Leader))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *redirect) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leader")
+				return
+			}
+			z.Leader = topology.NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z redirect) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z shardReference) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	o = msgp.AppendUint32(o, z.Incarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *shardReference) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = topology.ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Incarnation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z shardReference) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -29,19 +28,18 @@ func ConnectToStandby(ctx context.Context, t *transport.Transport, node topology
 	return err
 }
 
-func (c *Client) handleConnectToStandby(ctx context.Context, _ topology.NodeID, _ struct{}) (struct{}, error) {
+func (r *Router) handleConnectToStandby(ctx context.Context, _ topology.NodeID, _ struct{}) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	configuration := c.getConfiguration()
-	standby := configuration.GetPrimary().GetPeer()
+	routes := r.routes[r.getConfiguration().GetPrimary().GetPeer()]
 	request := codec.Encode(&objectRequest{}) // No object has the zero key.
 	var reads errgroup.Group
 	reads.SetLimit(connectConcurrency)
 	for _, lane := range []transport.Lane{transport.LaneRequest, transport.LaneBulk} {
 		// In shard order, all nodes would dial the same leaders at once.
-		for _, index := range rand.Perm(configuration.GetShardCount()) {
+		for _, index := range rand.Perm(len(routes)) {
 			reads.Go(func() error {
-				_, err := c.Call(ctx, routing.Address{Cluster: standby, Shard: topology.ShardID(index)}, lane, methodReadObject, request)
+				_, err := r.Call(ctx, routes[index].address, lane, methodReadObject, request)
 				return err
 			})
 		}

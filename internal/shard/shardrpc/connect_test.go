@@ -5,10 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -23,15 +23,16 @@ func TestFirstRequestAfterConnectToStandbyTakesOneRoundTrip(t *testing.T) {
 			network.SetDelay(forwarder, node, roundTrip)
 		}
 		time.Sleep(2 * time.Second)
-		client, address := newTestClient(network.StartTransport(forwarder)), routing.Address{Cluster: topology.ClusterA}
-		client.RecordLeader(address.Shard, replicas[2]) // A follower.
+		router, address := newTestRouter(network.StartTransport(forwarder)), Address{Cluster: topology.ClusterA}
+		router.getConfiguration().(*control.Configuration).Epoch = 2
+		router.getRoute(address).leader.Store(uint32(replicas[2])) // A follower.
 		operator, err := transport.New(network.NewOptions(transport.Operator))
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, operator.Close()) })
 
 		require.NoError(t, ConnectToStandby(t.Context(), operator, forwarder))
 		start := time.Now()
-		_, err = client.ReadObject(t.Context(), address, object.Key{Bucket: 1, Name: "photo"}, 0)
+		_, err = router.ReadObject(t.Context(), address, object.Key{Bucket: 1, Name: "photo"}, 0)
 		if elapsed := time.Since(start); err != nil || elapsed != roundTrip {
 			t.Errorf("the first read took %v with error %v, expected %v", elapsed, err, roundTrip)
 		}

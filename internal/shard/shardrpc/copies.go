@@ -5,39 +5,41 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 )
 
 const copyReadTimeout = 10 * time.Second
 
 // ReadPeerCopies returns the other cluster's copies of bodies that the shard at address cannot
 // read. An element is nil if that cluster has no intact copy.
-func (c *Client) ReadPeerCopies(ctx context.Context, address routing.Address, bodies ...shard.BodyReference) ([][]byte, error) {
-	copies := make([][]byte, len(bodies))
-	return copies, shard.CompleteBodies(bodies, copies, func(query *shard.BodyQuery) (shard.BodyReply, error) {
-		return c.QueryBodies(ctx, routing.Address{Cluster: address.Cluster.GetPeer(), Shard: address.Shard}, query)
-	})
-}
-
-// QueryBodies returns the answer of the leader of address to query.
-func (c *Client) QueryBodies(ctx context.Context, address routing.Address, query *shard.BodyQuery) (reply shard.BodyReply, _ error) {
-	encoded, err := c.Call(ctx, address, transport.LaneBackground, methodReadCopies, codec.Encode(query))
+func (r *Router) ReadPeerCopies(ctx context.Context, address Address, bodies ...shard.BodyReference) ([][]byte, error) {
+	peer := Address{Cluster: address.Cluster.GetPeer(), Shard: address.Shard}
+	encoded, err := r.Call(ctx, peer, transport.LaneBackground, methodReadCopies, codec.Encode(&shard.BodyQuery{Bodies: bodies}))
 	if err != nil {
-		return reply, convertReadError(err)
+		return nil, convertReadError(err)
 	}
+	var reply shard.BodyReply
 	if _, err := reply.UnmarshalMsg(encoded); err != nil {
-		return reply, fmt.Errorf("decode the copies from %s: %w", address, err)
+		return nil, fmt.Errorf("decode the copies from %s: %w", peer, err)
 	}
-	return reply, nil
+	if len(reply.Bodies) != len(bodies) {
+		return nil, fmt.Errorf("%s answered for %d of %d bodies", peer, len(reply.Bodies), len(bodies))
+	}
+	for index, content := range reply.Bodies {
+		if len(content) == 0 || object.ComputeCRC(content) != bodies[index].CRC {
+			reply.Bodies[index] = nil
+		}
+	}
+	return reply.Bodies, nil
 }
 
 // ReadPeerCopy is ReadPeerCopies for one body. It returns nil after any failure.
-func (c *Client) ReadPeerCopy(ctx context.Context, address routing.Address, body shard.BodyReference) []byte {
-	copies, err := c.ReadPeerCopies(ctx, address, body)
+func (r *Router) ReadPeerCopy(ctx context.Context, address Address, body shard.BodyReference) []byte {
+	copies, err := r.ReadPeerCopies(ctx, address, body)
 	if err != nil {
 		return nil
 	}
@@ -49,7 +51,7 @@ func handleReadCopies(request Request) error {
 	if _, err := query.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode the query for bodies: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(admission.WithClass(request.call.GetContext(), admission.ClassRepair), copyReadTimeout)
+	ctx, cancel := context.WithTimeout(scheduler.WithClass(request.call.GetContext(), scheduler.ClassRepair), copyReadTimeout)
 	defer cancel()
 	reply, err := request.Shard.ReadQueriedBodies(ctx, &query)
 	if err == nil {

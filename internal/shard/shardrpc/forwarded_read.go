@@ -6,7 +6,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -94,7 +93,7 @@ func (s *Server) isForwarded(from topology.NodeID) bool {
 }
 
 // replyOnceShipped calls reply on a worker when everything in observed has been
-// shipped. It does not block, and fails with routing.ErrOverloaded after shippingTimeout.
+// shipped. It does not block, and fails with ErrOverloaded after shippingTimeout.
 func (s *Server) replyOnceShipped(request Request, observed []observation, reply func() error) error {
 	deadline := time.Now().Add(shippingTimeout)
 	var poll func(Request) error
@@ -112,11 +111,11 @@ func (s *Server) replyOnceShipped(request Request, observed []observation, reply
 			return reply()
 		}
 		if time.Now().After(deadline) {
-			return routing.ErrOverloaded
+			return ErrOverloaded
 		}
 		time.AfterFunc(shippingPollInterval, func() {
 			if !s.readWorkers.submitTask(readTask{request: request, handler: poll}) {
-				request.ReplyError(routing.ErrOverloaded)
+				request.ReplyError(ErrOverloaded)
 			}
 		})
 		return nil

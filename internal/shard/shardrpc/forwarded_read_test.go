@@ -11,24 +11,22 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/listing"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// forwardingFixture is one shard of cluster a, with a client in each cluster.
+// forwardingFixture is one shard of cluster a, with a router in each cluster.
 type forwardingFixture struct {
 	*testing.T
 	hosts         []*multiraft.Host
-	local, remote *Client
+	local, remote *Router
 	lastRequest   shard.RequestID
 }
 
 func newForwardingFixture(t *testing.T) *forwardingFixture {
 	forwarder := topology.NewNodeID(topology.ClusterB, 0)
-	network := transporttest.NewNetwork(t, append([]topology.NodeID{clientNode, forwarder}, replicas...)...)
-	f := &forwardingFixture{T: t, local: newTestClient(network.StartTransport(clientNode)), remote: newTestClient(network.StartTransport(forwarder))}
+	network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode, forwarder}, replicas...)...)
+	f := &forwardingFixture{T: t, local: newTestRouter(network.StartTransport(routerNode)), remote: newTestRouter(network.StartTransport(forwarder))}
 	for _, node := range replicas {
 		host, _ := startServer(t, network.StartTransport(node), nil)
 		f.hosts = append(f.hosts, host)
@@ -56,10 +54,10 @@ func (f *forwardingFixture) putObject(name string) shard.DirtyEntry {
 }
 
 // expectResult reads the object name, and lists a prefix of it.
-func (f *forwardingFixture) expectResult(client *Client, name string, expected error) {
+func (f *forwardingFixture) expectResult(router *Router, name string, expected error) {
 	f.Helper()
-	_, readError := client.ReadObject(f.Context(), routing.Address{Cluster: topology.ClusterA}, object.Key{Bucket: 1, Name: name}, 0)
-	_, listError := client.List(f.Context(), topology.ClusterA, listing.Query{Bucket: 1, Prefix: name[:len(name)-1], Limit: 1})
+	_, readError := router.ReadObject(f.Context(), Address{Cluster: topology.ClusterA}, object.Key{Bucket: 1, Name: name}, 0)
+	_, listError := router.List(f.Context(), topology.ClusterA, ListQuery{Bucket: 1, Prefix: name[:len(name)-1], Limit: 1})
 	if !errors.Is(readError, expected) || !errors.Is(listError, expected) {
 		f.Errorf("the read of %s returned %v and its listing %v, expected %v", name, readError, listError, expected)
 	}
@@ -70,7 +68,7 @@ func TestForwardedReadWaitsUntilItsResultIsShipped(t *testing.T) {
 		f := newForwardingFixture(t)
 		f.putObject("photo")
 		f.expectResult(f.local, "photo", nil)
-		f.expectResult(f.remote, "photo", routing.ErrOverloaded)
+		f.expectResult(f.remote, "photo", ErrOverloaded)
 		f.commitCommand(&shard.Acknowledge{From: 1, To: 1})
 		time.AfterFunc(0, func() { f.commitCommand(&shard.Acknowledge{From: 1, To: 2}) })
 		f.expectResult(f.remote, "photo", nil)
@@ -82,21 +80,21 @@ func TestForwardedReadWaitsOnlyForTheBodiesOfItsOwnKeys(t *testing.T) {
 	for priority := range shard.Priority(shard.PriorityCount) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newForwardingFixture(t)
-			largeEntries := make([]shard.DeferredEntry, deferredPageLength+1)
-			for index := range largeEntries {
-				largeEntries[index] = shard.DeferredEntry{Priority: priority, Entry: f.putObject(fmt.Sprint(index, "/video"))}
+			videos := make([]shard.DeferredEntry, deferredPageLength+1)
+			for index := range videos {
+				videos[index] = shard.DeferredEntry{Priority: priority, Entry: f.putObject(fmt.Sprint(index, "/video"))}
 			}
-			smallEntry, lastLargeEntry := f.putObject("photo"), largeEntries[len(largeEntries)-1].Entry
+			photo, lastVideo := f.putObject("photo"), videos[len(videos)-1].Entry
 			f.commitCommand(&shard.Acknowledge{From: 1, To: 1})
-			f.commitCommand(&shard.Acknowledge{From: 1, To: smallEntry.Position, Deferred: largeEntries})
-			f.expectResult(f.remote, "photo", routing.ErrOverloaded)
+			f.commitCommand(&shard.Acknowledge{From: 1, To: photo.Position, Deferred: videos})
+			f.expectResult(f.remote, "photo", ErrOverloaded)
 
-			f.commitCommand(&shard.Acknowledge{From: smallEntry.Position, To: smallEntry.Position + 1})
+			f.commitCommand(&shard.Acknowledge{From: photo.Position, To: photo.Position + 1})
 			f.expectResult(f.remote, "photo", nil)
-			f.expectResult(f.remote, lastLargeEntry.Key.Name, routing.ErrOverloaded)
+			f.expectResult(f.remote, lastVideo.Key.Name, ErrOverloaded)
 
-			f.commitCommand(&shard.SettleDeferred{Entries: []shard.SettledEntry{{Priority: priority, Position: lastLargeEntry.Position}}})
-			f.expectResult(f.remote, lastLargeEntry.Key.Name, nil)
+			f.commitCommand(&shard.SettleDeferred{Entries: []shard.SettledEntry{{Priority: priority, Position: lastVideo.Position}}})
+			f.expectResult(f.remote, lastVideo.Key.Name, nil)
 		})
 	}
 }

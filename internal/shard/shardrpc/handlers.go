@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/epochstore/epochstore/internal/admission/freelist"
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
@@ -36,10 +36,8 @@ func (r Request) replyToProposal(result any, err error) {
 // handleProposeUpload is handlePropose for the commands that add content, which a full disk refuses first.
 func (s *Server) handleProposeUpload(request Request) {
 	switch {
-	case !request.Group.GetDiskPressure().AdmitsUpload(len(request.Payload)):
+	case !request.Group.GetShortage().AdmitsUpload(len(request.Payload)):
 		request.ReplyError(ErrDiskFull)
-	case !s.UploadLimits.AdmitUpload(request.ID, len(request.Payload)):
-		request.ReplyError(ErrUploadLimited)
 	case len(request.Payload) >= minLargeCommandSize:
 		go s.proposeLargeCommand(request)
 	default:
@@ -63,17 +61,13 @@ func (s *Server) handleReadObject(request Request) error {
 	if isWaiting, err := s.startPullForRead(request, input.Key); isWaiting || err != nil {
 		return err
 	}
-	pending, err := request.findPending(input.Key)
-	if err != nil {
-		return err
-	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
 		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
 	})
 	if err != nil {
 		return err
 	}
-	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull, Pending: pending})
+	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}

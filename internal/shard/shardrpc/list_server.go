@@ -1,6 +1,7 @@
 package shardrpc
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,9 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/listing"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -28,27 +26,27 @@ type nodeListing struct {
 // handleList confirms the leadership of each requested shard, and then merges
 // the pages from those that this node leads.
 func (s *Server) handleList(call *transport.Request) {
-	pending := &nodeListing{server: s, call: call}
-	if _, err := pending.request.UnmarshalMsg(call.Payload); err != nil {
+	listing := &nodeListing{server: s, call: call}
+	if _, err := listing.request.UnmarshalMsg(call.Payload); err != nil {
 		call.ReplyError(fmt.Errorf("decode list request: %w", err))
 		return
 	}
-	for _, reference := range pending.request.Shards {
+	for _, reference := range listing.request.Shards {
 		id := reference.ID
 		group, leader := s.findLedGroup(id)
 		if group != nil && !isServing(group, reference.Incarnation) {
 			group, leader = nil, s.findRestoringLeader(group, reference.Incarnation)
 		}
 		if group == nil {
-			pending.resolveShard(Request{ID: id}, leader)
+			listing.resolveShard(Request{ID: id}, leader)
 			continue
 		}
 		read := Request{ID: id, Group: group, Shard: getShard(group), readTerm: group.GetStatus().Term}
 		group.ReadIndex(func(err error) {
 			if err != nil {
-				pending.resolveShard(Request{ID: id}, group.GetStatus().Leader)
+				listing.resolveShard(Request{ID: id}, group.GetStatus().Leader)
 			} else {
-				pending.resolveShard(read, 0)
+				listing.resolveShard(read, 0)
 			}
 		})
 	}
@@ -59,7 +57,7 @@ func (l *nodeListing) resolveShard(read Request, leader topology.NodeID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if read.Group == nil {
-		l.reply.Redirects = append(l.reply.Redirects, routing.Redirect{Shard: read.ID, Leader: leader})
+		l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: leader})
 	} else {
 		l.reads = append(l.reads, read)
 	}
@@ -67,33 +65,45 @@ func (l *nodeListing) resolveShard(read Request, leader topology.NodeID) {
 		return
 	}
 	if !l.server.listWorkers.submitTask(readTask{request: Request{call: l.call}, handler: l.sendPages}) {
-		l.call.ReplyError(routing.ErrOverloaded)
+		l.call.ReplyError(ErrOverloaded)
 	}
+}
+
+func (l *nodeListing) readPage(query *ListQuery) (page nodePage, err error) {
+	cursors := make([]cursor, 0, len(l.reads))
+	for _, read := range l.reads {
+		opened, openError := openCursor(read.Shard, query)
+		if err = openError; err != nil {
+			break
+		}
+		cursors = append(cursors, opened)
+		l.reply.Revision = max(l.reply.Revision, read.Shard.GetRevision())
+	}
+	if err == nil {
+		page.Entries, page.HasMore = mergeCursors(cursors, query)
+	}
+	for _, opened := range cursors {
+		err = errors.Join(err, opened.close())
+	}
+	return page, err
 }
 
 // matchesAnyPrefix reports whether a change to key can affect one of the pages.
 func (l *nodeListing) matchesAnyPrefix(key object.Key) bool {
-	return slices.ContainsFunc(l.request.Queries, func(query listing.Query) bool { return query.MatchesPrefix(key) })
+	return slices.ContainsFunc(l.request.Queries, func(query ListQuery) bool { return query.matchesPrefix(key) })
 }
 
 func (l *nodeListing) sendPages(request Request) (err error) {
-	replicas := make([]*shard.Shard, len(l.reads))
-	for index, read := range l.reads {
-		replicas[index] = read.Shard
-	}
-	l.reply.Pages = make([]listing.NodePage, len(l.request.Queries))
+	l.reply.Pages = make([]nodePage, len(l.request.Queries))
 	for index := range l.reply.Pages {
-		if l.reply.Pages[index], err = listing.ReadNodePage(replicas, &l.request.Queries[index]); err != nil {
+		if l.reply.Pages[index], err = l.readPage(&l.request.Queries[index]); err != nil {
 			return err
 		}
-	}
-	for _, replica := range replicas {
-		l.reply.Revision = max(l.reply.Revision, replica.GetRevision())
 	}
 	if slices.ContainsFunc(l.reads, Request.hasOutlivedTerm) {
 		l.reply = listReply{Redirects: l.reply.Redirects}
 		for _, read := range l.reads {
-			l.reply.Redirects = append(l.reply.Redirects, routing.Redirect{Shard: read.ID, Leader: read.Group.GetStatus().Leader})
+			l.reply.Redirects = append(l.reply.Redirects, redirect{Shard: read.ID, Leader: read.Group.GetStatus().Leader})
 		}
 	}
 	var observed []observation

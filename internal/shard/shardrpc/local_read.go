@@ -3,9 +3,8 @@ package shardrpc
 import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,18 +17,9 @@ func (s *Server) HasLocalReplica(id topology.ShardID) bool {
 	return s != nil && s.host.GetGroup(multiraft.GroupID(id)) != nil
 }
 
-// IsLeader reports whether this node considers itself the leader of shard id. s may be nil.
-func (s *Server) IsLeader(id topology.ShardID) bool {
-	if s == nil {
-		return false
-	}
-	group, _ := s.findLedGroup(id)
-	return group != nil
-}
-
 // ReadLocalBody reads the inline body of content into buffer. It reports false
 // if this node has no readable copy of that version in its log.
-func (s *Server) ReadLocalBody(address routing.Address, key object.Key, content *object.Content, buffer []byte) (body []byte, found bool) {
+func (s *Server) ReadLocalBody(address Address, key object.Key, content *object.Content, buffer []byte) (body []byte, found bool) {
 	found = s.readLocalShard(address, func(replica *shard.Shard) (err error) {
 		_, body, _, err = replica.LocateObject(key, buffer, func(local *object.Record, _ bool) bool {
 			return local.Content.Version == content.Version && local.Content.InlineCRC == content.InlineCRC
@@ -39,9 +29,9 @@ func (s *Server) ReadLocalBody(address routing.Address, key object.Key, content 
 	return body, found && int64(len(body)) == content.Size
 }
 
-// LocateLocalChunk is Client.LocateChunk on this node's replica, except that it does not
+// LocateLocalChunk is Router.LocateChunk on this node's replica, except that it does not
 // delay the blob's collection. It reports false if this node does not know the chunk. s may be nil.
-func (s *Server) LocateLocalChunk(address routing.Address, request ChunkRequest, buffer []byte) (data []byte, packed *pack.Address, found bool) {
+func (s *Server) LocateLocalChunk(address Address, request ChunkRequest, buffer []byte) (data []byte, packed *pack.Address, found bool) {
 	found = s.HasLocalReplica(address.Shard) && s.readLocalShard(address, func(replica *shard.Shard) (err error) {
 		whole := buffer
 		if cap(buffer) < object.ChunkSize { // A chunk in the log is verified as a whole.
@@ -57,11 +47,9 @@ func (s *Server) LocateLocalChunk(address routing.Address, request ChunkRequest,
 }
 
 // readLocalShard reports whether there is a local replica on which read succeeded.
-func (s *Server) readLocalShard(address routing.Address, read func(*shard.Shard) error) bool {
-	if !s.readWorkers.addWorker() {
-		return false
-	}
-	defer s.readWorkers.workers.Done()
+func (s *Server) readLocalShard(address Address, read func(*shard.Shard) error) bool {
+	s.localReadMutex.RLock()
+	defer s.localReadMutex.RUnlock()
 	group := s.host.GetGroup(multiraft.GroupID(address.Shard))
-	return group != nil && address.Cluster == s.transport.GetSelf().GetSite() && read(getShard(group)) == nil
+	return !s.isClosed && group != nil && address.Cluster == s.transport.GetSelf().GetSite() && read(getShard(group)) == nil
 }

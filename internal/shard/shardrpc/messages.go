@@ -1,21 +1,29 @@
 package shardrpc
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
-	"github.com/epochstore/epochstore/internal/shard/listing"
-	"github.com/epochstore/epochstore/internal/shard/routing"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace topology.ShardID with:uint32
+//msgp:replace topology.NodeID with:uint32
+//msgp:replace object.BucketID with:uint64
 //msgp:replace object.Epoch with:uint32
+//msgp:replace object.UserID with:string
 //msgp:replace transport.Method with:uint16
 //msgp:replace PullResult with:uint8
+//msgp:replace VersionScope with:uint8
 //msgp:vartuple writeDependency objectRequest ObjectReply ChunkRequest chunkReply UploadRequest UploadReply
-//msgp:vartuple listRequest listReply
+//msgp:vartuple ListQuery ListPosition ListEntry shardReference listRequest listReply nodePage redirect
 
 // writeDependency precedes a write whose result depends on the state of Key.
 type writeDependency struct {
@@ -31,19 +39,18 @@ type objectRequest struct {
 	SelectsPurge  bool         // Asks only for the latest purge of Key, as a tombstone.
 }
 
-// ObjectReply is the result of Client.ReadObject.
+// ObjectReply is the result of Router.ReadObject.
 type ObjectReply struct {
 	Revision uint64         // The highest catalog revision that the shard has seen.
 	Record   *object.Record // May be a tombstone; nil if the key has no record.
 	Packed   *pack.Address  // Replaces Body if that is packed.
 	Pull     PullResult
-	Pending  *object.Record // The result of shard.Shard.FindPending.
-	Body     []byte         `msg:"-"` // The inline body, which follows the message.
+	Body     []byte `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`
 }
 
-// ChunkRequest names a range of a chunk for Client.LocateChunk.
+// ChunkRequest names a range of a chunk for Router.LocateChunk.
 type ChunkRequest struct {
 	Anchor         object.BlobID // The first blob of the content being read.
 	Blob           object.BlobID
@@ -83,21 +90,100 @@ type UploadRequest struct {
 	PartLimit int
 }
 
-// UploadReply is the result of Client.ReadUpload.
+// UploadReply is the result of Router.ReadUpload.
 type UploadReply struct {
 	Revision uint64
-	Upload   *object.Upload // Nil if the upload does not exist.
-	Parts    []object.UploadedPart
+	Upload   *shard.Upload // Nil if the upload does not exist.
+	Parts    []shard.UploadedPart
+}
+
+// ListQuery selects the objects or the multipart uploads of a bucket.
+type ListQuery struct {
+	Bucket    object.BucketID
+	IsUploads bool
+	Versions  VersionScope
+	Prefix    string
+	Delimiter string
+	// After excludes every entry up to it, and the common prefix that contains it.
+	After ListPosition
+	Limit int
+	// From is where an earlier round stopped reading deleted records. No lower name is read.
+	From string
+}
+
+// matchesPrefix reports whether a change to key can affect the listing.
+func (q *ListQuery) matchesPrefix(key object.Key) bool {
+	isPrefix, key := key.GetNamespace() == object.NamespacePrefixes, key.GetObjectKey()
+	return key.Bucket == q.Bucket && (strings.HasPrefix(key.Name, q.Prefix) || isPrefix && strings.HasPrefix(q.Prefix, key.Name))
+}
+
+// ListPosition orders the entries of a listing.
+type ListPosition struct {
+	Name    string
+	Upload  *object.UploadID    // Nil sorts after every upload of Name.
+	Version *object.VersionInfo // Nil sorts after every version of Name.
+}
+
+// Compare orders positions by name, then by upload ID or from the highest version down.
+func (p ListPosition) Compare(other ListPosition) int {
+	switch {
+	case p.Name != other.Name:
+		return strings.Compare(p.Name, other.Name)
+	case p.Upload != nil && other.Upload != nil:
+		return bytes.Compare(p.Upload[:], other.Upload[:])
+	case p.Version != nil && other.Version != nil:
+		return other.Version.Version.Compare(p.Version.Version)
+	}
+	return cmp.Compare(other.countIDs(), p.countIDs())
+}
+
+func (p ListPosition) countIDs() int {
+	if p.Upload == nil && p.Version == nil {
+		return 0
+	}
+	return 1
+}
+
+// ListEntry is an object, an upload or a common prefix.
+type ListEntry struct {
+	Position ListPosition
+	IsPrefix bool
+	IsLatest bool // Set only for AllVersions.
+	Size     int64
+	ETag     string
+	Time     int64 // Last-Modified of an object or the start of an upload, in Unix milliseconds.
+	Owner    object.UserID
+	// IsDeleted marks the deleted record at which a node stopped, to bound the work of one
+	// request. It ends that node's reply, and is never part of a Page.
+	IsDeleted bool
+}
+
+// shardReference names the shard of a request.
+type shardReference struct {
+	ID topology.ShardID
+	// Incarnation is that of the latest restore that the sender knows, or zero. It keeps
+	// the request from a leader that a partition has hidden the restore from.
+	Incarnation uint32
 }
 
 // listRequest asks one node, for each query, for a merged page of the shards that it leads.
 type listRequest struct {
-	Shards  []routing.Reference
-	Queries []listing.Query
+	Shards  []shardReference
+	Queries []ListQuery
 }
 
 type listReply struct {
 	Revision  uint64
-	Pages     []listing.NodePage // One per query, or none if every shard is in Redirects.
-	Redirects []routing.Redirect // The shards that Pages do not cover.
+	Pages     []nodePage // One per query, or none if every shard is in Redirects.
+	Redirects []redirect // The shards that Pages do not cover.
+}
+
+type nodePage struct {
+	Entries []ListEntry
+	HasMore bool
+}
+
+type redirect struct {
+	Shard  topology.ShardID
+	Leader topology.NodeID
 }

@@ -5,12 +5,11 @@ import (
 
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 )
 
 // ReadRetained is ReadObject for the retained copy of key with a superseded change of epoch, which is not zero.
-func (c *Client) ReadRetained(ctx context.Context, address routing.Address, key object.Key, epoch object.Epoch) (reply ObjectReply, err error) {
-	reply.Body, err = c.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, RetainedEpoch: epoch}, &reply)
+func (r *Router) ReadRetained(ctx context.Context, address Address, key object.Key, epoch object.Epoch) (reply ObjectReply, err error) {
+	reply.Body, err = r.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, RetainedEpoch: epoch}, &reply)
 	return reply, err
 }
 
@@ -23,9 +22,9 @@ func replyWithRetained(request Request, input *objectRequest, buffer []byte) err
 }
 
 // ReadPurgeVersion returns the result of Shard.FindPurgeVersion.
-func (c *Client) ReadPurgeVersion(ctx context.Context, address routing.Address, key object.Key) (object.Version, error) {
+func (r *Router) ReadPurgeVersion(ctx context.Context, address Address, key object.Key) (object.Version, error) {
 	var reply ObjectReply
-	if _, err := c.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, SelectsPurge: true}, &reply); err != nil {
+	if _, err := r.callRead(ctx, address, methodReadObject, &objectRequest{Key: key, SelectsPurge: true}, &reply); err != nil {
 		return object.Version{}, err
 	}
 	return reply.Record.Content.Version, nil

@@ -3,17 +3,17 @@ package shardrpc
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -34,22 +34,25 @@ const (
 type ServerOptions struct {
 	Transport *transport.Transport
 	Host      *multiraft.Host
+	Scheduler *scheduler.Scheduler
 	Now       func() time.Time // The wall clock, for Last-Modified.
 }
 
 // Server answers the requests that Routers send to this node's shards.
 type Server struct {
-	UploadLimits admission.UploadLimits
-
 	transport     *transport.Transport
 	host          *multiraft.Host
 	readWorkers   *workerPool
 	bulkWorkers   *workerPool
 	listWorkers   *workerPool
-	uploads       uploadWindows
+	uploads       uploadBacklogs
 	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
+	scheduler     *scheduler.Scheduler
 	clock         *wallClock
+
+	localReadMutex sync.RWMutex // Held for reading by each local read; guards isClosed.
+	isClosed       bool
 }
 
 // NewServer registers the handlers of this package.
@@ -57,13 +60,14 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		transport:   options.Transport,
 		host:        options.Host,
+		scheduler:   options.Scheduler,
 		clock:       newWallClock(options.Now),
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),
 		listWorkers: newWorkerPool(listWorkerCount, listQueueSize),
-		uploads:     uploadWindows{windows: map[topology.ShardID]*admission.UploadWindow{}},
+		uploads:     uploadBacklogs{backlogs: map[topology.ShardID]*scheduler.Backlog{}},
 	}
-	routing.ServeProbes(s.transport, s.IsLeader)
+	s.Handle(methodFindLeader, s.announceLeader)
 	s.handleIfServing(methodPropose, handlePropose)
 	s.writeHandlers = map[transport.Method]func(Request){
 		methodProposeUpload: s.handleProposeUpload,
@@ -87,6 +91,9 @@ func NewServer(options ServerOptions) *Server {
 
 // Close waits for the reads that are running. The store must still be open.
 func (s *Server) Close() {
+	s.localReadMutex.Lock()
+	s.isClosed = true
+	s.localReadMutex.Unlock()
 	s.readWorkers.close()
 	s.bulkWorkers.close()
 	s.listWorkers.close()
@@ -102,11 +109,13 @@ type Request struct {
 
 	call        *transport.Request
 	clock       *wallClock
-	incarnation uint32 // Of the routing.Reference.
+	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
-	readTerm   uint64
-	receivedAt time.Time
-	pull       PullResult
+	readTerm uint64
+	// areWatermarksChecked is Host.AreWatermarksChecked as of the request's arrival.
+	areWatermarksChecked bool
+	receivedAt           time.Time
+	pull                 PullResult
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -121,7 +130,12 @@ func (r Request) Reply(parts ...[]byte) {
 // ReleasePayload lets the transport reuse the memory of Payload, which nothing may refer to afterwards.
 func (r Request) ReleasePayload() { r.call.ReleasePayload() }
 
+// replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
 func (r Request) replyToWrite(result *shard.WriteResult) {
+	if !r.areWatermarksChecked {
+		r.ReplyError(ErrOutcomeUnknown)
+		return
+	}
 	r.Reply(msgp.AppendUint8(msgp.AppendDuration(codec.Encode(result), time.Since(r.receivedAt)), uint8(r.pull)))
 }
 
@@ -137,7 +151,7 @@ func (r Request) replyWithBody(header, body []byte) error {
 		return multiraft.ErrNotLeader
 	}
 	if !r.call.TryReply(header, body) {
-		return routing.ErrOverloaded
+		return ErrOverloaded
 	}
 	return nil
 }
@@ -148,32 +162,36 @@ func (r Request) replyWithBody(header, body []byte) error {
 func (r Request) ReplyError(err error) {
 	switch {
 	case errors.Is(err, multiraft.ErrNotLeader):
-		err = routing.NewNotLeaderError(r.Group.GetStatus().Leader)
+		err = newNotLeaderError(r.Group.GetStatus().Leader)
 	case errors.Is(err, multiraft.ErrOverloaded):
-		err = routing.ErrOverloaded
+		err = ErrOverloaded
 	case errors.Is(err, multiraft.ErrOutcomeUnknown):
-		err = routing.ErrOutcomeUnknown
+		err = ErrOutcomeUnknown
 	}
 	r.call.ReplyError(err)
+}
+
+func newNotLeaderError(leader topology.NodeID) error {
+	return &transport.Error{Code: codeNotLeader, Message: leader.String()}
 }
 
 // Handle registers the handler of a method of Router.Call. It runs only on a
 // replica that considers itself the leader, and it must not block.
 func (s *Server) Handle(method transport.Method, handler func(Request)) {
 	s.transport.Handle(method, func(call *transport.Request) {
-		reference, payload, err := routing.DecodeHeader(call.Payload)
+		reference, payload, err := decodeHeader(call.Payload)
 		if err != nil {
 			call.ReplyError(fmt.Errorf("method %d: %w", method, err))
 			return
 		}
 		group, leader := s.findLedGroup(reference.ID)
 		if group == nil {
-			call.ReplyError(routing.NewNotLeaderError(leader))
+			call.ReplyError(newNotLeaderError(leader))
 			return
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, clock: s.clock, incarnation: reference.Incarnation, receivedAt: time.Now(),
+			call: call, clock: s.clock, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
 		})
 	})
 }
@@ -182,7 +200,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 func (s *Server) HandleBlocking(method transport.Method, handler func(Request) error) {
 	s.Handle(method, func(request Request) {
 		if !s.bulkWorkers.submitTask(readTask{request: request, handler: handler}) {
-			request.ReplyError(routing.ErrOverloaded)
+			request.ReplyError(ErrOverloaded)
 		}
 	})
 }
@@ -190,8 +208,11 @@ func (s *Server) HandleBlocking(method transport.Method, handler func(Request) e
 // handleIfServing is Handle for users' requests, which a restored shard refuses until it is reconciled.
 func (s *Server) handleIfServing(method transport.Method, handler func(Request)) {
 	s.Handle(method, func(request Request) {
+		if isUserMethod(method) {
+			s.scheduler.ObserveUserRequest()
+		}
 		if !isServing(request.Group, request.incarnation) {
-			request.ReplyError(routing.NewNotLeaderError(s.findRestoringLeader(request.Group, request.incarnation)))
+			request.ReplyError(newNotLeaderError(s.findRestoringLeader(request.Group, request.incarnation)))
 			return
 		}
 		handler(request)
@@ -220,10 +241,7 @@ func (s *Server) HandleRead(method transport.Method, handler func(Request) error
 func (s *Server) handleRead(method transport.Method, workers *workerPool, handler func(Request) error) {
 	s.handleIfServing(method, func(request Request) {
 		request.readTerm = request.Group.GetStatus().Term
-		isLocalLookup := method == methodReadObject && request.From == s.transport.GetSelf()
-		if !isLocalLookup || !request.Group.HasReadLease() || !workers.tryRunInline(readTask{request: request, handler: handler}) {
-			submitRead(request, workers, handler)
-		}
+		submitRead(request, workers, handler)
 	})
 }
 
@@ -235,7 +253,7 @@ func submitRead(request Request, workers *workerPool, handler func(Request) erro
 			return
 		}
 		if !workers.submitTask(readTask{request: request, handler: handler}) {
-			request.ReplyError(routing.ErrOverloaded)
+			request.ReplyError(ErrOverloaded)
 		}
 	})
 }
@@ -265,3 +283,11 @@ func (s *Server) findLedGroup(id topology.ShardID) (*multiraft.Group, topology.N
 }
 
 func getShard(group *multiraft.Group) *shard.Shard { return group.GetStateMachine().(*shard.Shard) }
+
+func (s *Server) announceLeader(request Request) {
+	s.transport.Send(request.From, transport.LaneRequest, methodAnnounceLeader, encodeHeader(shardReference{ID: request.ID}))
+}
+
+func isUserMethod(method transport.Method) bool {
+	return method >= methodPropose && method <= methodList
+}

@@ -6,54 +6,49 @@ import (
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/routing"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
 	// minLargeCommandSize exceeds a command with a body of object.MaxSmallBodySize bytes and typical metadata.
 	minLargeCommandSize = object.MaxSmallBodySize + 4<<10
-	// maxUploadWindow bounds the bytes of one shard's waiting and proposed uploads.
-	maxUploadWindow = 32 << 20
+	// maxUploadBacklog bounds the bytes of one shard's waiting and proposed uploads.
+	maxUploadBacklog = 32 << 20
 	// creditTimeout is below defaultTimeout, so that the caller learns of the refusal.
 	creditTimeout = 3 * time.Second
 )
 
-// uploadWindows bounds the large bodies that a small write can find ahead of it in each shard's log.
-type uploadWindows struct {
-	mutex   sync.Mutex
-	windows map[topology.ShardID]*admission.UploadWindow
+// uploadBacklogs bounds the large bodies that a small write can find ahead of it in each shard's log.
+type uploadBacklogs struct {
+	mutex    sync.Mutex
+	backlogs map[topology.ShardID]*scheduler.Backlog
 }
 
-func (u *uploadWindows) getWindow(id topology.ShardID) *admission.UploadWindow {
+func (u *uploadBacklogs) getBacklog(id topology.ShardID) *scheduler.Backlog {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.windows[id] == nil {
-		u.windows[id] = &admission.UploadWindow{MinBytes: 128 << 10, InitialBytes: 1 << 20, MaxBytes: 16 << 20, MaxDelay: 150 * time.Millisecond}
+	if u.backlogs[id] == nil {
+		u.backlogs[id] = &scheduler.Backlog{MinBytes: 128 << 10, InitialBytes: 1 << 20, MaxBytes: 16 << 20, MaxDelay: 150 * time.Millisecond}
 	}
-	return u.windows[id]
+	return u.backlogs[id]
 }
 
 // proposeLargeCommand proposes the payload of request once it has a credit. Until
 // then small writes overtake it, and it can still be refused.
 func (s *Server) proposeLargeCommand(request Request) {
-	window := s.uploads.getWindow(request.ID)
-	if window.ShouldRefuse() {
-		request.ReplyError(ErrUploadLimited)
-		return
-	}
-	if window.GetByteCount() >= maxUploadWindow {
-		request.ReplyError(routing.ErrOverloaded)
+	backlog := s.uploads.getBacklog(request.ID)
+	if backlog.GetByteCount() >= maxUploadBacklog {
+		request.ReplyError(ErrOverloaded)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.call.GetContext(), creditTimeout)
 	defer cancel()
-	release, err := window.Acquire(ctx, int64(len(request.Payload)))
+	release, err := backlog.Acquire(ctx, int64(len(request.Payload)))
 	if err != nil {
-		request.ReplyError(ErrUploadLimited)
+		request.ReplyError(ErrOverloaded)
 		return
 	}
 	request.proposePayload(func(result any, err error) {
@@ -64,7 +59,7 @@ func (s *Server) proposeLargeCommand(request Request) {
 
 // handleProposePacked is handlePropose for a small command that stands for a large body.
 func handleProposePacked(request Request) {
-	if !request.Group.GetDiskPressure().AdmitsUpload(object.ChunkSize) {
+	if !request.Group.GetShortage().AdmitsUpload(object.ChunkSize) {
 		request.ReplyError(ErrDiskFull)
 		return
 	}

@@ -1,9 +1,6 @@
 package shardrpc
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 // readTask is a request whose handler may block.
 type readTask struct {
@@ -11,23 +8,13 @@ type readTask struct {
 	handler func(Request) error
 }
 
-func (t readTask) run() {
-	if err := t.handler(t.request); err != nil {
-		t.request.ReplyError(err)
-	}
-}
-
-// maxInlineTasks bounds the callers that a stalled disk can keep from following a change of leader.
-const maxInlineTasks = 4
-
 // workerPool runs tasks on a fixed set of goroutines. Unlike a new goroutine, a
 // worker already has the deep stack that a read of the index needs.
 type workerPool struct {
-	mutex           sync.RWMutex // Excludes submitTask while tasks is closed.
-	isClosed        bool
-	tasks           chan readTask
-	workers         sync.WaitGroup
-	inlineTaskCount atomic.Int32
+	mutex    sync.RWMutex // Excludes submitTask while tasks is closed.
+	isClosed bool
+	tasks    chan readTask
+	workers  sync.WaitGroup
 }
 
 func newWorkerPool(workerCount, queueSize int) *workerPool {
@@ -35,7 +22,9 @@ func newWorkerPool(workerCount, queueSize int) *workerPool {
 	for range workerCount {
 		pool.workers.Go(func() {
 			for task := range pool.tasks {
-				task.run()
+				if err := task.handler(task.request); err != nil {
+					task.request.ReplyError(err)
+				}
 			}
 		})
 	}
@@ -55,27 +44,6 @@ func (p *workerPool) submitTask(task readTask) bool {
 	default:
 		return false
 	}
-}
-
-// tryRunInline runs task on the caller's goroutine, which saves two wake-ups, and reports whether it did.
-func (p *workerPool) tryRunInline(task readTask) bool {
-	defer p.inlineTaskCount.Add(-1)
-	if p.inlineTaskCount.Add(1) > maxInlineTasks || !p.addWorker() {
-		return false
-	}
-	defer p.workers.Done()
-	task.run()
-	return true
-}
-
-// addWorker makes close wait for the caller, unless the pool is closed.
-func (p *workerPool) addWorker() bool {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	if !p.isClosed {
-		p.workers.Add(1)
-	}
-	return !p.isClosed
 }
 
 func (p *workerPool) close() {

@@ -5,7 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// selectWriteMethod returns the method that tells the leader at which disk pressure to refuse write.
+// selectWriteMethod returns the method that tells the leader at which shortage of space to refuse write.
 func selectWriteMethod(write *shard.Write) transport.Method {
 	switch operation := write.Operation; {
 	case operation == shard.OperationPut && write.Record.Content.IsInline(), operation == shard.OperationCreateUpload:
@@ -17,11 +17,11 @@ func selectWriteMethod(write *shard.Write) transport.Method {
 }
 
 func handleProposeEdit(request Request) {
-	proposeIfAdmitted(request, request.Group.GetDiskPressure().AdmitsEdit(len(request.Payload)))
+	proposeIfAdmitted(request, request.Group.GetShortage().AdmitsEdit(len(request.Payload)))
 }
 
 func handleProposeDelete(request Request) {
-	proposeIfAdmitted(request, request.Group.GetDiskPressure().AdmitsDelete())
+	proposeIfAdmitted(request, request.Group.GetShortage().AdmitsDelete())
 }
 
 func proposeIfAdmitted(request Request, isAdmitted bool) {

@@ -4,7 +4,6 @@ package atomicfile
 import (
 	"errors"
 	"io"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -28,26 +27,7 @@ func Write(fileSystem vfs.FS, path string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	return commitFile(fileSystem, file, path, content)
-}
-
-// WritePrivate is Write for a file of the operating system that only its owner may read.
-func WritePrivate(path string, content []byte) error {
-	file, err := os.OpenFile(path+TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	return commitFile(vfs.Default, file, path, content)
-}
-
-type temporaryFile interface {
-	io.WriteCloser
-	Sync() error
-}
-
-// commitFile writes content to file, and renames it to path.
-func commitFile(fileSystem vfs.FS, file temporaryFile, path string, content []byte) error {
-	_, err := file.Write(content)
+	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

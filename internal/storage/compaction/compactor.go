@@ -1,3 +1,6 @@
+// Package compaction removes the segments of a node's log that no row refers to. Packing normally
+// empties them in order. For the bodies that stay in the log, a cycle measures the live bytes of
+// each segment and relocates those of the emptiest ones.
 package compaction
 
 import (
@@ -10,7 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
@@ -23,8 +26,6 @@ type Index interface {
 	GetRetentionFloor() uint32
 	// GetMutationCount changes whenever a row does.
 	GetMutationCount() uint64
-	// IsDraining reports whether the index is merging a backlog.
-	IsDraining() bool
 	// VisitBodies passes the length of each body in segment to visit, until that returns false.
 	VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error
 	// RelocateBodies copies the bodies of segment to the end of the log, in the scheduler class of ctx.
@@ -39,9 +40,9 @@ type Index interface {
 
 // Compactor compacts one log. It is safe for concurrent use.
 type Compactor struct {
-	log          *segmentlog.Log
-	index        Index
-	removedCount atomic.Uint64
+	log                      *segmentlog.Log
+	index                    Index
+	cycleCount, removedCount atomic.Uint64
 
 	lock *semaphore.Weighted // Guards the rest.
 
@@ -72,8 +73,10 @@ func New(log *segmentlog.Log, index Index) *Compactor {
 	}
 }
 
-// GetRemovedCount returns the number of segments that have been removed.
-func (c *Compactor) GetRemovedCount() uint64 { return c.removedCount.Load() }
+// GetCounts returns the number of cycles that relocated bodies, and of removed segments.
+func (c *Compactor) GetCounts() (cycleCount, removedCount uint64) {
+	return c.cycleCount.Load(), c.removedCount.Load()
+}
 
 // Step removes the empty segments, and runs a cycle if one is due.
 func (c *Compactor) Step(ctx context.Context) error {

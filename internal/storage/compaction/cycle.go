@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 )
 
@@ -36,13 +36,10 @@ const (
 )
 
 func (c *Compactor) isCycleDue(floor uint32, segmentCount int) bool {
-	log := c.log.GetStatistics()
-	if c.index.IsDraining() && SelectClass(log) == admission.ClassMaintenance {
-		return false
-	}
 	if segmentCount-c.minSegmentCount >= max(minGrowthSegments, segmentCount/growthDivisor) {
 		return true
 	}
+	log := c.log.GetStatistics()
 	hasChanged := floor != c.lastFloor || c.index.GetMutationCount() != c.lastMutationCount
 	elapsed := time.Since(c.lastStart)
 	if log.IsFull {
@@ -52,7 +49,7 @@ func (c *Compactor) isCycleDue(floor uint32, segmentCount int) bool {
 }
 
 func (c *Compactor) runCycle(ctx context.Context, floor uint32, segments []segmentlog.Segment) (victims []uint32, err error) {
-	ctx, c.lastStart = admission.WithClass(ctx, SelectClass(c.log.GetStatistics())), time.Now()
+	ctx, c.lastStart = scheduler.WithClass(ctx, SelectClass(c.log.GetStatistics())), time.Now()
 	c.lastFloor, c.lastMutationCount, c.minSegmentCount = floor, c.index.GetMutationCount(), len(segments)
 
 	victims, err = c.selectVictims(ctx, segments)
@@ -65,15 +62,16 @@ func (c *Compactor) runCycle(ctx context.Context, floor uint32, segments []segme
 			return nil, err
 		}
 	}
+	c.cycleCount.Add(1)
 	return victims, nil
 }
 
 // SelectClass returns the class of work that frees space in log. It must keep up with users' writes once space is short.
-func SelectClass(log segmentlog.Statistics) admission.Class {
+func SelectClass(log segmentlog.Statistics) scheduler.Class {
 	if getMaxLiveShare(log) == maxLiveShareAtLowUsage {
-		return admission.ClassMaintenance
+		return scheduler.ClassMaintenance
 	}
-	return admission.ClassIngest
+	return scheduler.ClassIngest
 }
 
 func getMaxLiveShare(log segmentlog.Statistics) float64 {

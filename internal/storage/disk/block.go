@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 // A fragment file is a sequence of blocks, each of which is data and its little-endian CRC-32C.

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,7 +27,7 @@ func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		FS: fileSystem, Node: topology.NewNodeID(topology.ClusterA, 0), DeploymentID: "test", ShardCount: 2,
 		ScrubDeadline: testScrubDeadline, Now: time.Now, GetReserveBytes: func(uint64) (uint64, uint64) { return 1000, 0 },
-		Scheduler: admission.New(), Logger: slog.New(slog.DiscardHandler),
+		Scheduler: scheduler.New(), Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

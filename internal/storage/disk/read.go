@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission/freelist"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/pagecache"
 )
 
-// MaxReadSize is the largest range of one Read. It holds any inline body or chunk.
+// MaxReadSize is the largest range of one Read. It holds any photo or chunk.
 const MaxReadSize = 1 << 20
 
 // ErrDamaged reports that a block of a fragment is unreadable or has a wrong checksum.
@@ -31,7 +31,7 @@ func borrowBlockBuffer(blockCount int) *[]byte {
 	if pooled := blockBuffers[class].Get(); pooled != nil {
 		return pooled
 	}
-	return new(make([]byte, blockSize<<class)) // The runtime aligns these sizes to blockSize, as pagecache.WriteDirect needs.
+	return new(make([]byte, blockSize<<class))
 }
 
 func returnBlockBuffer(buffer *[]byte) {
@@ -121,4 +121,15 @@ func (d *Disk) readBlocks(id pack.FragmentID, file vfs.File, firstIndex int64, b
 		parts = append(parts, data)
 	}
 	return parts, nil
+}
+
+func (d *Disk) recordDamage(id pack.FragmentID, cause error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.damaged[id] {
+		d.damaged[id] = true
+		d.health.damageCount++
+		d.options.Logger.Error("fragment is damaged", "path", d.getFragmentPath(id), "error", cause.Error())
+	}
+	return fmt.Errorf("%s: %w: %w", d.getFragmentPath(id), ErrDamaged, cause)
 }

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -87,7 +87,7 @@ func (d *Disk) continueScrub(ctx context.Context) error {
 
 // verifyFragments continues the pass at position, and calls beforeFragment with each new position.
 func (d *Disk) verifyFragments(ctx context.Context, position ScrubState, beforeFragment func(ScrubState) error) (result ScrubResult, err error) {
-	ctx, diskID := admission.WithClass(ctx, admission.ClassMaintenance), d.GetID()
+	ctx, diskID := scheduler.WithClass(ctx, scheduler.ClassMaintenance), d.GetID()
 	for ; int(position.Shard) < d.options.ShardCount; position.Shard, position.PackNumber = position.Shard+1, 0 {
 		ids, err := d.ListFragments(ctx, position.Shard)
 		if err != nil {

@@ -10,12 +10,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -47,14 +46,13 @@ type Options struct {
 	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes,
 	// and the part of it that remains even for an Allocation that may use the reserve.
 	GetReserveBytes func(totalBytes uint64) (reserveBytes, floorBytes uint64)
-	Scheduler       *admission.Scheduler
+	Scheduler       *scheduler.Scheduler
 	Logger          *slog.Logger
 }
 
 // Set holds the pack disks of a node. It is safe for concurrent use.
 type Set struct {
-	options     Options
-	retiringIDs atomic.Pointer[[]topology.DiskID]
+	options Options
 
 	mutex    sync.Mutex
 	disks    []*Disk // Copy-on-write.
@@ -97,7 +95,7 @@ func (s *Set) addDisk(directory string) *Disk {
 		return d
 	}
 	d := &Disk{
-		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(), retiringIDs: &s.retiringIDs,
+		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(),
 		requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
 	}
 	if !s.isClosed {
@@ -114,9 +112,6 @@ func (s *Set) addDisk(directory string) *Disk {
 	}
 	return d
 }
-
-// SetRetiring names the disks that refuse new fragments. They need not be mounted yet.
-func (s *Set) SetRetiring(ids []topology.DiskID) { s.retiringIDs.Store(&ids) }
 
 // Remove takes d out of the set and releases its directory, so that it can be unmounted.
 func (s *Set) Remove(d *Disk) {
@@ -211,7 +206,7 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 	}
 	chosen.mutex.Lock()
 	defer chosen.mutex.Unlock()
-	if chosen.isRetiring() {
+	if chosen.health.isRetiring {
 		return nil, nil, ErrNoDisk
 	}
 	if chosen.health.writerCount >= maxOperationCount {

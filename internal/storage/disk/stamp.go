@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
-	"github.com/epochstore/epochstore/internal/pack"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -63,9 +63,14 @@ func (d *Disk) CheckAttached(id topology.DiskID) error {
 	return nil
 }
 
-// formatDirectory gives an empty directory a new identity.
+// formatDirectory gives an empty directory a new identity. It does not create the
+// parent directory, which is the mount point.
 func (d *Disk) formatDirectory() (topology.DiskID, error) {
-	if err := d.createDirectory(d.directory); err != nil {
+	parent := d.fs.PathDir(d.directory)
+	if _, err := d.fs.Stat(parent); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(d.fs.MkdirAll(d.directory, 0o700), atomicfile.SyncDirectory(d.fs, parent)); err != nil {
 		return 0, err
 	}
 	names, err := d.fs.List(d.directory)
@@ -89,40 +94,23 @@ func (d *Disk) formatDirectory() (topology.DiskID, error) {
 func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	d.unlockDirectory()
 	if d.lock, err = d.fs.Lock(d.fs.PathJoin(d.directory, lockFile)); err != nil {
-		return fmt.Errorf("it is not writable, or another process uses it: %w", err)
+		return fmt.Errorf("another process may be using it: %w", err)
 	}
-	corrupt, err := d.loadMarkers()
-	if err := errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(d.directory, incomingDirectory)), d.createSubdirectories()); err != nil {
+	incoming := d.fs.PathJoin(d.directory, incomingDirectory)
+	err = errors.Join(
+		d.fs.RemoveAll(incoming),
+		d.fs.MkdirAll(incoming, 0o700),
+		d.fs.MkdirAll(d.fs.PathJoin(d.directory, FragmentDirectory), 0o700),
+		atomicfile.SyncDirectory(d.fs, d.directory),
+	)
+	if err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.corrupt = corrupt; d.health.id != id {
-		d.health.id, d.health.inventoryGeneration, d.health.scrub = id, 0, ScrubState{}
-		d.unreported, d.unsettled = map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
-	}
+	d.health.id, d.health.isRetiring, d.health.isInventoried, d.health.scrub = id, false, false, ScrubState{}
+	d.durableShards, d.damaged, d.unsettled = map[topology.ShardID]bool{}, map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
 	return nil
-}
-
-// createSubdirectories also makes each shard's next write create that shard's directory.
-func (d *Disk) createSubdirectories() (err error) {
-	d.mutex.Lock()
-	d.durableShards = map[topology.ShardID]bool{}
-	d.mutex.Unlock()
-	for _, name := range []string{incomingDirectory, FragmentDirectory} {
-		err = errors.Join(err, d.createDirectory(d.fs.PathJoin(d.directory, name)))
-	}
-	return err
-}
-
-// createDirectory syncs the parent even if the directory exists, because a
-// concurrent write or a killed process may have created it without syncing yet.
-// It does not create the parent, whose absence means that the disk is not mounted.
-func (d *Disk) createDirectory(directory string) error {
-	if _, err := d.fs.Stat(d.fs.PathDir(directory)); err != nil {
-		return err
-	}
-	return errors.Join(d.fs.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.fs, d.fs.PathDir(directory)))
 }
 
 func (d *Disk) unlockDirectory() {

@@ -10,14 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/pagecache"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// writebackSize is the number of bytes that go to the device together, so that the
+// writebackSize is the number of bytes after which their writeback starts, so that the
 // final sync does not queue a whole fragment ahead of the other users of the device.
 const writebackSize = 8 * PieceSize
 
@@ -28,12 +28,12 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(rand.Uint64(), 10))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return d.observeWriteError(err)
+		return d.observeError(err)
 	}
 	if err = d.writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
-		err = d.observeWriteError(d.measureSync(func() error { return d.publishFile(file, path, id) }))
+		err = d.measureSync(func() error { return d.publishFile(file, path, id) })
 	}
-	if admission.GetClass(ctx) != admission.ClassUser {
+	if scheduler.GetClass(ctx) != scheduler.ClassUser {
 		pagecache.EvictFile(file) // A drain or a repair would otherwise displace the index and the recent uploads.
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
@@ -44,10 +44,7 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 }
 
 func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEncoder, size int64, receivePiece func() ([]byte, error)) error {
-	buffer := borrowBlockBuffer(int(min(size, writebackSize-1)/blockDataSize + 1))
-	defer returnBlockBuffer(buffer)
-	blocks, blockIndex := (*buffer)[:0], int64(0)
-	for offset := int64(0); offset < size; {
+	for offset := int64(0); offset < size; offset += PieceSize {
 		piece, err := receivePiece()
 		if err != nil {
 			return err
@@ -55,58 +52,57 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 		if expected := min(PieceSize, size-offset); int64(len(piece)) != expected {
 			return fmt.Errorf("the piece at offset %d has %d bytes, expected %d", offset, len(piece), expected)
 		}
-		for data := range slices.Chunk(piece, blockDataSize) {
-			blocks = encoder.appendBlock(blocks, blockIndex, data)
-			blockIndex++
+		end := offset + int64(len(piece))
+		err = d.observeError(d.writeBlocks(file, encoder, offset/blockDataSize, piece, end == size))
+		isWritebackDue := end%writebackSize == 0
+		if end == size { // The final sync follows, but takes no credit.
+			isWritebackDue = scheduler.GetClass(ctx) != scheduler.ClassUser
 		}
-		if offset += int64(len(piece)); offset%writebackSize == 0 || offset == size {
-			wholeSize := len(blocks) / blockSize * blockSize
-			if err := d.writeBlocks(ctx, file, blocks[:wholeSize], blockIndex*blockSize); err != nil {
-				return err
-			}
-			blocks = append(blocks[:0], blocks[wholeSize:]...)
+		if err == nil && isWritebackDue {
+			err = d.writeBack(ctx, file, offset-offset%writebackSize, end)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if len(blocks) == 0 {
-		blocks = encoder.appendBlock(blocks, blockIndex, nil)
-	}
-	return d.observeError(d.countWrite(file.Write(blocks)))
+	return nil
 }
 
-// writeBlocks sends whole blocks, which end at fileEnd, to the device. Background work bypasses
-// the page cache, and holds a credit until the device has taken them.
-func (d *Disk) writeBlocks(ctx context.Context, file vfs.File, blocks []byte, fileEnd int64) error {
-	if admission.GetClass(ctx) == admission.ClassUser {
-		err := d.countWrite(file.Write(blocks))
-		if err == nil {
-			_, err = file.SyncTo(fileEnd)
-		}
+// writeBack sends the fragment's bytes from start to end to the device. Background work holds a credit until
+// they are written, because the duration of a write to the page cache says nothing about the device's queue.
+func (d *Disk) writeBack(ctx context.Context, file vfs.File, start, end int64) error {
+	fileEnd := (end + blockDataSize - 1) / blockDataSize * blockSize
+	if scheduler.GetClass(ctx) == scheduler.ClassUser {
+		_, err := file.SyncTo(fileEnd)
 		return d.observeError(err)
 	}
-	credit, err := d.resource.Acquire(ctx, int64(len(blocks)))
+	credit, err := d.resource.Acquire(ctx, end-start)
 	if err != nil {
 		return err
 	}
 	err = d.measureSync(func() error {
-		if err := d.countWrite(pagecache.WriteDirect(file, blocks)); err != nil {
-			return err
+		isWritten, err := file.SyncTo(fileEnd)
+		if err == nil && !isWritten {
+			_, err = file.SyncTo(fileEnd) // Each call waits for the writeback that the previous one started.
 		}
-		return waitForWriteback(file, fileEnd)
+		return err
 	})
 	credit.Release(err)
 	return err
 }
 
-// waitForWriteback returns at once unless the file system has cached a direct write.
-func waitForWriteback(file vfs.File, fileEnd int64) error {
-	isWritten, err := file.SyncTo(fileEnd)
-	if err == nil && !isWritten {
-		_, err = file.SyncTo(fileEnd) // Each call waits for the writeback that the previous one started.
+func (d *Disk) writeBlocks(file vfs.File, encoder blockEncoder, blockIndex int64, piece []byte, isLast bool) error {
+	buffer := borrowBlockBuffer(len(piece)/blockDataSize + 1)
+	defer returnBlockBuffer(buffer)
+	blocks := (*buffer)[:0]
+	for data := range slices.Chunk(piece, blockDataSize) {
+		blocks = encoder.appendBlock(blocks, blockIndex, data)
+		blockIndex++
 	}
-	return err
-}
-
-func (d *Disk) countWrite(size int, err error) error {
+	if isLast && len(piece)%blockDataSize == 0 {
+		blocks = encoder.appendBlock(blocks, blockIndex, nil)
+	}
+	size, err := file.Write(blocks)
 	d.writtenBytes.Add(uint64(size))
 	return err
 }
@@ -125,6 +121,8 @@ func (d *Disk) publishFile(file vfs.File, path string, id pack.FragmentID) error
 	return atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard))
 }
 
+// createShardDirectory syncs the parent even if the directory exists, because a
+// concurrent write or a killed process may have created it without syncing yet.
 func (d *Disk) createShardDirectory(shard topology.ShardID) error {
 	d.mutex.Lock()
 	durableShards := d.durableShards
@@ -133,7 +131,8 @@ func (d *Disk) createShardDirectory(shard topology.ShardID) error {
 	if isDurable {
 		return nil
 	}
-	if err := d.createDirectory(d.getShardDirectory(shard)); err != nil {
+	directory := d.getShardDirectory(shard)
+	if err := errors.Join(d.fs.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.fs, d.fs.PathDir(directory))); err != nil {
 		return err
 	}
 	d.mutex.Lock()

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
@@ -29,7 +29,7 @@ func TestBackgroundWritesFillASlowDeviceWithAShortQueue(t *testing.T) {
 				require.NoError(t, err)
 				device.Faults.SetWriteRate(bytesPerSecond)
 
-				ctx, start := admission.WithClass(t.Context(), admission.ClassDrain), time.Now()
+				ctx, start := scheduler.WithClass(t.Context(), scheduler.ClassDrain), time.Now()
 				var writtenCount atomic.Int32
 				for number := range uint64(fragmentCount) {
 					go func() {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,11 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/tools/require"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const testScrubDeadline = time.Hour
@@ -126,40 +125,30 @@ func TestCompactionSkipsSegmentsOfLiveSmallBodies(t *testing.T) {
 	})
 }
 
-// occupyScheduler makes a governor limit the replica's maintenance, and spends what it grants for duration.
-func (r *replica) occupyScheduler(t *testing.T, duration time.Duration) {
-	const rate = 8 << 20
-	scheduler := r.store.options.Scheduler
-	scheduler.ObserveRequest(topology.ClusterA, admission.RequestWrite, time.Millisecond)
-	go scheduler.RunReports(t.Context(), topology.ClusterA, func(_ context.Context, _ topology.Site, report admission.Report) (admission.Grant, error) {
-		return admission.Grant{Rates: slices.Repeat([]admission.Rate{rate}, len(report.Demands)), InitialRate: rate}, nil
-	})
-	time.Sleep(250 * time.Millisecond)
-	path := scheduler.NewPath(topology.ClusterA)
-	require.Value(path.Acquire(admission.WithClass(t.Context(), admission.ClassMaintenance), int64(rate*duration.Seconds()))).Cancel()
+// occupyScheduler makes the replica serve users, with every processor for elastic work taken, for duration.
+func (r *replica) occupyScheduler(duration time.Duration) {
+	nodeScheduler, end := r.store.options.Scheduler, time.Now().Add(duration)
+	nodeScheduler.ObserveUserRequest()
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			_ = nodeScheduler.RunSlice(scheduler.WithClass(context.Background(), scheduler.ClassRepair), func() error {
+				for ; time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+					nodeScheduler.ObserveUserRequest()
+				}
+				return nil
+			})
+		}()
+	}
+	synctest.Wait()
 }
 
 func TestCompactionYieldsToUsersUnlessSpaceIsShort(t *testing.T) {
-	checkCompactionYields(t, (*replica).occupyScheduler)
-}
-
-func TestCompactionWaitsForDrainUnlessSpaceIsShort(t *testing.T) {
-	checkCompactionYields(t, func(r *replica, _ *testing.T, duration time.Duration) {
-		go func() {
-			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-				r.store.options.Scheduler.ObserveDrain()
-			}
-		}()
-	})
-}
-
-func checkCompactionYields(t *testing.T, occupyNode func(*replica, *testing.T, time.Duration)) {
 	for availableBytes, isExpectedToYield := range map[uint64]bool{1 << 30: true, 150_000: false, 80_000: false} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newReplica(t)
 			r.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 540_000})
 			r.putOneByteBodies(60, 6000)
-			occupyNode(r, t, 2*compaction.IdleCycleInterval)
+			r.occupyScheduler(2 * compaction.IdleCycleInterval)
 			r.compact()
 			if count := r.store.GetStatistics().RelocatedBytes; (count == 0) != isExpectedToYield {
 				t.Errorf("with %d bytes available, %d bodies were relocated while the scheduler was occupied", availableBytes, count)
@@ -201,7 +190,7 @@ func TestScrubYieldsToUsers(t *testing.T) {
 		const rowCount = 2*scanPageRowCount + 1
 		r := newReplica(t)
 		r.putOneByteBodies(rowCount, 0)
-		r.occupyScheduler(t, 90*time.Second)
+		r.occupyScheduler(90 * time.Second)
 		r.store.RequestScrub()
 		for minute, expected := range []uint64{0, rowCount} {
 			time.Sleep(time.Minute)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -94,7 +94,7 @@ type exportSource struct{ *Export }
 // ScanRows implements snapshot.Source.
 func (e exportSource) ScanRows(startKey []byte, visit func(snapshot.Row) bool) error {
 	s := e.table.store
-	return s.options.Scheduler.RunSlice(admission.WithClass(s.lifetime, admission.ClassRepair), func() error {
+	return s.options.Scheduler.RunSlice(scheduler.WithClass(s.lifetime, scheduler.ClassRepair), func() error {
 		return scanRows(e.snapshot, startKey, nil, func(key []byte, row Row) bool {
 			return visit(describeRow(bytes.Clone(key), Row{Value: bytes.Clone(row.Value), Body: row.Body}))
 		})

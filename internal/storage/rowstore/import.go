@@ -93,6 +93,7 @@ func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, 
 			body = active.Row().Body
 		}
 		batch.Set(row.Key, row.Value, body)
+		i.table.store.counters.reusedBodyBytes.Add(uint64(row.BodyLength))
 	}
 	return missing, errors.Join(err, active.Close())
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -21,7 +21,7 @@ const (
 
 // runCompaction lists the bodies of an earlier release, and then compacts the log until ctx ends.
 func (s *Store) runCompaction(ctx context.Context) {
-	ctx = admission.WithClass(ctx, admission.ClassIngest)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassIngest)
 	for wait.Sleep(ctx, compaction.PollInterval) == nil {
 		if err := s.stepCompaction(ctx); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("log compaction failed", "error", err)
@@ -31,7 +31,7 @@ func (s *Store) runCompaction(ctx context.Context) {
 
 func (s *Store) stepCompaction(ctx context.Context) error {
 	if !s.areBodiesListed() {
-		return s.listOldBodies(admission.WithClass(ctx, compaction.SelectClass(s.log.GetStatistics())))
+		return s.listOldBodies(scheduler.WithClass(ctx, compaction.SelectClass(s.log.GetStatistics())))
 	}
 	if err := s.discardExpiredStaging(time.Now()); err != nil {
 		return err
@@ -65,9 +65,6 @@ type segmentIndex struct{ *Store }
 
 // GetMutationCount implements compaction.Index.
 func (s segmentIndex) GetMutationCount() uint64 { return s.counters.mutations.Load() }
-
-// IsDraining implements compaction.Index.
-func (s segmentIndex) IsDraining() bool { return s.options.Scheduler.IsDraining() }
 
 // VisitBodies implements compaction.Index.
 func (s segmentIndex) VisitBodies(ctx context.Context, segment uint32, visit func(length uint32) bool) error {

@@ -21,7 +21,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
+	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/bodystore"
 	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/storage/scrub"
@@ -52,7 +52,7 @@ type Options struct {
 	// Log holds the bodies. It must stay open until the store is closed.
 	Log       *segmentlog.Log
 	Logger    *slog.Logger
-	Scheduler *admission.Scheduler
+	Scheduler *scheduler.Scheduler
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
 	// MemoryBytes bounds the memtables, the row cache and the block cache together.
@@ -65,7 +65,7 @@ type Options struct {
 // Statistics holds a store's counters, cumulative since Open, and its gauges.
 type Statistics struct {
 	IndexSizeBytes      uint64
-	ScannedRowCount     uint64
+	CompactionCount     uint64
 	RelocatedBytes      uint64
 	RemovedSegmentCount uint64
 	Scrub               scrub.State
@@ -74,12 +74,13 @@ type Statistics struct {
 	LostBodyCount       int
 	RepairedBodyCount   uint64
 	ImportedBodyBytes   uint64
+	ReusedBodyBytes     uint64
 }
 
 type counters struct {
-	mutations, relocatedBytes         atomic.Uint64
-	scrubbedBytes, corruptBodies      atomic.Uint64
-	repairedBodies, importedBodyBytes atomic.Uint64
+	mutations, relocatedBytes                          atomic.Uint64
+	scrubbedBytes, corruptBodies                       atomic.Uint64
+	repairedBodies, importedBodyBytes, reusedBodyBytes atomic.Uint64
 }
 
 // Store is safe for concurrent use.
@@ -107,7 +108,7 @@ type Store struct {
 // Open opens or creates a store and starts its compaction and scrub.
 func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.Scheduler = cmp.Or(options.Scheduler, admission.New())
+	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	options.ScrubDeadline = cmp.Or(options.ScrubDeadline, defaultScrubDeadline)
 	if options.Now == nil {
@@ -123,7 +124,6 @@ func Open(options Options) (*Store, error) {
 		Logger:      options.Logger,
 		MemoryBytes: options.MemoryBytes,
 		MayCompact:  func() bool { return options.Log.GetSpace().GetCompactionBudget() > 0 },
-		IsReadSoon:  isReadSoon,
 		BeforeFlush: options.Log.WaitDurable,
 		OnFatal: func(err error) {
 			cancel(err)
@@ -134,7 +134,6 @@ func Open(options Options) (*Store, error) {
 		cancel(err)
 		return nil, fmt.Errorf("open row store %s: %w", options.Directory, err)
 	}
-	options.Log.TrackUnflushedBytes(trees.GetUnflushedBytes)
 	s := &Store{
 		options:      options,
 		log:          options.Log,
@@ -223,17 +222,19 @@ func (s *Store) SetRetentionFloor(segment uint32) { s.retentionFloor.Store(segme
 
 // GetStatistics returns the current counters.
 func (s *Store) GetStatistics() Statistics {
+	cycleCount, removedCount := s.compactor.GetCounts()
 	return Statistics{
 		IndexSizeBytes:      s.trees.GetSizeBytes(),
-		ScannedRowCount:     s.trees.GetScannedRowCount(),
+		CompactionCount:     cycleCount,
 		RelocatedBytes:      s.counters.relocatedBytes.Load(),
-		RemovedSegmentCount: s.compactor.GetRemovedCount(),
+		RemovedSegmentCount: removedCount,
 		Scrub:               s.scrubber.GetState(),
 		ScrubbedBytes:       s.counters.scrubbedBytes.Load(),
 		CorruptBodyCount:    s.counters.corruptBodies.Load(),
 		LostBodyCount:       s.CountLostBodies(),
 		RepairedBodyCount:   s.counters.repairedBodies.Load(),
 		ImportedBodyBytes:   s.counters.importedBodyBytes.Load(),
+		ReusedBodyBytes:     s.counters.reusedBodyBytes.Load(),
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 const (
@@ -63,7 +63,7 @@ func (s *Scrubber) GetState() State { return s.loadPosition().State }
 
 // Run scrubs until ctx ends.
 func (s *Scrubber) Run(ctx context.Context) {
-	ctx = admission.WithClass(ctx, admission.ClassMaintenance)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	for minDelay := startDelay; ; {
 		current, err := s.waitUntilDue(ctx, s.loadPosition(), minDelay)
 		if err != nil {

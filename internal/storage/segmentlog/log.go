@@ -1,3 +1,6 @@
+// Package segmentlog implements a node's append-only log: checksummed records in
+// numbered segment files, made durable by group commit. Raft entries and the
+// object bodies inside them are written here once and then read in place.
 package segmentlog
 
 import (
@@ -13,7 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 const (
@@ -60,6 +63,7 @@ type Statistics struct {
 	DiskReadBytes  uint64
 	SegmentCount   int
 	SizeBytes      uint64
+	PendingBytes   int64
 	AvailableBytes uint64
 	FreeBytes      uint64 // The part of AvailableBytes beyond the reserve.
 	IsFull         bool
@@ -78,6 +82,7 @@ type Log struct {
 	writerError   error // Set before writerStopped is closed.
 
 	durablePosition atomic.Uint64
+	commitInterval  atomic.Int64 // A time.Duration.
 	pendingBytes    atomic.Int64
 	writtenBytes    atomic.Uint64
 	syncCount       atomic.Uint64
@@ -278,7 +283,8 @@ func (l *Log) GetStatistics() Statistics {
 		SyncDuration:  time.Duration(l.syncNanoseconds.Load()),
 		DiskReadCount: l.segments.readCount.Load(),
 		DiskReadBytes: l.segments.readBytes.Load(),
-		IsFull:        space.GetDiskPressure() != PressureNone,
+		PendingBytes:  l.GetPendingBytes(),
+		IsFull:        space.GetShortage() != ShortageNone,
 	}
 	if space.ReserveBytes > 0 { // The file system reports its free space.
 		statistics.AvailableBytes, statistics.FreeBytes = space.AvailableBytes, space.GetFreeBytes()

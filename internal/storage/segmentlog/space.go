@@ -38,9 +38,8 @@ type spaceSample struct {
 // spaceMonitor caches the free space of the log's file system. It measures on
 // demand, so an idle log costs nothing.
 type spaceMonitor struct {
-	sample            atomic.Pointer[spaceSample]
-	indexBytes        atomic.Uint64
-	getUnflushedBytes atomic.Pointer[func() uint64]
+	sample     atomic.Pointer[spaceSample]
+	indexBytes atomic.Uint64
 
 	mutex      sync.Mutex // Held during a measurement.
 	hasBallast bool
@@ -57,28 +56,21 @@ func (l *Log) GetSpace() Space {
 		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
 		ReserveBytes:   sample.reserveBytes,
 		IndexBytes:     l.space.indexBytes.Load(),
-		UnflushedBytes: (*l.space.getUnflushedBytes.Load())(),
 		segmentSize:    uint64(l.options.SegmentSize),
 	}
 }
 
 // IsFull reports whether free space is below the reserve. Appends still succeed, and the
-// caller must refuse what Space.GetDiskPressure does not admit.
-func (l *Log) IsFull() bool { return l.GetSpace().GetDiskPressure() != PressureNone }
+// caller must refuse what Space.GetShortage does not admit.
+func (l *Log) IsFull() bool { return l.GetSpace().GetShortage() != ShortageNone }
 
 // SetIndexBytes sets Space.IndexBytes.
 func (l *Log) SetIndexBytes(byteCount uint64) { l.space.indexBytes.Store(byteCount) }
-
-// TrackUnflushedBytes sets the source of Space.UnflushedBytes, which can outgrow the reserve between two polls.
-func (l *Log) TrackUnflushedBytes(getByteCount func() uint64) {
-	l.space.getUnflushedBytes.Store(&getByteCount)
-}
 
 // openSpace takes the first measurement, which may release the ballast for the recovery, and limits the segment size.
 func (l *Log) openSpace() {
 	_, err := l.options.FS.Stat(l.getBallastPath())
 	l.space.hasBallast = err == nil
-	l.TrackUnflushedBytes(func() uint64 { return 0 })
 	l.space.sample.Store(&spaceSample{availableBytes: math.MaxInt64})
 	l.measureSpace()
 	if reserveBytes := l.space.sample.Load().reserveBytes; reserveBytes > 0 {

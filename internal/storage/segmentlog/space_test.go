@@ -11,7 +11,7 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
-func TestDiskPressureFollowsFreeSpace(t *testing.T) {
+func TestShortageFollowsFreeSpace(t *testing.T) {
 	const reserve = 2 << 30
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
@@ -30,10 +30,10 @@ func TestDiskPressureFollowsFreeSpace(t *testing.T) {
 			1 << 20:          {},
 		} {
 			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: 1 << 40})
-			var s DiskPressure
+			var s Shortage
 			for range 2 { // The first measurement counts a change of the ballast, which this disk ignores.
 				time.Sleep(spaceCheckInterval)
-				s = log.GetSpace().GetDiskPressure()
+				s = log.GetSpace().GetShortage()
 			}
 			actual := [6]bool{s.AdmitsUpload(1 << 20), s.AdmitsUpload(100 << 10), s.AdmitsEdit(4 << 10), s.AdmitsUpload(500), s.AdmitsEdit(500), s.AdmitsDelete()}
 			if actual != expected || log.IsFull() != (availableBytes < reserve) {

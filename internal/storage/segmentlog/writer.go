@@ -18,19 +18,6 @@ const confirmationDelay = time.Second
 // extents outgrow its inode, and every fsync writes another block (journal/segment-log.md).
 const firstPreallocationDivisor = 16
 
-const (
-	// paddingSize is the length of the zeros that padFile writes.
-	paddingSize = 128 << 10
-	// maxPaddedCommitSize is the mean size of a commit above which writing each byte twice costs more than the metadata.
-	maxPaddedCommitSize = 24 << 10
-	// maxPaddedCommitInterval is the mean time between commits above which padding only takes space.
-	maxPaddedCommitInterval = 10 * time.Millisecond
-	// commitSampleCount is about the number of commits in those means.
-	commitSampleCount = 16
-)
-
-var zeroPage [pageSize]byte
-
 // writer is the goroutine that performs group commits.
 type writer struct {
 	log *Log
@@ -38,16 +25,15 @@ type writer struct {
 	file          vfs.File // The segment being written; nil before the first commit.
 	segment       uint32
 	allocatedSize int64
-	dataSize      int64 // The end of the records in file.
-	paddedSize    int64 // The end of the zeros that follow them, if it exceeds dataSize.
 
-	lastCommit         time.Time
-	meanCommitSize     int
-	meanCommitInterval time.Duration
+	lastCommit time.Time
 
 	extents   []extent
 	callbacks []func()
 }
+
+// SetCommitInterval sets the shortest time between the starts of two group commits, which is zero at first.
+func (l *Log) SetCommitInterval(interval time.Duration) { l.commitInterval.Store(int64(interval)) }
 
 func (w *writer) run() {
 	err := errors.Join(w.commitUntilClosed(), w.closeFile())
@@ -71,6 +57,7 @@ func (w *writer) commitUntilClosed() error {
 				idleTimer.Reset(confirmationDelay)
 				isTimerRunning = true
 			}
+			time.Sleep(time.Until(w.lastCommit.Add(time.Duration(l.commitInterval.Load()))))
 		case <-idleTimer.C:
 			if remaining := confirmationDelay - time.Since(w.lastCommit); remaining > 0 {
 				idleTimer.Reset(remaining)
@@ -111,7 +98,6 @@ func (w *writer) commitBatch() error {
 	l.mutex.Unlock()
 
 	if len(w.extents) > 0 {
-		w.meanCommitInterval += (min(time.Since(w.lastCommit), confirmationDelay) - w.meanCommitInterval) / commitSampleCount
 		w.lastCommit = time.Now()
 		if err := w.writeExtents(); err != nil {
 			return fmt.Errorf("write segment %d in %s: %w", w.segment, l.options.Directory, err)
@@ -142,11 +128,7 @@ func (w *writer) writeExtents() error {
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
-		w.dataSize = int64(offset) + int64(len(extent.data))
-		l.segments.setSize(segment, uint32(w.dataSize))
-	}
-	if err := w.padFile(length); err != nil {
-		return err
+		l.segments.setSize(segment, offset+uint32(len(extent.data)))
 	}
 	if err := w.file.SyncData(); err != nil {
 		return err
@@ -171,23 +153,6 @@ func (w *writer) preallocateSpace(size int64) {
 	w.allocatedSize = size
 }
 
-// padFile writes zeros after a small commit that has extended the file. The next commits then overwrite
-// blocks, so their fsyncs write no metadata and take half as long (journal/write-path.md).
-func (w *writer) padFile(commitSize int) error {
-	w.meanCommitSize += (commitSize - w.meanCommitSize) / commitSampleCount
-	if w.dataSize <= w.paddedSize || w.meanCommitSize > maxPaddedCommitSize || w.meanCommitInterval > maxPaddedCommitInterval || w.log.IsFull() {
-		return nil
-	}
-	// One write per page, because the kernel would track a larger one as a unit and write all of it in every fsync.
-	for offset, length := range splitAtPages(int(w.dataSize), int(min(w.dataSize+paddingSize, w.allocatedSize))) {
-		w.paddedSize = int64(offset + length)
-		if _, err := w.file.WriteAt(zeroPage[:length], int64(offset)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // startSegment completes the current segment before it creates the next, so
 // only the newest segment can have a torn tail.
 func (w *writer) startSegment(segment uint32, header []byte) error {
@@ -196,7 +161,7 @@ func (w *writer) startSegment(segment uint32, header []byte) error {
 			return err
 		}
 	}
-	w.segment, w.allocatedSize, w.dataSize, w.paddedSize = segment, 0, 0, 0
+	w.segment, w.allocatedSize = segment, 0
 	file, err := w.log.segments.createSegment(segment, header)
 	w.file = file
 	return err
@@ -208,8 +173,5 @@ func (w *writer) closeFile() error {
 		return nil
 	}
 	w.file = nil
-	if w.paddedSize > w.dataSize {
-		return errors.Join(truncateFile(file, int(w.dataSize)), file.Close())
-	}
 	return file.Close()
 }

@@ -5,7 +5,7 @@ package snapshot
 import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false -unexported

@@ -21,7 +21,6 @@ type catalog struct {
 	LastGeneration uint32
 	Metadata       map[string][]byte
 	Trees          []treeInfo
-	FlushCount     uint64 // Zero if release 1.1.0 or an earlier one wrote the catalog.
 }
 
 type treeInfo struct {
@@ -53,9 +52,6 @@ func readCatalog(reader pebble.Reader) (stored catalog, found bool, err error) {
 
 func (s *Store) loadCatalog() error {
 	stored, found, err := readCatalog(s.database)
-	if err == nil {
-		err = checkFlushCount(stored, found, s.flushCount)
-	}
 	if err != nil {
 		return err
 	}
@@ -64,7 +60,6 @@ func (s *Store) loadCatalog() error {
 		return s.checkEmpty()
 	}
 	s.hashSeed, s.lastGeneration = stored.HashSeed, generation(stored.LastGeneration)
-	s.flushCount = max(s.flushCount, stored.FlushCount)
 	maps.Copy(s.metadata, stored.Metadata)
 	for _, info := range stored.Trees {
 		filter, err := s.loadKeyFilter(generation(info.Generation), info.Filter)

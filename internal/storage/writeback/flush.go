@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 const (
@@ -71,13 +71,7 @@ func (s *Store) flushAbove(minBytes int64) error {
 	if err := s.options.BeforeFlush(); err != nil {
 		return err
 	}
-	s.flushCount++
-	f.catalog.FlushCount = s.flushCount
-	err := s.ingestSSTable(f.writeSSTable)
-	if err == nil {
-		err = writeFlushMarker(s.getWaitingFS(), s.options.Directory, s.flushCount)
-	}
-	if err != nil {
+	if err := s.ingestSSTable(f.writeSSTable); err != nil {
 		s.fail(err)
 		return err
 	}

@@ -2,13 +2,11 @@ package writeback
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"runtime"
-	"slices"
 )
 
-// seekStepLength is the number of keys that are looked up on the disk without yielding the processor.
-const seekStepLength = 128
+// seekStepLength is the number of keys that GetMany looks up without yielding the processor.
+const seekStepLength = 64
 
 // GetMany is Get for many keys. It calls visit for those that exist, in any order, with
 // a value that is valid during the call. It reads the disk in key order, so the cost per key
@@ -19,53 +17,31 @@ func (t *Tree) GetMany(keys [][]byte, visit func(index int, value []byte)) error
 		return ErrClosed
 	}
 	defer v.release()
-	visitFound := func(index int, value []byte, found bool) {
-		if found {
-			visit(index, value)
-		}
-	}
-	return t.lookUpKeys(v, keys, true, visitFound, func(lookup keyLookup, flushed entry) { visitFound(lookup.index, flushed.value, !flushed.isDeletion) })
-}
-
-// Prefetch loads into the row cache those of keys that only the disk knows. It calls visit for those, and for all absent keys.
-func (t *Tree) Prefetch(keys [][]byte, visit func(index int, value []byte, found bool)) error {
-	v := t.acquireView()
-	if v == nil {
-		return ErrClosed
-	}
-	defer v.release()
-	visitAbsent := func(index int, _ []byte, found bool) {
-		if !found {
-			visit(index, nil, false)
-		}
-	}
-	return t.lookUpKeys(v, keys, rand.N(lookupsPerAdmission) == 0, visitAbsent, func(lookup keyLookup, flushed entry) {
-		t.cacheRow(v, lookup.key, flushed)
-		visit(lookup.index, flushed.value, !flushed.isDeletion)
-	})
-}
-
-func (t *Tree) lookUpKeys(v *view, keys [][]byte, cachesBlocks bool, visitInMemory func(index int, value []byte, found bool), visitFlushed func(keyLookup, entry)) error {
 	var buffer []byte
-	var uncached []keyLookup
+	var uncached []int
 	for index, key := range keys {
-		if found, isKnown := t.getFromMemory(v, v.memtables[0].getCommitted(), key, &buffer); isKnown {
-			visitInMemory(index, buffer, found)
-		} else {
-			uncached = append(uncached, keyLookup{key: t.generation.makeKey(kindRow, key), index: index})
+		if found, isKnown := t.getFromMemory(v, v.memtables[0].getCommitted(), key, &buffer); found {
+			visit(index, buffer)
+		} else if !isKnown {
+			uncached = append(uncached, index)
 		}
 		if (index+1)%sortStepLength == 0 {
 			runtime.Gosched()
 		}
 	}
-	var sorted sortedLists[keyLookup]
-	compareKeys := func(a, b keyLookup) int { return bytes.Compare(a.key, b.key) }
+	if len(uncached) == 0 {
+		return nil
+	}
+	var sorted sortedLists[int]
+	compareKeys := func(a, b int) int { return bytes.Compare(keys[a], keys[b]) }
 	sorted.addList(uncached, compareKeys)
-	for step := range slices.Chunk(sorted.mergeAll(compareKeys), seekStepLength) {
-		if err := t.visitFlushed(step, cachesBlocks, visitFlushed); err != nil {
+	for count, index := range sorted.mergeAll(compareKeys) {
+		if found, err := t.getFromDisk(keys[index], true, &buffer); err != nil {
 			return err
+		} else if found {
+			visit(index, buffer)
 		}
-		if len(uncached) > seekStepLength {
+		if (count+1)%seekStepLength == 0 {
 			runtime.Gosched()
 		}
 	}

@@ -14,8 +14,6 @@ type Iterator struct {
 	base         flushedRows
 	merger       merger
 	lower, upper []byte
-	store        *Store
-	rowCount     uint64 // Close adds it to the count of store.
 }
 
 // flushedRows is the source of an iterator's rows that are not in memtables.
@@ -53,7 +51,7 @@ func newIterator(point readPoint, base *pebble.Iterator, lower, upper []byte) *I
 
 // mergeWith is newIterator for any flushed rows.
 func (p readPoint) mergeWith(base flushedRows, lower, upper []byte) *Iterator {
-	i := &Iterator{view: p.view, base: base, lower: bytes.Clone(lower), upper: bytes.Clone(upper), store: p.tree.store}
+	i := &Iterator{view: p.view, base: base, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
 	store, directory := p.tree.store, findRangeDirectory(lower, upper)
 	for index, m := range p.view.memtables {
 		limit := p.limit
@@ -85,7 +83,6 @@ func (i *Iterator) Next() bool { return i.skipDeletions(i.merger.next()) }
 func (i *Iterator) skipDeletions(current *entry) bool {
 	for ; current != nil && i.base.getError() == nil && (i.upper == nil || bytes.Compare(current.key, i.upper) < 0); current = i.merger.next() {
 		if !current.isDeletion {
-			i.rowCount++
 			return true
 		}
 	}
@@ -102,7 +99,6 @@ func (i *Iterator) Value() []byte { return i.merger.getCurrent().value }
 // Further calls return the same result.
 func (i *Iterator) Close() error {
 	if i.view != nil {
-		i.store.scannedRowCount.Add(i.rowCount)
 		i.base.close()
 		i.view.release()
 		i.view = nil

@@ -33,10 +33,9 @@ type entry struct {
 type memtable struct {
 	referenceCount atomic.Int32
 	// committed is the position of the last version of the last committed batch.
-	committed     atomic.Uint32
-	order         keyOrder
-	directories   directorySet
-	firstLogIndex uint64 // Of the first Batch.SetLogIndex, or zero. Only the writer uses it.
+	committed   atomic.Uint32
+	order       keyOrder
+	directories directorySet
 
 	// The writer holds mutex to change the fields below, and a reader to read them.
 	mutex sync.Mutex

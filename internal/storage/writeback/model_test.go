@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -115,7 +114,7 @@ func (r *modelRun) runStep() {
 	case draw < 100:
 		r.openReaders(tree, state[id])
 	case draw < 200:
-		time.Sleep(admission.MaxStepPause * time.Duration(r.random.IntN(10)))
+		time.Sleep(maxFlushPause * time.Duration(r.random.IntN(10)))
 	default:
 		state[id] = r.runBatch(tree, state[id])
 	}

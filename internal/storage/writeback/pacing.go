@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/admission"
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // Flushes and compactions run only as fast as they must. Nodes with equal load
@@ -17,28 +17,36 @@ import (
 // processor and on the disk (journal/write-back.md).
 const (
 	// writeSize is the amount of an sstable that is built between two pauses.
-	writeSize = 64 << 10
-	// sublevelsPerHalving keeps the 20 flushes of a node's share of a drain from bringing compactions to full speed.
-	sublevelsPerHalving = 8
+	writeSize          = 64 << 10
+	maxFlushPause      = 16 * time.Millisecond
+	maxCompactionPause = 16 * time.Millisecond
+	// minPause is the shortest pause that sleeps. A shorter one only yields.
+	minPause = 100 * time.Microsecond
 
 	compactionPollInterval = 10 * time.Millisecond
 )
 
 // pauseFlush halves its pause for each eighth of the next flush that has accumulated.
 func (s *Store) pauseFlush() {
-	admission.PauseStep(s.lifetime, int(8*(s.unflushedBytes.Load()-s.flushBytes)/s.flushBytes))
+	s.pauseWork(maxFlushPause >> max(0, 8*(s.unflushedBytes.Load()-s.flushBytes)/s.flushBytes))
 }
 
-// IsFlushBehind reports whether less than one flush's worth of writes would make commits stall.
-func (s *Store) IsFlushBehind() bool { return s.unflushedBytes.Load() >= (stallFactor-1)*s.flushBytes }
-
-// pauseCompaction halves its pause for every sublevelsPerHalving beyond those that start a compaction.
+// pauseCompaction halves its pause for each sublevel beyond those that start a compaction.
 func (s *Store) pauseCompaction() {
 	if s.manualCompactionCount.Load() > 0 { // An operator is waiting.
-		admission.PauseStep(s.lifetime, admission.MaxPausedUrgency)
+		s.pauseWork(minPause)
 		return
 	}
-	admission.PauseStep(s.lifetime, int(s.sublevelCount.Load()-level0CompactionThreshold/2)/sublevelsPerHalving)
+	s.pauseWork(maxCompactionPause >> max(0, s.sublevelCount.Load()-level0CompactionThreshold/2))
+}
+
+// pauseWork prefers to sleep, which lets the runtime poll the network. Yielding does not.
+func (s *Store) pauseWork(duration time.Duration) {
+	if duration < minPause || s.lifetime.Err() != nil {
+		runtime.Gosched()
+	} else {
+		time.Sleep(duration)
+	}
 }
 
 // waitForCompactions returns once level 0 has room for another flush, or the store stops.

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -98,39 +99,18 @@ func isDeletionKind(kind pebble.InternalKeyKind) bool {
 	return kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete
 }
 
-// sstableSeeker keeps an iterator open for consecutive lookups in one sstable.
-type sstableSeeker struct {
-	blocks *block.BufferPool
-	table  *sstableReader
-	rows   sstable.Iterator
-}
-
-// findEntry returns the latest version of key in table, which is valid until the next call. It ignores range deletions.
-func (s *sstableSeeker) findEntry(table *sstableReader, key []byte) (latest entry, found bool, err error) {
-	if !table.mayContain(key) {
-		return entry{}, false, nil
+// findEntry returns the sstable's latest version of key, and ignores range deletions. Only
+// if it finds one, it copies the value to *buffer, of which key may be a part.
+func (r *sstableReader) findEntry(key []byte, blocks *block.BufferPool, buffer *[]byte) (latest entry, found bool, err error) {
+	iterator, err := r.newIterator(blocks)
+	if err != nil {
+		return entry{}, false, err
 	}
-	if s.table != table {
-		if err := s.close(); err != nil {
-			return entry{}, false, err
-		}
-		if s.rows, err = table.newIterator(s.blocks); err != nil {
-			return entry{}, false, err
-		}
-		s.table = table
+	if row := iterator.SeekGE(key, 0); row != nil && bytes.Equal(row.K.UserKey, key) {
+		var value []byte
+		value, _, err = row.Value(nil)
+		*buffer = append((*buffer)[:0], value...)
+		latest, found = entry{value: *buffer, isDeletion: isDeletionKind(row.Kind())}, true
 	}
-	row := s.rows.SeekGE(key, 0)
-	if row == nil || !bytes.Equal(row.K.UserKey, key) {
-		return entry{}, false, s.rows.Error()
-	}
-	value, _, err := row.Value(nil)
-	return entry{value: value, isDeletion: isDeletionKind(row.Kind())}, true, err
-}
-
-func (s *sstableSeeker) close() error {
-	if s.table == nil {
-		return nil
-	}
-	s.table = nil
-	return s.rows.Close()
+	return latest, found, cmp.Or(err, iterator.Close())
 }

@@ -2,7 +2,6 @@ package writeback
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -31,18 +30,12 @@ type sstableSets struct {
 	current *sstableSet // Nil unless the store is open.
 }
 
-// keyLookup is a Pebble key, and its index among the keys of the caller.
-type keyLookup struct {
-	key   []byte
-	index int
-}
-
-// visitFlushed calls visit with the flushed version of each key, which is a deletion if there is none, and
-// is undefined for a key of a dropped tree. pending must be in key order, and is overwritten.
-func (s *Store) visitFlushed(pending []keyLookup, cachesBlocks bool, visit func(keyLookup, entry)) (err error) {
+// getFlushedValue copies the value of a Pebble key to *buffer, of which key may be a part.
+// The result is undefined for a key of a dropped tree.
+func (s *Store) getFlushedValue(key []byte, cachesBlocks bool, buffer *[]byte) (found bool, err error) {
 	set := s.sstables.startLookup()
 	if set == nil {
-		return ErrClosed
+		return false, ErrClosed
 	}
 	defer set.lookups.Done()
 	var blocks *block.BufferPool
@@ -52,37 +45,20 @@ func (s *Store) visitFlushed(pending []keyLookup, cachesBlocks bool, visit func(
 		blocks = buffers.pool
 	}
 	for _, run := range set.runs {
-		if pending, err = searchRun(run, pending, blocks, visit); err != nil || len(pending) == 0 {
-			break
-		}
-	}
-	if pebble.IsCorruptionError(err) {
-		s.fail(err)
-	}
-	for index := 0; index < len(pending) && err == nil; index++ {
-		visit(pending[index], entry{isDeletion: true})
-	}
-	return err
-}
-
-// searchRun visits the keys that run has, and returns the others. Keys that share a block read it once.
-func searchRun(run []sstableReader, pending []keyLookup, blocks *block.BufferPool, visit func(keyLookup, entry)) (absent []keyLookup, err error) {
-	seeker := sstableSeeker{blocks: blocks}
-	defer func() { err = cmp.Or(err, seeker.close()) }()
-	absent = pending[:0]
-	for _, lookup := range pending {
 		// An upper bound can be exclusive, and then equals the next sstable's lower bound.
-		table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, lookup.key) > 0 })]
-		switch latest, found, err := seeker.findEntry(table, lookup.key); {
-		case err != nil:
-			return nil, err
-		case found:
-			visit(lookup, latest)
-		default:
-			absent = append(absent, lookup)
+		table := &run[sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(run[index+1].smallest, key) > 0 })]
+		if !table.mayContain(key) {
+			continue
+		}
+		latest, found, err := table.findEntry(key, blocks, buffer)
+		if pebble.IsCorruptionError(err) {
+			s.fail(err)
+		}
+		if found || err != nil {
+			return err == nil && !latest.isDeletion, err
 		}
 	}
-	return absent, nil
+	return false, nil
 }
 
 // startLookup returns the current set, if any. The caller must call its lookups.Done.

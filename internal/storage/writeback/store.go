@@ -48,8 +48,6 @@ type Options struct {
 	// BeforeFlush is called once the batches of a flush are fixed, and before any
 	// of them reaches the disk. An error ends the flush.
 	BeforeFlush func() error
-	// IsReadSoon reports whether a flush adds a row with the given value to the row cache.
-	IsReadSoon func(value []byte) bool
 	// MayCompact reports whether a compaction may use more disk space.
 	MayCompact func() bool
 	// OnFatal is called once if a file is corrupt or cannot be written. It may call Close.
@@ -73,7 +71,6 @@ type Store struct {
 
 	flushBytes            int64
 	unflushedBytes        atomic.Int64
-	scannedRowCount       atomic.Uint64
 	manualCompactionCount atomic.Int32
 	sublevelCount         atomic.Int32 // Of level 0, after the latest flush.
 	hasCompactionFailed   atomic.Bool  // For lack of space.
@@ -85,8 +82,7 @@ type Store struct {
 
 	wakeFlusher, wakeFilterBuilder, wakeSSTableCloser chan struct{}
 	// flushLock is a semaphore that a flush holds.
-	flushLock  chan struct{}
-	flushCount uint64 // Guarded by flushLock.
+	flushLock chan struct{}
 
 	mutex          sync.Mutex
 	trees          map[TreeID]*Tree
@@ -101,12 +97,7 @@ func Open(options Options) (*Store, error) {
 	if err := removeUnusedFiles(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
-	_, flushCount, err := listFlushMarkers(options.FS, options.Directory)
-	if err != nil {
-		return nil, err
-	}
 	s := &Store{
-		flushCount:        flushCount,
 		options:           options,
 		flushBytes:        int64(flushBytes),
 		chunkPool:         make(chunkPool, 2*flushBytes/chunkSize),
@@ -122,8 +113,8 @@ func Open(options Options) (*Store, error) {
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	s.pebbleOptions = s.makePebbleOptions(s.handleBackgroundError)
 	s.pebbleOptions.Cache = pebble.NewCache(s.pebbleOptions.CacheSize)
-	defer s.pebbleOptions.Cache.Unref()               // Each handle holds a reference.
-	s.pebbleOptions.ErrorIfNotExists = flushCount > 0 // A new database would delete the sstables.
+	defer s.pebbleOptions.Cache.Unref() // Each handle holds a reference.
+	var err error
 	if s.database, err = pebble.Open(options.Directory, s.pebbleOptions); err != nil {
 		s.cancel(err)
 		return nil, markDamage(err)
@@ -228,12 +219,6 @@ func (s *Store) SetMetadata(key string, value []byte) {
 
 // GetSizeBytes returns the size of the store on disk.
 func (s *Store) GetSizeBytes() uint64 { return s.database.Metrics().DiskSpaceUsage() }
-
-// GetScannedRowCount returns the number of rows that closed iterators have read.
-func (s *Store) GetScannedRowCount() uint64 { return s.scannedRowCount.Load() }
-
-// GetUnflushedBytes returns the size of the memtables.
-func (s *Store) GetUnflushedBytes() uint64 { return uint64(s.unflushedBytes.Load()) }
 
 // Close stops the background work and closes the trees without flushing them.
 // All batches, snapshots and iterators must have been closed.

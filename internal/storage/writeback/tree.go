@@ -21,11 +21,10 @@ type Tree struct {
 	// nextFilter is the filter that is being built, if any. Store.flushLock guards it.
 	nextFilter *keyFilter
 
-	// writeLock is a semaphore that the open batch holds. It guards the next fields, and the
+	// writeLock is a semaphore that the open batch holds. It guards batch, and the
 	// choice of the memtable that receives writes.
-	writeLock  chan struct{}
-	batch      Batch
-	hintBuffer []byte
+	writeLock chan struct{}
+	batch     Batch
 
 	mutex sync.Mutex           // Held to replace view, or to take a reference to it.
 	view  atomic.Pointer[view] // Nil once the tree is closed.
@@ -77,31 +76,35 @@ func (t *Tree) getInView(v *view, limit position, key []byte, buffer *[]byte) (v
 	if found, isKnown := t.getFromMemory(v, limit, key, buffer); isKnown {
 		return *buffer, found, nil
 	}
-	lookup := [...]keyLookup{{key: t.generation.makeKey(kindRow, key)}}
-	err = t.visitFlushed(lookup[:], rand.N(lookupsPerAdmission) == 0, func(lookup keyLookup, flushed entry) {
-		*buffer, found = append((*buffer)[:0], flushed.value...), !flushed.isDeletion
-		t.cacheRow(v, lookup.key, flushed)
-	})
-	return *buffer, found && err == nil, err
+	if found, err = t.getFromDisk(key, rand.N(lookupsPerAdmission) == 0, buffer); found {
+		t.cacheRow(v, key, *buffer)
+	}
+	return *buffer, found, err
 }
 
-// cacheRow adds the flushed version of a key that v does not show to the row cache. While v is current, any
-// later version is in the first memtable, so the flush of that version will replace this one.
-func (t *Tree) cacheRow(v *view, pebbleKey []byte, flushed entry) {
-	cache, hash := t.store.rowCache, t.generation.mixHash(t.store.hashKey(pebbleKey[keyPrefixSize:]))
+// cacheRow adds the flushed value of a key that v does not show to the row cache. While v is current, any
+// later version is in the first memtable, so the flush of that version will replace the value.
+func (t *Tree) cacheRow(v *view, key, value []byte) {
+	cache, hash := t.store.rowCache, t.generation.mixHash(t.store.hashKey(key))
+	pebbleKey := t.generation.appendKey(make([]byte, 0, 128), kindRow, key)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if t.view.Load() == v {
-		cache.addLocked(pebbleKey, hash, &flushed)
+		cache.updateLocked(pebbleKey, hash, &entry{value: value})
 	}
 }
 
-// visitFlushed is Store.visitFlushed that fails if the tree may have been dropped.
-func (t *Tree) visitFlushed(pending []keyLookup, cachesBlocks bool, visit func(keyLookup, entry)) error {
-	if err := t.store.visitFlushed(pending, cachesBlocks, visit); t.view.Load() != nil {
-		return err
+// getFromDisk sets *buffer to the flushed value of key.
+func (t *Tree) getFromDisk(key []byte, cachesBlocks bool, buffer *[]byte) (found bool, err error) {
+	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
+	found, err = t.store.getFlushedValue(*buffer, cachesBlocks, buffer)
+	if t.view.Load() == nil { // The tree may have been dropped.
+		found, err = false, ErrClosed
 	}
-	return ErrClosed
+	if !found {
+		*buffer = (*buffer)[:0]
+	}
+	return found, err
 }
 
 // getFromMemory sets *buffer to the value of key, unless only Pebble knows it.
@@ -115,7 +118,9 @@ func (t *Tree) getFromMemory(v *view, limit position, key []byte, buffer *[]byte
 		*buffer = (*buffer)[:0]
 		return false, true
 	}
-	return t.store.rowCache.get(t.generation.appendKey(make([]byte, 0, 128), kindRow, key), t.generation.mixHash(hash), buffer)
+	*buffer = t.generation.appendKey((*buffer)[:0], kindRow, key)
+	found = t.store.rowCache.get(*buffer, t.generation.mixHash(hash), buffer)
+	return found, found
 }
 
 // rotateMemtableLocked directs writes to a new memtable. The caller holds writeLock.

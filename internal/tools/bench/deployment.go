@@ -5,9 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
@@ -15,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/pki"
 	"github.com/epochstore/epochstore/internal/network/transport"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -27,13 +24,12 @@ const requestTimeout = 10 * time.Second
 type Deployment struct {
 	// ToleratesNodeFailures lets a benchmark continue when a node stops or restarts other than by its own faults.
 	ToleratesNodeFailures bool
-	// EchoAddresses lists the echo servers whose round trips a result reports.
-	EchoAddresses []string
 
 	findCrashes        func() error // Nil unless this process supervises the nodes.
 	file               *config.File
 	applyFault         FaultFunc
 	generatorAddresses []string
+	coreCount          int
 
 	operatorTLS *tls.Config
 	transport   *transport.Transport
@@ -54,7 +50,7 @@ func OpenDeployment(file *config.File, applyFault FaultFunc, generatorAddresses 
 		return nil, err
 	}
 	return &Deployment{
-		file: file, applyFault: applyFault, generatorAddresses: generatorAddresses,
+		file: file, applyFault: applyFault, generatorAddresses: generatorAddresses, coreCount: runtime.GOMAXPROCS(0),
 		operatorTLS: operatorTLS, transport: t, admin: admin.NewClient(t, nodes), operator: operator.New(t, nodes),
 	}, nil
 }
@@ -66,7 +62,6 @@ func (d *Deployment) Close() error { return d.transport.Close() }
 func NewTarget(file *config.File, operatorTLS *tls.Config) Target {
 	target := Target{
 		Endpoints: map[topology.Site][]string{},
-		Nodes:     map[topology.Site][]topology.NodeID{},
 		Client: s3client.Options{
 			Credentials: s3client.Credentials{AccessKeyID: file.Root.AccessKey, SecretAccessKey: file.Root.SecretKey, Region: file.S3.Region},
 			Timeout:     requestTimeout,
@@ -75,14 +70,6 @@ func NewTarget(file *config.File, operatorTLS *tls.Config) Target {
 	}
 	for _, cluster := range topology.Clusters {
 		target.Endpoints[cluster] = file.GetEndpoints(cluster)
-	}
-	for _, node := range file.Nodes {
-		if site := node.Name.GetSite(); !file.HasSuccessor(node.Name) {
-			target.Nodes[site] = append(target.Nodes[site], node.Name)
-		}
-	}
-	if host, _, _ := net.SplitHostPort(file.S3.LoadBalancerAddress); host != "" {
-		target.LoadBalancerURL = file.GetS3Scheme() + "://" + file.S3.LoadBalancerAddress
 	}
 	return target
 }
@@ -107,14 +94,11 @@ func (d *Deployment) readSample(ctx context.Context) (sample, error) {
 		return sample{}, err
 	}
 	// Every shard's own evidence of a drain precedes the control group's record of it.
-	isUnshipped := func(epoch object.Epoch) bool {
-		shippedThrough := status.Clusters[topology.GetOwner(epoch)].ShippedThroughEpoch
-		return shippedThrough == nil || *shippedThrough < epoch
-	}
+	shippedThrough := status.Clusters[status.Primary.GetPeer()].ShippedThroughEpoch
 	current := sample{
 		epoch:                status.Epoch,
 		primary:              status.Primary,
-		isDrained:            !slices.ContainsFunc(status.UndrainedEpochs, isUnshipped),
+		isDrained:            len(status.UndrainedEpochs) == 0 || shippedThrough != nil && *shippedThrough >= status.Epoch-1,
 		isSettled:            status.IsSettled(),
 		linkRoundTripSeconds: *cmp.Or(status.Clusters[status.Primary].LinkRoundTripSeconds, new(0.0)),
 		cpuSeconds:           map[topology.NodeID]float64{},
@@ -125,11 +109,6 @@ func (d *Deployment) readSample(ctx context.Context) (sample, error) {
 		if current.shipping[cluster] = reported.Shipping; reported.BacklogObjects != nil {
 			current.backlogs[cluster], current.remainingBytes[cluster] = *reported.BacklogObjects, *reported.RemainingBytes
 			current.hasOnlyContent[cluster] = *reported.BacklogObjects == *reported.DeferredObjects
-		}
-		for _, backlog := range reported.BacklogByEpoch {
-			if backlog.Epoch < status.Epoch && backlog.BacklogObjects != nil {
-				current.undrainedCount += *backlog.BacklogObjects
-			}
 		}
 	}
 	for _, node := range status.Nodes {
@@ -154,7 +133,7 @@ func (d *Deployment) getDescription() Description {
 		NodeCount:      len(d.file.GetEndpoints(topology.ClusterA)),
 		ShardCount:     d.file.ShardCount,
 		GeneratorCount: max(1, len(d.generatorAddresses)),
-		CoreCount:      runtime.GOMAXPROCS(0),
+		CoreCount:      d.coreCount,
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -86,7 +86,7 @@ func (g *Generator) StopForeground(_ None, _ *None) error {
 func (f *foreground) getPrimary() topology.Site { return topology.Site(f.primary.Load()) }
 
 func (f *foreground) executeRequest(request workload.Request) history.Operation {
-	request.Cluster, request.UsesLoadBalancer = f.getPrimary(), true
+	request.Cluster = f.getPrimary()
 	if f.Victim != 0 && f.driver.GetNode(request) == f.Victim {
 		defer f.victimInFlightCount.Add(-1)
 		if f.victimInFlightCount.Add(1) > maxVictimInFlightCount {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -28,7 +28,6 @@ type run struct {
 	generators generatorPool
 	monitor    *monitor
 	nodes      nodeWatch
-	echoes     echoLog
 	cancel     context.CancelCauseFunc
 	progress   io.Writer
 	startedAt  time.Time
@@ -166,7 +165,6 @@ func (r *run) waitUntilClustersAgree(ctx context.Context) (sample, error) {
 // startForeground starts the load and returns after the warm-up and duration.
 func (r *run) startForeground(ctx context.Context, request ForegroundRequest, duration time.Duration) error {
 	r.foregroundStartedAt = time.Now()
-	r.watchEchoes(ctx)
 	if err := r.generators.runStep(ctx, "StartForeground", request); err != nil {
 		return err
 	}
@@ -175,10 +173,8 @@ func (r *run) startForeground(ctx context.Context, request ForegroundRequest, du
 }
 
 func (r *run) measureWindows(ctx context.Context, start time.Time, length time.Duration, count int) ([]Measurement, error) {
-	windows := Windows{Start: start.Sub(r.foregroundStartedAt), Length: length, Count: count}
-	replies, err := callGenerators[[]Measurement](ctx, r.generators, "Measure", windows)
+	replies, err := callGenerators[[]Measurement](ctx, r.generators, "Measure", Windows{Start: start.Sub(r.foregroundStartedAt), Length: length, Count: count})
 	totals := make([]Measurement, count)
-	r.echoes.fillMeasurements(windows, totals)
 	for _, measurements := range replies {
 		for index := range measurements {
 			totals[index].addMeasurement(&measurements[index])

@@ -1,3 +1,9 @@
+// Package chaos runs a deployment of real processes under load and seeded
+// faults, records every request and reply, and checks the record against the
+// guarantees P1 to P4.
+//
+// A seed fixes the cluster's size, the sequence of faults and their parameters.
+// It does not fix the interleaving of the processes.
 package chaos
 
 import (
@@ -8,6 +14,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,12 +118,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		err = checkConvergence(ctx, target, clients, &result.Report)
 	}
 	// A drain's list and its retained copies are lost with the shards that hold them.
-	losesShards := target.hasLostShards.Load()
+	losesShards := slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") })
 	if err == nil && !losesShards {
 		err = clients.checkRetention(ctx, target.admin, &result.Report)
-	}
-	if err == nil {
-		err = (&injection{ctx: ctx, deployment: target, random: random}).checkFullRedundancy()
 	}
 	if ctx.Err() != nil {
 		return result, ctx.Err()

@@ -10,12 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -34,8 +33,6 @@ type deployment struct {
 	binary  string
 	history *history.History // Its clock stamps events and pauses.
 	events  *os.File
-
-	hasLostShards atomic.Bool
 
 	mutex   sync.Mutex
 	pauses  []history.Pause
@@ -124,7 +121,7 @@ func (d *deployment) waitUntilReplicated(ctx context.Context) error {
 	return d.waitForStatus(ctx, CheckReplicated)
 }
 
-// CheckReplicated returns nil if every node runs, every replica can vote and every pack is at full redundancy.
+// CheckReplicated returns nil if every node runs, every replica can vote and every pack is at full strength.
 func CheckReplicated(status *admin.Status) error {
 	replicaCount := 0
 	for _, node := range status.Nodes {
@@ -141,8 +138,8 @@ func CheckReplicated(status *admin.Status) error {
 		return fmt.Errorf("the nodes host %d replicas, expected %d", replicaCount, expected)
 	}
 	for site, cluster := range status.Clusters {
-		if cluster.Packs == nil || !cluster.Packs.HasFullRedundancy {
-			return fmt.Errorf("the packs of cluster %s are not known to be at full redundancy: %+v", site, cluster.Packs)
+		if cluster.Packs == nil || !cluster.Packs.IsAtFullStrength {
+			return fmt.Errorf("the packs of cluster %s are not known to be at full strength: %+v", site, cluster.Packs)
 		}
 	}
 	return nil

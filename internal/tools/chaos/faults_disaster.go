@@ -43,17 +43,14 @@ func (i *injection) forceFailoverFrom(primary topology.Site) {
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
-// CheckStandbyIsDrained returns nil if the primary has all writes of the standby, and CheckReplicated accepts status.
-func CheckStandbyIsDrained(status *admin.Status) error {
-	if status.Pending != nil || len(status.UndrainedEpochs) > 0 {
-		return errors.New("an epoch is pending or undrained")
-	}
-	return CheckReplicated(status)
-}
-
 // waitForDrainedStandby returns the standby once the primary has all of its writes.
 func (i *injection) waitForDrainedStandby() topology.Site {
-	i.recordError(i.waitForStatus(i.ctx, CheckStandbyIsDrained))
+	i.recordError(i.waitForStatus(i.ctx, func(status *admin.Status) error {
+		if status.Pending != nil || len(status.UndrainedEpochs) > 0 {
+			return errors.New("an epoch is pending or undrained")
+		}
+		return CheckReplicated(status)
+	}))
 	return i.findPrimary().GetPeer()
 }
 
@@ -63,7 +60,6 @@ func (i *injection) restoreStandbyShards() {
 	if i.err != nil {
 		return
 	}
-	i.hasLostShards.Store(true)
 	nodes := i.shuffleNodes(standby)
 	i.kill(nodes[0])
 	i.sleep(pastLease) // The others report their watermarks.
@@ -84,7 +80,6 @@ func (i *injection) rebuildStandby() {
 	if i.err != nil {
 		return
 	}
-	i.hasLostShards.Store(true)
 	lost := i.listMembers(standby)
 	i.killSite(standby)
 	i.recordError(i.runCommand(i.ctx, "node", "create", "--succeed", strings.Join(formatNodes(lost), ",")))
@@ -100,14 +95,11 @@ func (i *injection) rebuildStandby() {
 
 // runUntilSuccess repeats an operator command that is safe to run again.
 func (i *injection) runUntilSuccess(arguments ...string) {
-	defer i.startInterruption()()
-	i.recordError(retryUntilSuccess(i.ctx, func() error { return i.runBoundedCommand(arguments...) }))
-}
-
-func (i *injection) runBoundedCommand(arguments ...string) error {
-	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
-	defer cancel()
-	return i.runCommand(ctx, arguments...)
+	i.recordError(retryUntilSuccess(i.ctx, func() error {
+		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+		defer cancel()
+		return i.runCommand(ctx, arguments...)
+	}))
 }
 
 // findEndpointOwner returns the first node that had the ports of node. The history knows node by that name.

@@ -43,7 +43,7 @@ func (i *injection) healLinks() {
 	i.cluster.HealLink()
 }
 
-func (i *injection) injectSlowLink() {
+func (i *injection) slowLink() {
 	defer i.degradeLink()()
 	i.sleepBetween(2*time.Second, pastLease)
 }

@@ -34,7 +34,7 @@ func (i *injection) pauseNode() {
 	i.sleep(min(pastLease, i.drawDuration(500*time.Millisecond, 2*pastLease)))
 }
 
-func (i *injection) injectSlowNode() {
+func (i *injection) slowNode() {
 	node, bottleneck := i.drawNode(), devcluster.Bottlenecks[i.random.IntN(len(devcluster.Bottlenecks))]
 	i.logEvent("slow down the %s of %s", bottleneck, node)
 	i.recordError(i.cluster.SlowNode(node, bottleneck))

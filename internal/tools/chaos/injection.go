@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -19,8 +19,6 @@ type injection struct {
 	ctx    context.Context //nolint:containedctx // An injection is a single call.
 	random *rand.Rand
 	err    error // Of the steps so far. A fault continues after one, to restore its resources.
-
-	interruptions []func(*injection) // See startInterruption.
 }
 
 func (i *injection) recordError(err error) { i.err = errors.Join(i.err, err) }

@@ -73,9 +73,7 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 		listed := map[string]admin.DrainedKey{}
 		err := retryUntilSuccess(ctx, func() error {
 			_, err := client.ListDrainedKeys(ctx, admin.DrainQuery{Epoch: epoch, Bucket: bucketName}, func(key admin.DrainedKey) error {
-				if key.VersionID == "" { // The others are earlier uploads, which their own cluster replaced after a forced failover.
-					listed[key.Key] = key
-				}
+				listed[key.Key] = key
 				return nil
 			})
 			return err

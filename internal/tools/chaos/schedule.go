@@ -41,7 +41,7 @@ func ListFaults() []Fault {
 		{"kill-node", "SIGKILL one node, or two of a cluster", nodeProcesses, (*injection).killNodes},
 		{"restart-nodes", "restart the nodes of a cluster in turn with SIGTERM", nodeProcesses, (*injection).restartNodes},
 		{"pause-node", "SIGSTOP a node, usually past its lease", nodeProcesses, (*injection).pauseNode},
-		{"slow-node", "slow down a node's processors, network or disk", nodeProcesses, (*injection).injectSlowNode},
+		{"slow-node", "slow down a node's processors, network or disk", nodeProcesses, (*injection).slowNode},
 		{"kill-cluster", "SIGKILL a cluster and return it whole or one node short", nodeProcesses, (*injection).killCluster},
 		{"wipe-disk", "return a node with an empty disk", nodeProcesses | witnessProcess, (*injection).wipeDisk},
 		{"roll-back-disk", "return a node with an older copy of its disk", nodeProcesses | witnessProcess, (*injection).rollBackDisk},
@@ -54,7 +54,7 @@ func ListFaults() []Fault {
 		{"lose-witness", "SIGKILL or SIGSTOP the witness", witnessProcess, (*injection).loseWitness},
 		{"cut-sites", "cut any of the links among a, b and the witness", network, (*injection).cutSites},
 		{"cut-one-way", "cut some of those links in one direction", network, (*injection).cutOneWay},
-		{"slow-link", "delay and cap the link between a and b", network, (*injection).injectSlowLink},
+		{"slow-link", "delay and cap the link between a and b", network, (*injection).slowLink},
 		{"jump-clock", "set a cluster's wall clock up to five minutes off", clocks, (*injection).jumpClock},
 		{"failover", "fail over to the standby", epochCommands, (*injection).failOver},
 		{"competing-failovers", "run two failover commands at once", epochCommands, (*injection).runCompetingFailovers},
@@ -68,7 +68,6 @@ func ListFaults() []Fault {
 		{"late-commit", "let the old primary commit writes after a failover", nodeProcesses | network | epochCommands, (*injection).commitLate},
 		{"skipped-epochs", "force a failover to a cluster that missed the latest epoch", allButClocks, (*injection).forceFailoverPastUnknownEpochs},
 		{"restore-shards", "wipe all but one node of the drained standby and restore its shards", allButClocks, (*injection).restoreStandbyShards},
-		{"interrupt-procedure", "run any operator procedure through restarts, late mounts, cuts or an old disk", allButClocks, (*injection).interruptProcedure},
 	}
 }
 

@@ -11,13 +11,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/epochstore/epochstore/internal/admission/wait"
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/faultinject"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -53,8 +54,10 @@ type Cluster struct {
 	options  Options
 	lock     *os.File
 	basePort int
-	faults   *faultinject.Table
-	endpoint *endpoint
+	// coreCount is read once, because a benchmark lowers GOMAXPROCS afterwards.
+	coreCount int
+	faults    *faultinject.Table
+	endpoint  *endpoint
 
 	mutex     sync.Mutex
 	file      *config.File
@@ -65,7 +68,7 @@ type Cluster struct {
 // Start creates or reopens the cluster in options.Directory, starts every node, and returns when one
 // of its two clusters accepts writes. ctx bounds the start only.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	c := &Cluster{options: options, processes: map[topology.NodeID]*process{}}
+	c := &Cluster{options: options, coreCount: runtime.GOMAXPROCS(0), processes: map[topology.NodeID]*process{}}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}

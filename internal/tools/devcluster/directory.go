@@ -104,7 +104,7 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 			nodes = append(nodes, c.describeNode(topology.NewNodeID(cluster, index)))
 		}
 	}
-	mountPoints, err := c.createMountPoints(nodes)
+	mountPoints, err := c.createMountPoints()
 	if err != nil {
 		return err
 	}

@@ -13,12 +13,11 @@ import (
 
 // Each disk fault first kills the node, and leaves it stopped.
 
-// WipeNode deletes the data directory and empties the pack disks of node id.
+// WipeNode deletes the data directory and the pack disks of node id.
 func (c *Cluster) WipeNode(id topology.NodeID) error {
 	c.KillNode(id)
 	for _, directory := range c.ListPackDirectories(id) {
-		// The empty directory stands for a blank disk. An absent one would be a disk that is not mounted.
-		if err := errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o700)); err != nil {
+		if err := os.RemoveAll(directory); err != nil {
 			return err
 		}
 	}

@@ -2,13 +2,11 @@ package devcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 
-	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -18,18 +16,18 @@ const (
 	maxDiskCount      = 64
 )
 
-// createMountPoints returns the pack_directories of a new cluster. With their subdirectories in place, nodes format them at once.
-func (c *Cluster) createMountPoints(nodes []config.Node) (mountPoints []string, err error) {
+// createMountPoints returns the pack_directories of a new cluster.
+func (c *Cluster) createMountPoints() (mountPoints []string, err error) {
 	if count := c.options.DiskCount; count < 0 || count > maxDiskCount {
 		return nil, fmt.Errorf("the disk count is %d, expected 1 to %d", count, maxDiskCount)
 	}
 	for index := range c.options.DiskCount {
 		mountPoints = append(mountPoints, filepath.Join(packDiskDirectory, strconv.Itoa(index)))
-		for _, node := range nodes {
-			err = errors.Join(err, os.MkdirAll(c.getPath(mountPoints[index], node.Name.String()), 0o700))
+		if err := os.MkdirAll(c.getPath(mountPoints[index]), 0o700); err != nil {
+			return nil, err
 		}
 	}
-	return mountPoints, err
+	return mountPoints, nil
 }
 
 // ListPackDirectories returns the directory of each pack disk of node id.
@@ -58,7 +56,7 @@ func (c *Cluster) FailDisk(id topology.NodeID, diskIndex int) error {
 		return err
 	}
 	for { // A write in progress may create the directory again.
-		if err := os.Rename(directory, directory+".failed"); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := os.Rename(directory, directory+".failed"); err != nil {
 			return err
 		}
 		writeErr := os.WriteFile(directory, nil, 0o600)

@@ -114,7 +114,7 @@ func (c *Cluster) launchNode(id topology.NodeID) (*process, error) {
 	command.ExtraFiles = []*os.File{c.lock}
 	// With the default GOMAXPROCS, each process would spin idle threads on cores that the others
 	// need. The cores are divided among one cluster's nodes, because only the primary serves reads.
-	threadCount := max(2, runtime.GOMAXPROCS(0)/max(1, len(c.file.Nodes)/2))
+	threadCount := max(2, c.coreCount/max(1, len(c.file.Nodes)/2))
 	// Later entries win, so the caller's environment overrides the runtime settings.
 	command.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ(), c.options.Environment)
 	return startProcess(command)

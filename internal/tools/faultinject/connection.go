@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/network/rawsocket"
 )
 
 const (
@@ -45,31 +43,13 @@ func (c *connection) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	switch {
-	case c.isDiscarding():
+	case c.hasLostBytes || c.link.isCut.Load():
 		return c.discardWrite(data)
-	case c.isDelaying():
-		return c.delayWrite(data)
-	default:
+	case c.delayed == nil && c.getDelay() == 0 && c.link.bytesPerSecond.Load() == 0:
 		return c.Conn.Write(data)
+	default:
+		return c.delayWrite(data)
 	}
-}
-
-// TryWrite implements rawsocket.TryWriter. It leaves every fault to Write.
-func (c *connection) TryWrite(data []byte) int {
-	if !c.writeMutex.TryLock() {
-		return 0
-	}
-	defer c.writeMutex.Unlock()
-	if c.isDiscarding() || c.isDelaying() {
-		return 0
-	}
-	return rawsocket.TryWrite(c.Conn, data)
-}
-
-func (c *connection) isDiscarding() bool { return c.hasLostBytes || c.link.isCut.Load() }
-
-func (c *connection) isDelaying() bool {
-	return c.delayed != nil || c.getDelay() != 0 || c.link.bytesPerSecond.Load() != 0
 }
 
 // discardWrite drops data silently. The stream then has a gap, so the connection closes when the cut ends.

@@ -1,3 +1,6 @@
+// Package history records what clients sent and received, and checks the record
+// against the guarantees P1 to P4 of docs/guarantees.md. It sees only requests
+// and replies, and shares no merge logic with the server.
 package history
 
 import (
@@ -176,7 +179,6 @@ type Operation struct {
 	Cluster           topology.Site // That answered. It differs from SentTo only during a switchover.
 	IsPrimary         bool          // The reply names the role "primary".
 	IsDrained         bool          // The reply says that no older epoch is undrained.
-	IsSentToLeader    bool          // The routing table selected Node, which sent no correction.
 	IsFinal           bool          // A read made after all writes ended and replication finished.
 }
 

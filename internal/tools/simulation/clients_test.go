@@ -125,8 +125,8 @@ func (d *deployment) waitUntilServing(driver *workload.Driver) error {
 		if err := chaos.CheckReplicated(status); err != nil {
 			return err
 		}
-		for _, m := range d.listMachines(status.Primary) {
-			if operation := driver.Execute(workload.Request{Kind: history.Put, Cluster: status.Primary, Node: m.id.GetIndex()}); !operation.IsAcknowledgedWrite() {
+		for node := range d.listMachines(status.Primary) {
+			if operation := driver.Execute(workload.Request{Kind: history.Put, Cluster: status.Primary, Node: node}); !operation.IsAcknowledgedWrite() {
 				return fmt.Errorf("the primary failed a write: %v", &operation)
 			}
 		}
@@ -151,9 +151,6 @@ func (d *deployment) readFinalState(driver *workload.Driver) error {
 	result, err := d.admin.Verify(ctx, admin.VerifyOptions{Bodies: true})
 	if err == nil && !result.Agree {
 		return fmt.Errorf("the clusters differ: %+v; bodies: %+v", result.Differences, result.Bodies)
-	}
-	if err == nil && result.Bodies.AbsentFragmentCount > 0 {
-		return fmt.Errorf("the status claimed full redundancy, but %d fragment files are absent", result.Bodies.AbsentFragmentCount)
 	}
 	return err
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -49,19 +47,16 @@ type deployment struct {
 	t        *testing.T
 	config   *config.File
 	network  *memnet.Network
-	machines []*machine // The members.
-	spares   []*machine // They are in the configuration file, and have never run.
+	machines []*machine
 	admin    *admin.Client
 	operator *operator.Operator
 
 	operatorTransport *transport.Transport
-	processorCount    int // Of each node.
 
-	logger    *slog.Logger // Receives the faults and every node's log.
-	logOutput bytes.Buffer
-
-	// artifacts holds files by name. They are written last, because the real file system would disturb a replay.
-	artifacts map[string][]byte
+	// artifactDirectory is kept if go test has the -artifacts flag.
+	artifactDirectory string
+	logger            *slog.Logger // Receives the faults and every node's log.
+	logOutput         bytes.Buffer
 
 	cutsMutex sync.Mutex
 	cutCounts map[route]int
@@ -72,10 +67,6 @@ type layout struct {
 	nodeCount, shardCount, segmentSize int
 	domainCount                        int // Zero gives each node its own failure domain.
 	diskCount                          int // Zero keeps the packs in the data directory.
-	spareCount                         int // Of each cluster.
-	processorCount                     int // Of each node; zero means 4. It sets the initial rate of background work.
-	standbyNodeCount                   int // Of cluster b; zero means nodeCount.
-	packAgeSeconds                     int // Zero means 1.
 	hasAutomaticFailover               bool
 	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
@@ -102,22 +93,16 @@ func newConfig(shape layout) *config.File {
 		DataDirectory:     "/data",
 		PackDirectories:   listMountPoints(shape.diskCount),
 		AutomaticFailover: shape.hasAutomaticFailover,
-		PackAgeSeconds:    cmp.Or(shape.packAgeSeconds, 1),
+		PackAgeSeconds:    1,
 		SegmentSize:       shape.segmentSize,
 		Root:              config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
 	}
 	addNode := func(site topology.Site, index int) {
 		id := topology.NewNodeID(site, index)
-		node := config.NewNode(id, id.String(), config.DefaultPort, fmt.Sprint(site, index%cmp.Or(shape.domainCount, shape.nodeCount+shape.spareCount)))
-		node.Added = index >= shape.nodeCount
-		file.Nodes = append(file.Nodes, node)
+		file.Nodes = append(file.Nodes, config.NewNode(id, id.String(), config.DefaultPort, fmt.Sprint(site, index%cmp.Or(shape.domainCount, shape.nodeCount))))
 	}
 	for _, site := range topology.Clusters {
-		nodeCount := shape.nodeCount + shape.spareCount
-		if site == topology.ClusterB {
-			nodeCount = cmp.Or(shape.standbyNodeCount, nodeCount)
-		}
-		for index := range nodeCount {
+		for index := range shape.nodeCount {
 			addNode(site, index)
 		}
 	}
@@ -128,11 +113,7 @@ func newConfig(shape layout) *config.File {
 // startDeployment returns once every replica votes. The deployment stops when
 // the test ends.
 func startDeployment(t *testing.T, shape layout) *deployment {
-	if *listsSeeds {
-		t.Skip("the test has no seed")
-	}
-	d := &deployment{t: t, config: newConfig(shape), network: memnet.New(), cutCounts: map[route]int{}, artifacts: map[string][]byte{}}
-	d.processorCount = cmp.Or(shape.processorCount, 4)
+	d := &deployment{t: t, artifactDirectory: t.ArtifactDir(), config: newConfig(shape), network: memnet.New(), cutCounts: map[route]int{}}
 	d.logger = slog.New(slog.NewTextHandler(&d.logOutput, nil))
 	d.logEvent("layout %+v", shape)
 	authority, err := pki.NewAuthority(d.config.DeploymentID)
@@ -147,11 +128,7 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		m := &machine{deployment: d, id: member.Name, tls: issueCertificate(member.Name.String()), disk: vfs.NewCrashableMem()}
 		m.crashRandom, m.latencyRandom = rand.New(rand.NewPCG(shape.diskSeed, uint64(m.id))), rand.New(rand.NewPCG(^shape.diskSeed, uint64(m.id)))
 		m.diskLatency.Store(int64(defaultDiskLatency))
-		if member.Added {
-			d.spares = append(d.spares, m)
-		} else {
-			d.machines = append(d.machines, m)
-		}
+		d.machines = append(d.machines, m)
 	}
 	d.setLinkDelay(shape.linkDelay)
 
@@ -166,23 +143,13 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 	d.operatorTransport = operatorTransport
 	d.admin, d.operator = admin.NewClient(operatorTransport, d.config.GetNodes()), operator.New(operatorTransport, d.config.GetNodes())
 	t.Cleanup(func() {
-		if t.Failed() {
-			status, _ := d.admin.GetStatus(context.Background()) // It is nil if no node answers.
-			d.saveArtifact("status.json", require.Value(json.MarshalIndent(status, "", " ")))
-		}
 		require.NoError(t, operatorTransport.Close())
 		for _, m := range d.machines {
 			m.stop(0)
 		}
 		time.Sleep(time.Minute) // fasthttp's cleaner goroutine ends only after a sleep.
-		d.saveArtifact("nodes.log", d.logOutput.Bytes())
-		for name, content := range d.artifacts {
-			require.NoError(t, os.WriteFile(filepath.Join(t.ArtifactDir(), name), content, 0o600))
-		}
-		if *isDeterministic {
-			t.Logf("log digest %x", sha256.Sum256(d.logOutput.Bytes()))
-		}
 		if t.Failed() {
+			d.saveArtifact("nodes.log", d.logOutput.Bytes())
 			t.Logf("the nodes' last errors:\n%s", d.formatLastErrors())
 		}
 	})
@@ -202,7 +169,9 @@ func (d *deployment) formatLastErrors() string {
 	return strings.Join(lines[max(0, len(lines)-maxLineCount):], "\n")
 }
 
-func (d *deployment) saveArtifact(name string, content []byte) { d.artifacts[name] = content }
+func (d *deployment) saveArtifact(name string, content []byte) {
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.artifactDirectory, name), content, 0o600))
+}
 
 func (d *deployment) logEvent(format string, arguments ...any) {
 	d.logger.Info("SIMULATION " + fmt.Sprintf(format, arguments...))
@@ -214,9 +183,9 @@ func (d *deployment) listMachines(site topology.Site) []*machine {
 
 // listRoutes returns the routes that isSelected accepts.
 func (d *deployment) listRoutes(isSelected func(route) bool) (routes []route) {
-	for _, from := range d.config.Nodes {
-		for _, to := range d.config.Nodes {
-			if candidate := (route{from.Name, to.Name}); from.Name != to.Name && isSelected(candidate) {
+	for _, from := range d.machines {
+		for _, to := range d.machines {
+			if candidate := (route{from.id, to.id}); from != to && isSelected(candidate) {
 				routes = append(routes, candidate)
 			}
 		}

@@ -106,7 +106,8 @@ func TestForcedFailoversOfBothClustersEndInOneControlGroup(t *testing.T) {
 
 // destroyQuorums gives two or more nodes of site an empty disk or their disk from backups.
 func (i *injector) destroyQuorums(site topology.Site, backups map[*machine]*vfs.MemFS) {
-	machines := i.shuffleMachines(site)
+	machines := i.listMachines(site)
+	i.random.Shuffle(len(machines), func(x, y int) { machines[x], machines[y] = machines[y], machines[x] })
 	machines = machines[:2+i.random.IntN(len(machines)-1)]
 	for _, m := range machines {
 		m.stop(0)

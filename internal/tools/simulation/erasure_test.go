@@ -16,7 +16,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/shard/packtable"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -102,7 +101,7 @@ func (f *erasureFixture) traceKeys(m *machine, objects []tracedObject) {
 	if len(namingPacks) == 0 {
 		f.t.Fatalf("node %s has no packed body to trace", m.id)
 	}
-	require.NoError(f.t, replica.GetPackTable().ScanUsages(0, func(usage *packtable.Usage) bool {
+	require.NoError(f.t, replica.ScanPackUsages(0, func(usage *shard.PackUsage) bool {
 		if namingPacks[usage.Number] {
 			f.traces[fmt.Sprintf("the key of manifest %d on %s", usage.Number, m.id)] = usage.Manifest.Key[:]
 		}

@@ -26,8 +26,6 @@ type injector struct {
 	*deployment
 	random *rand.Rand
 	shape  layout
-
-	preferredSite topology.Site // Of drawRunningMachines.
 }
 
 type fault func(*injector)

@@ -55,11 +55,10 @@ func (m *machine) drawDiskLatency() time.Duration {
 // process is one run of a node. From the instant at which it crashes, nothing
 // that it does reaches the network or the machine's disk.
 type process struct {
-	sentBytes atomic.Int64
-	machine   *machine
-	node      *node.Node
-	disk      *vfs.MemFS
-	host      memnet.Host
+	machine *machine
+	node    *node.Node
+	disk    *vfs.MemFS
+	host    memnet.Host
 
 	// trap, if set, is consulted before each file operation.
 	trap     atomic.Pointer[func(errorfs.Op) error]
@@ -77,31 +76,23 @@ func (m *machine) start() {
 	m.createMountPoints()
 	p := &process{machine: m, disk: m.disk, host: d.network.GetHost(m.id), failed: make(chan struct{}), crashed: make(chan struct{})}
 	started, err := node.Start(node.Options{
-		Config:         d.config,
-		ID:             m.id,
-		OnFatal:        p.handleFatalError,
-		Logger:         d.logger.With(slog.Any("node", m.id)),
-		FS:             errorfs.Wrap(&faultinject.Disk{FS: p.disk, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
-		TLS:            m.tls,
-		ListenPeer:     p.listen,
-		DialPeer:       p.dial,
-		ListenClient:   p.listen,
-		Now:            func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
-		MemoryBytes:    nodeMemoryBytes,
-		ProcessorCount: d.processorCount,
-		MinCellSize:    minCellSize,
+		Config:       d.config,
+		ID:           m.id,
+		OnFatal:      p.handleFatalError,
+		Logger:       d.logger.With(slog.Any("node", m.id)),
+		FS:           errorfs.Wrap(&faultinject.Disk{FS: p.disk, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
+		TLS:          m.tls,
+		ListenPeer:   p.listen,
+		DialPeer:     p.dial,
+		ListenClient: p.listen,
+		Now:          func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		MemoryBytes:  nodeMemoryBytes,
+		MinCellSize:  minCellSize,
 	})
-	if m.isRemovedBy(err) {
-		return
-	}
 	if err != nil {
 		panic(fmt.Sprintf("%s: start %s: %v", d.t.Name(), m.id, err)) // The faults cannot continue without it.
 	}
 	p.node, m.process = started, p
-}
-
-func (m *machine) isRemovedBy(err error) bool {
-	return m.isLeaving.Load() && errors.Is(err, controlrpc.ErrRetired)
 }
 
 // stop crashes the process, unless it has crashed already, and releases its
@@ -143,7 +134,8 @@ func (p *process) handleFatalError(err error) {
 	if p.hasCrashed() {
 		return
 	}
-	if !errors.Is(err, errorfs.ErrInjected) && !p.machine.isRemovedBy(err) {
+	isRemoved := p.machine.isLeaving.Load() && errors.Is(err, controlrpc.ErrRetired)
+	if !errors.Is(err, errorfs.ErrInjected) && !isRemoved {
 		p.machine.deployment.t.Errorf("node %s stopped on its own: %v", p.machine.id, err)
 	}
 	p.failOnce.Do(func() { close(p.failed) })
@@ -209,7 +201,6 @@ type processConnection struct {
 }
 
 func (c processConnection) Write(data []byte) (int, error) {
-	c.process.sentBytes.Add(int64(len(data)))
 	if c.process.hasCrashed() {
 		return 0, syscall.ECONNRESET
 	}

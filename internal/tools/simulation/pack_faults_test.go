@@ -13,8 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
-	"github.com/epochstore/epochstore/internal/tools/chaos"
-	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -33,11 +31,7 @@ func (m *machine) createMountPoints() {
 		m.setAvailableBytes(diskBytes / 2)
 	}
 	for _, mountPoint := range m.deployment.config.PackDirectories {
-		if _, err := m.disk.Stat(mountPoint); err == nil {
-			continue
-		}
-		// A MemFS has no mounts, so the node's empty subdirectory stands for a blank disk.
-		if err := segmentlog.CreateDirectory(m.disk, m.deployment.config.GetPackDirectory(m.id, mountPoint)); err != nil {
+		if err := segmentlog.CreateDirectory(m.disk, mountPoint); err != nil {
 			m.deployment.t.Error(err)
 		}
 	}
@@ -149,7 +143,7 @@ func (i *injector) corruptFragments() {
 	i.damagePacks(m.corruptFragmentFiles)
 }
 
-// damagePacks begins and ends with every pack at full redundancy.
+// damagePacks begins and ends with every pack at full strength.
 func (d *deployment) damagePacks(damage func() error) {
 	for _, step := range []func() error{d.waitUntilReplicated, damage, d.waitUntilReplicated} {
 		if err := step(); err != nil {
@@ -157,20 +151,4 @@ func (d *deployment) damagePacks(damage func() error) {
 			return
 		}
 	}
-}
-
-// requireFullRedundancy tests that claim of the status. It cuts the link, so that no body can be healed, destroys pack disks and reads every body.
-func (i *injector) requireFullRedundancy() {
-	require.NoError(i.t, i.waitUntilReplicated())
-	defer i.cutRoutes(isBetweenClusters)()
-	require.NoError(i.t, i.waitUntilReplicated()) // A drain may have written another pack.
-	for _, site := range topology.Clusters {
-		for _, m := range i.shuffleMachines(site)[:chaos.ToleratedNodeCount] {
-			i.logEvent("destroy the pack disks of %s", m.id)
-			for _, directory := range m.listPackDirectories() {
-				m.removeDurably(directory)
-			}
-		}
-	}
-	require.NoError(i.t, chaos.CheckBodiesAfterLoss(newRecoveryContext(i.t), i.admin))
 }

@@ -67,8 +67,8 @@ func (p packTest) requireHealingAfterLossOfPackDisks() {
 	time.Sleep(30 * time.Second) // Less than an unreferenced blob or an open pack takes to expire.
 	status, err := p.admin.GetStatus(p.t.Context())
 	require.NoError(p.t, err)
-	if packs := status.Clusters[topology.ClusterA].Packs; !packs.HasFullRedundancy {
-		p.t.Errorf("the packs of cluster a are %+v, expected full redundancy", packs)
+	if packs := status.Clusters[topology.ClusterA].Packs; !packs.IsAtFullStrength {
+		p.t.Errorf("the packs of cluster a are %+v, expected full strength", packs)
 	}
 	p.cutRoutes(isBetweenClusters)
 	p.expectSuccess(history.Get, 1)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/tools/history"
@@ -135,7 +134,7 @@ func TestReturningNodeLosesItsOrphansAndGetsItsMissingFragments(t *testing.T) {
 		p.expectSuccess(history.Put, 4)
 		time.Sleep(time.Minute) // A read of deleted content may pause for this long.
 		p.waitForFragmentCount(p.nodes[0], 1)
-		p.waitForPacks(topology.ClusterA, func(packs *admin.PackStatus) bool { return !packs.HasFullRedundancy && packs.DegradedPacks == 1 })
+		p.waitForPacks(topology.ClusterA, func(packs *admin.PackStatus) bool { return !packs.IsAtFullStrength && packs.DegradedPacks == 1 })
 
 		p.nodes[2].start()
 		require.NoError(t, p.waitUntilReplicated())
@@ -154,7 +153,7 @@ func TestRolledBackAndCorruptFragmentsAreRebuilt(t *testing.T) {
 		m.start()
 		require.NoError(t, p.waitUntilReplicated())
 		if paths := m.listFragmentFiles(); len(paths) == 0 {
-			t.Fatal("the status reports full redundancy although the rolled-back disk is empty")
+			t.Fatal("the status reports full strength although the rolled-back disk is empty")
 		}
 		p.damagePacks(m.corruptFragmentFiles)
 		p.requireBodiesOn(m, 1, 2)
@@ -174,9 +173,7 @@ func TestPackOfAnOutageIsReencodedAndLeavesARetiringDisk(t *testing.T) {
 		require.NoError(t, errors.Join(err, m.disk.MkdirAll("/added", 0o700)))
 		ctx, retired := newRecoveryContext(t), listDiskIDs(status, m.id)[0]
 		_, err = p.operator.AddDisk(ctx, m.id, "/added")
-		require.NoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired)))
-		_, err = p.operator.WaitUntilDiskRetired(ctx, retired, false)
-		require.NoError(t, err)
+		require.NoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired), p.operator.WaitUntilDiskRetired(ctx, retired)))
 		p.waitForFragmentCount(m, 0) // It counts only the configured disk.
 		for _, other := range p.nodes[:2] {
 			other.failPackDisk(other.listPackDirectories()[0])
@@ -231,12 +228,6 @@ func TestNodeRemovalEndsDespiteALostPack(t *testing.T) {
 					leaving.stop(0)
 				}
 				require.NoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
-				for _, writeOff := range []bool{false, true} { // The stopped node's fragment is given up only by a write-off.
-					count, err := p.operator.WaitUntilNodesEvacuated(newRecoveryContext(t), []topology.NodeID{leaving.id}, writeOff)
-					if errors.Is(err, operator.ErrEvacuationBlocked) != (!isRunning && !writeOff) || (count == 1) != (!isRunning && writeOff) {
-						t.Fatalf("WaitUntilNodesEvacuated with writeOff %t returned %d and %v", writeOff, count, err)
-					}
-				}
 				_, err = p.operator.WaitUntil(newRecoveryContext(t), func(c *control.Configuration) bool { return c.IsRetired(leaving.id) })
 				require.NoError(t, err)
 
@@ -286,7 +277,7 @@ func TestDiskNodeAndDomainAreDestroyedUnderLoad(t *testing.T) {
 			}))
 			destroy()
 			time.Sleep(2 * time.Second)
-			d.waitForPacks(b, func(packs *admin.PackStatus) bool { return packs.HasFullRedundancy })
+			d.waitForPacks(b, func(packs *admin.PackStatus) bool { return packs.IsAtFullStrength })
 		}
 		destroyNodes := func(machines ...*machine) {
 			destroyAndWait(machines[0], func() {

@@ -48,13 +48,13 @@ func (f packingFixture) writeKeys(kind history.Kind, firstKey, step uint32) {
 	}
 }
 
-func (f packingFixture) requirePackedBodies(expectedCount int64, description string) {
+func (f packingFixture) requirePackedBodies(expectedCount int64, situation string) {
 	f.t.Helper()
 	time.Sleep(25 * time.Second) // Longer than bodies wait for a pack to fill.
 	status, err := f.admin.GetStatus(f.t.Context())
 	require.NoError(f.t, err)
 	if packs := status.Clusters[topology.ClusterA].Packs; packs.LiveBytes != expectedCount*packedBodySize || packs.BodyBytes > packs.LiveBytes*5/4 {
-		f.t.Fatalf("%s, packs hold %d bytes of which %d are live, expected %d bodies", description, packs.BodyBytes, packs.LiveBytes, expectedCount)
+		f.t.Fatalf("%s, packs hold %d bytes of which %d are live, expected %d bodies", situation, packs.BodyBytes, packs.LiveBytes, expectedCount)
 	}
 }
 
@@ -63,17 +63,6 @@ func (f packingFixture) countSegments() int {
 	names, err := m.disk.List(m.disk.PathJoin(f.config.GetDataDirectory(m.id), node.LogDirectory))
 	require.NoError(f.t, err)
 	return len(names)
-}
-
-func (f packingFixture) delayFragmentSyncs(delay time.Duration) {
-	for _, m := range f.listMachines(topology.ClusterA) {
-		m.process.trap.Store(new(func(operation errorfs.Op) error {
-			if isFragmentSync(operation) {
-				time.Sleep(delay)
-			}
-			return nil
-		}))
-	}
 }
 
 func TestBodiesArePackedBeforeShippingAndReclaimedOnceDead(t *testing.T) {
@@ -148,7 +137,7 @@ func TestVerifyNamesALostRetainedCopy(t *testing.T) {
 	})
 }
 
-func TestLogKeepsBodiesButNoGarbageWithoutFullRedundancy(t *testing.T) {
+func TestLogKeepsBodiesButNoGarbageWithoutFullStrength(t *testing.T) {
 	const roundCount, maxSegmentCount = 20, 40 // Each round fills more than four segments.
 	runPackingTest(t, func(f packingFixture) {
 		failing := f.listMachines(topology.ClusterA)[2].process
@@ -169,14 +158,21 @@ func TestLogKeepsBodiesButNoGarbageWithoutFullRedundancy(t *testing.T) {
 		}
 		failing.trap.Store(nil)
 		require.NoError(f.t, failing.machine.replacePackDisk(failing.machine.listPackDirectories()[0]))
-		f.requirePackedBodies(packedKeyCount, "at full redundancy")
+		f.requirePackedBodies(packedKeyCount, "at full strength")
 	})
 }
 
 func TestOverwritesDuringPackingAreKept(t *testing.T) {
 	runPackingTest(t, func(f packingFixture) {
 		// Keys are overwritten while their packs are being synced.
-		f.delayFragmentSyncs(time.Second)
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.process.trap.Store(new(func(operation errorfs.Op) error {
+				if isFragmentSync(operation) {
+					time.Sleep(time.Second)
+				}
+				return nil
+			}))
+		}
 		for range 6 {
 			f.writeKeys(history.Put, 0, 1)
 			time.Sleep(1500 * time.Millisecond)
@@ -214,33 +210,5 @@ func TestCompactUnderLoadSurvivesPowerLoss(t *testing.T) {
 		}
 		stopClients()
 		d.checkHistory(driver)
-	})
-}
-
-func TestSlowPackDisksLimitUploadsAndTheLog(t *testing.T) {
-	// Each phase offers seven segments, several times what the disks pack meanwhile.
-	const uploadCount, phaseCount, maxSegmentCount = 50, 20, 65
-	runPackingTest(t, func(f packingFixture) {
-		key := uint32(0)
-		runPhase := func(syncDelay time.Duration) (acceptedCount int) {
-			f.delayFragmentSyncs(syncDelay)
-			for range uploadCount {
-				time.Sleep(50 * time.Millisecond)
-				key++
-				if upload := f.driver.Execute(workload.Request{Kind: history.Put, Key: key, Cluster: topology.ClusterA}); upload.IsAcknowledgedWrite() {
-					acceptedCount++
-				}
-			}
-			return acceptedCount
-		}
-		for phase := range phaseCount {
-			if acceptedCount, segmentCount := runPhase(time.Second), f.countSegments(); acceptedCount < uploadCount/10 || segmentCount > maxSegmentCount {
-				f.t.Fatalf("phase %d accepted %d uploads and left %d segments, expected at least %d and at most %d", phase, acceptedCount, segmentCount, uploadCount/10, maxSegmentCount)
-			}
-		}
-		runPhase(0)
-		if acceptedCount := runPhase(0); acceptedCount < uploadCount {
-			f.t.Errorf("%d uploads were accepted after the disks recovered, expected %d", acceptedCount, uploadCount)
-		}
 	})
 }

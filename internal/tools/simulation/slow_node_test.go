@@ -58,19 +58,14 @@ func (d *deployment) measureLongestRequest(driver *workload.Driver, excludedInde
 }
 
 func (d *deployment) passesHealthCheck(endpoint string) bool {
-	status, _ := d.sendAnonymousGet(endpoint + "/_epochstore/health/primary")
-	return status == http.StatusOK
-}
-
-func (d *deployment) sendAnonymousGet(url string) (status int, header http.Header) {
-	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodGet, endpoint+"/_epochstore/health/primary", nil)
 	require.NoError(d.t, err)
 	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return d.dialS3(ctx, address)
 	}}).RoundTrip(request)
 	require.NoError(d.t, err)
 	require.NoError(d.t, response.Body.Close())
-	return response.StatusCode, response.Header
+	return response.StatusCode == http.StatusOK
 }
 
 func countLedShards(status *admin.Status, site topology.Site) (counts []int) {

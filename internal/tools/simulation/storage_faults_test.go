@@ -22,7 +22,7 @@ func (m *machine) setAvailableBytes(byteCount uint64) {
 	m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: byteCount})
 }
 
-// fillDisks takes some disks to any level of pressure.
+// fillDisks takes some disks to any level of shortage.
 func (i *injector) fillDisks() {
 	for _, m := range i.drawMachines(3) {
 		m.setAvailableBytes(i.random.Uint64N(reserveBytes >> i.random.IntN(6)))

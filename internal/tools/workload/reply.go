@@ -67,8 +67,7 @@ func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 		return history.Succeeded
 	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage, status == http.StatusPreconditionFailed && kind.IsBound():
 		return history.Refused
-	case status == http.StatusInternalServerError,
-		e.client == e.driver.loadBalancer && (status == http.StatusBadGateway || status == http.StatusGatewayTimeout):
+	case status == http.StatusInternalServerError:
 		return history.Unknown
 	case status != http.StatusNotFound:
 		return history.Unexpected

@@ -5,7 +5,6 @@ import os
 import random
 import subprocess
 import sys
-import time
 from email.utils import format_datetime
 from datetime import timezone
 from pathlib import Path
@@ -130,9 +129,8 @@ class PurgeAccount(Case):
     def check_result(self):
         expect_error("NoSuchKey", self.call, "get_object")
         self.expect_anonymous_status(403)
-        deadline = time.monotonic() + 60
-        while run_command("drain-report", "1", "--list", "--prefix", f"{bucket}/{self.prefix}"):
-            assert time.monotonic() < deadline, f"the drain log still lists the purged key {self.key}"
+        line = run_command("drain-report", "1", "--list", "--prefix", f"{bucket}/{self.prefix}").split()
+        expect_equal([line[0], *line[2:]], ["superseded", "-", f"{bucket}/{self.key}"])
         self.restore(1, expected_error="retains no copy")
 
 

@@ -1,0 +1,56 @@
+package fragments
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// CollectNow takes an inventory of every disk of the node, and returns when the orphans are deleted.
+// It aborts the reservations of the fragments that remain uncommitted for packwriter.ShortHoldTimeout.
+func (s *Service) CollectNow(ctx context.Context) error {
+	collectors := s.listCollectors()
+	failures := make([]error, len(collectors))
+	var running sync.WaitGroup
+	for index, c := range collectors {
+		running.Go(func() {
+			pending, _, err := c.takeInventory(ctx, s.listShards())
+			deadline := time.Now().Add(packwriter.ShortHoldTimeout)
+			for shard, ids := range groupByShard(pending) {
+				err = errors.Join(err, c.deleteAbandoned(ctx, shard, ids, deadline))
+			}
+			failures[index] = err
+		})
+	}
+	running.Wait()
+	return errors.Join(failures...)
+}
+
+// deleteAbandoned deletes those of pending that are not committed by deadline.
+func (c collector) deleteAbandoned(ctx context.Context, shard topology.ShardID, pending []pack.FragmentID, deadline time.Time) (err error) {
+	for {
+		if pending, err = c.deleteOrphans(ctx, shard, pending); err != nil || len(pending) == 0 {
+			return err
+		}
+		if time.Until(deadline) <= 0 {
+			break
+		}
+		if err := wait.Sleep(ctx, taskInterval); err != nil {
+			return err
+		}
+	}
+	for page := range slices.Chunk(pending, pageSize) {
+		if _, err := callShard[struct{}](ctx, c.Service, shard, methodRelease, tableRequest{Fragments: page}); err != nil {
+			return err
+		}
+	}
+	_, err = c.deleteOrphans(ctx, shard, pending)
+	return err
+}

@@ -1,0 +1,129 @@
+package packing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/shard/packwriter"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+const (
+	erasureCheckInterval = 30 * time.Second
+	// erasuresPerDeadline leaves the rest of the deadline to the nodes, which then erase their files.
+	erasuresPerDeadline = 4
+	// manifestBatchBytes is the size at which trimmed manifests are written as a pack.
+	manifestBatchBytes = 8 << 20
+)
+
+// eraser removes the names of deleted objects from a shard's manifests and queues.
+type eraser struct {
+	*reclaimer
+	termStart time.Time
+}
+
+func (e *eraser) eraseIfDue(ctx context.Context) error {
+	age := e.options.Now().Sub(time.UnixMilli(e.Shard.GetErasure().StartedAt))
+	// A new leader has more urgent work. The age is negative after a step of the clock.
+	if time.Since(e.termStart) < erasureCheckInterval || age.Abs() < e.options.GetConfiguration().Settings.GetErasureDeadline()/erasuresPerDeadline {
+		return nil
+	}
+	return e.eraseNames(scheduler.WithClass(ctx, scheduler.ClassMaintenance))
+}
+
+func (e *eraser) eraseNames(ctx context.Context) error {
+	if err := e.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer e.lock.Release(1)
+	command := &shard.FinishErasure{StartedAt: e.options.Now().UnixMilli()}
+	var outdated []*shard.PackUsage
+	err := e.scanUsages(ctx, func(usage *shard.PackUsage) {
+		if usage.IsManifestOutdated() {
+			outdated = append(outdated, usage)
+		}
+	})
+	if err := cmp.Or(err, e.trimManifests(ctx, outdated)); err != nil {
+		return err
+	}
+	return e.Commit(ctx, command)
+}
+
+// checkedManifest is a pack's manifest after its rows were looked up.
+type checkedManifest struct {
+	usage   *shard.PackUsage
+	trimmed shard.Manifest // Nil if no dead entry has an object's name.
+}
+
+// trimManifests continues after a manifest that cannot be read, and then returns its error.
+func (e *eraser) trimManifests(ctx context.Context, usages []*shard.PackUsage) (readError error) {
+	for len(usages) > 0 {
+		var batch []checkedManifest
+		for size := 0; len(usages) > 0 && size < manifestBatchBytes; usages = usages[1:] {
+			keys, bodies, err := e.listLiveBodies(ctx, usages[0])
+			if readError = cmp.Or(readError, err); err == nil {
+				trimmed := trimManifest(keys, bodies)
+				batch, size = append(batch, checkedManifest{usages[0], trimmed}), size+len(trimmed)
+			}
+		}
+		if err := e.commitManifests(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return readError
+}
+
+// trimManifest returns the manifest of liveBodies, or nil if it would have as many names as keys.
+func trimManifest(keys []shard.BodyKey, liveBodies []shard.StoredBody) shard.Manifest {
+	trimmed, deadNameCount := shard.NewManifest(), 0
+	for _, key := range keys {
+		if key.HasObjectName() {
+			deadNameCount++
+		}
+	}
+	for _, body := range liveBodies {
+		if trimmed.Add(body.Key); body.Key.HasObjectName() {
+			deadNameCount--
+		}
+	}
+	if deadNameCount == 0 {
+		return nil
+	}
+	return trimmed
+}
+
+func (e *eraser) commitManifests(ctx context.Context, batch []checkedManifest) (err error) {
+	var target *packwriter.Pack
+	if slices.ContainsFunc(batch, func(checked checkedManifest) bool { return checked.trimmed != nil }) {
+		if target, err = e.writer.Open(ctx, nil); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, target.Close(ctx)) }()
+	}
+	updates := make([]shard.ManifestUpdate, len(batch))
+	for index, checked := range batch {
+		updates[index] = shard.ManifestUpdate{Pack: checked.usage.Number, ListedCount: checked.usage.ReferenceCount}
+		if checked.trimmed != nil {
+			updates[index].Trimmed = target.Add(shard.MakeManifestBodyKey(checked.usage.Number), checked.trimmed)
+		}
+	}
+	if target != nil {
+		if err := target.Commit(ctx, pack.FullStrength); err != nil {
+			return err
+		}
+	}
+	for step := range slices.Chunk(updates, shard.MaxRelocationsPerCommand) {
+		if result, err := e.CommitPackCommand(ctx, &shard.UpdateManifests{Updates: step}); err != nil {
+			return err
+		} else if result.IsRefused {
+			return fmt.Errorf("update the manifests from that of pack %d on: their new pack is closed", step[0].Pack)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+const (
+	// These limits apply to each shard and priority. The bytes let the receiver fill one pack while it writes another.
+	maxShipmentsInFlight    = 512
+	maxContentBytesInFlight = 2 * packSize
+	// deferredPageLength is the number of entries that are listed at a time.
+	deferredPageLength = 64
+	// maxRetryingEntries is the number of failed entries that a node can set
+	// aside for a retry while it ships others.
+	maxRetryingEntries = 8192
+	maxShipmentBackoff = 10 * time.Second
+	// maxQueuedPromotions bounds the pulled objects that wait for a slot. Further ones keep their position.
+	maxQueuedPromotions = 1024
+	// settleDelay lets the entries of several shipments share one command.
+	settleDelay = 20 * time.Millisecond
+)
+
+// runContentPipeline ships the deferred entries of one priority, in order and concurrently.
+func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority) {
+	var shipments sync.WaitGroup
+	defer shipments.Wait()
+	slots := make(chan struct{}, maxShipmentsInFlight)
+	for next := uint64(0); ; {
+		entries, err := w.Shard.ListDeferred(priority, next, deferredPageLength)
+		if err != nil {
+			w.Logger.Error("cannot list deferred objects", "error", err)
+		}
+		for _, entry := range entries {
+			if wait.AcquireSlot(ctx, slots) != nil {
+				return
+			}
+			if deferred := (shard.DeferredEntry{Priority: priority, Entry: entry}); w.shipments.admitEntry(deferred) {
+				shipments.Go(func() { w.shipKey(ctx, entry.Key, []shard.DeferredEntry{deferred}, slots) })
+			} else {
+				<-slots
+			}
+			next = entry.Position + 1
+		}
+		for len(entries) == 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-w.deferredWake[priority]:
+			case <-time.After(heartbeatInterval): // An acknowledgement can commit after its proposer stopped waiting.
+			}
+			if w.Shard.GetDeferredCount() > 0 {
+				break
+			}
+		}
+	}
+}
+
+// requestPromotion moves the content of key to the front. It does not block.
+func (w *worker) requestPromotion(key object.Key) {
+	select {
+	case w.promotions <- key:
+	default:
+	}
+}
+
+// runPromotions ships the objects of requestPromotion. Their entries are settled when the pipelines reach them.
+func (w *worker) runPromotions(ctx context.Context) {
+	var shipments sync.WaitGroup
+	defer shipments.Wait()
+	for slots := make(chan struct{}, maxShipmentsInFlight); wait.AcquireSlot(ctx, slots) == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case key := <-w.promotions:
+			if w.shipments.promoteKey(key) {
+				shipments.Go(func() { w.shipKey(ctx, key, nil, slots) })
+			} else {
+				<-slots
+			}
+		}
+	}
+}
+
+// shipKey ships key and settles entries, and then does so for the entries that were admitted meanwhile.
+// It holds one of slots when it is called.
+func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.DeferredEntry, slots chan struct{}) {
+	for {
+		s := shipment{key: key}
+		if len(entries) > 0 {
+			s.deferred = &entries[0]
+		}
+		record, outcome, err := w.shipUntilMerged(ctx, s, slots)
+		if err != nil {
+			return
+		}
+		for _, deferred := range entries {
+			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: w.Shard.ComputeResult(&deferred.Entry, record, outcome)})
+		}
+		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || wait.AcquireSlot(ctx, slots) != nil {
+			return
+		}
+	}
+}
+
+// selectContentClass returns the class of a shipment. A primary's content must keep up with its users.
+func (w *worker) selectContentClass(priority shard.Priority) scheduler.Class {
+	switch {
+	case priority == shard.PriorityUrgent:
+		return scheduler.ClassUrgent
+	case topology.GetOwner(w.Shard.GetEpoch()) == w.cluster:
+		return scheduler.ClassIngest
+	}
+	return scheduler.ClassDrain
+}
+
+// attemptShipment runs shipObject at the priority of the key. A promotion interrupts an attempt at normal
+// priority, which may be queued behind every other body, and the transfer resumes as an urgent one.
+func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Record, shard.Outcome, error) {
+	shipAtPriority := func(ctx context.Context, priority shard.Priority) (*object.Record, shard.Outcome, error) {
+		s.priority = priority
+		return w.shipObject(scheduler.WithClass(ctx, w.selectContentClass(priority)), &s)
+	}
+	interruptible, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	if w.shipments.beginAttempt(s.key, interrupt) == shard.PriorityNormal {
+		record, outcome, err := shipAtPriority(interruptible, shard.PriorityNormal)
+		if err == nil || interruptible.Err() == nil || ctx.Err() != nil {
+			return record, outcome, err
+		}
+	}
+	return shipAtPriority(ctx, shard.PriorityUrgent)
+}
+
+// shipUntilMerged repeats attemptShipment until it succeeds or ctx ends. It holds one of slots
+// when it is called and during each attempt, but not between attempts or afterwards.
+func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
+	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
+		record, outcome, err := w.attemptShipment(ctx, s)
+		if err == nil {
+			<-slots
+			return record, outcome, nil
+		}
+		w.counters.shippingFailures.Add(1)
+		if backoff == maxShipmentBackoff {
+			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
+		}
+		if wait.AcquireSlot(ctx, w.retrySlots) != nil {
+			break
+		}
+		<-slots
+		if err = wait.Sleep(ctx, backoff); err == nil {
+			err = wait.AcquireSlot(ctx, slots)
+		}
+		<-w.retrySlots
+		if err != nil {
+			break
+		}
+	}
+	return nil, 0, ctx.Err()
+}
+
+// settleDeferred clears a shipped entry. The caller that finds the buffer empty
+// commits it for all who add to it during settleDelay.
+func (w *worker) settleDeferred(ctx context.Context, settled shard.SettledEntry) {
+	w.mutex.Lock()
+	w.settledBuffer = append(w.settledBuffer, settled)
+	isFirst := len(w.settledBuffer) == 1
+	w.mutex.Unlock()
+	if !isFirst || wait.Sleep(ctx, settleDelay) != nil {
+		return
+	}
+
+	w.mutex.Lock()
+	command := &shard.SettleDeferred{Entries: w.settledBuffer}
+	w.settledBuffer = nil
+	w.mutex.Unlock()
+	for w.Commit(ctx, command) != nil {
+		if wait.Sleep(ctx, retryDelay) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// Silence is counted in rounds of probes, not in time, so that a stall of this node does not make its peers look silent.
+const (
+	probeInterval = 100 * time.Millisecond
+	// silentRoundCount is the number of rounds without a reply after which a node is unreachable.
+	silentRoundCount = 4
+	// electionRoundCount is the number of rounds in which a reachable quorum is expected to replace its leader.
+	electionRoundCount = 15
+)
+
+// peerMonitor tracks which shards of the other cluster can serve pulls. It distinguishes a leader that
+// is busy or being replaced, for which requests wait, from a cluster that is down or cut off.
+type peerMonitor struct {
+	mutex        sync.RWMutex
+	round        int
+	nodes        map[topology.NodeID]peerContact
+	leaderRounds map[topology.ShardID]int // The last round in which any node reported that it leads the shard.
+}
+
+type peerContact struct {
+	round int
+	probeReply
+}
+
+func newPeerMonitor() *peerMonitor {
+	return &peerMonitor{round: electionRoundCount, nodes: map[topology.NodeID]peerContact{}, leaderRounds: map[topology.ShardID]int{}}
+}
+
+func (m *peerMonitor) beginRound() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.round++
+}
+
+// recordReply returns the shards that node leads now and did not lead at its previous reply.
+func (m *peerMonitor) recordReply(node topology.NodeID, reply probeReply) (acquired []topology.ShardID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, id := range reply.LedShards {
+		if m.leaderRounds[id] = m.round; !slices.Contains(m.nodes[node].LedShards, id) {
+			acquired = append(acquired, id)
+		}
+	}
+	m.nodes[node] = peerContact{m.round, reply}
+	return acquired
+}
+
+// isAvailable reports whether shard id has a reachable leader, or had one recently and a majority of replicas is reachable.
+func (m *peerMonitor) isAvailable(id topology.ShardID, replicas []topology.NodeID) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	leaderlessRounds, reachableCount := m.round-m.leaderRounds[id], 0
+	for _, node := range replicas {
+		if m.round-m.nodes[node].round < silentRoundCount {
+			reachableCount++
+		}
+	}
+	return leaderlessRounds < silentRoundCount || leaderlessRounds < electionRoundCount && 2*reachableCount > len(replicas)
+}
+
+func (s *Service) runPeerMonitor() {
+	for wait.Sleep(s.context, probeInterval) == nil {
+		s.peers.beginRound()
+		if configuration := s.options.GetConfiguration(); s.mayPull(configuration) {
+			s.sendProbes(configuration)
+		}
+	}
+}
+
+// sendProbes probes the peer's replicas of every shard that this node replicates. That keeps the
+// connections of pullLane open, so a pull needs no handshake after a change of leader in either cluster.
+func (s *Service) sendProbes(configuration *control.Configuration) {
+	var nodes []topology.NodeID
+	for _, group := range s.options.Host.ListGroups() {
+		if id := group.GetID(); !id.IsControl() {
+			nodes = append(nodes, configuration.ListPossibleReplicas(s.cluster.GetPeer(), topology.ShardID(id))...)
+		}
+	}
+	slices.Sort(nodes)
+	query := codec.Encode(&pullRequest{Epoch: configuration.Epoch})
+	for _, node := range slices.Compact(nodes) {
+		s.options.Transport.CallAsync(node, pullLane, methodProbe, PeerSilenceLimit, func(payload []byte, err error) {
+			if err == nil {
+				s.handleProbeReply(node, payload)
+			}
+		}, query)
+	}
+}
+
+func (s *Service) handleProbeReply(node topology.NodeID, payload []byte) {
+	var reply probeReply
+	if _, err := reply.UnmarshalMsg(payload); err != nil {
+		s.options.Logger.Error("discarding a probe reply", "from", node, "error", err)
+		return
+	}
+	for _, id := range s.peers.recordReply(node, reply) {
+		s.options.Router.RecordLeader(id, node)
+	}
+}
+
+func (s *Service) serveProbe(call *transport.Request) {
+	var query pullRequest
+	if _, err := query.UnmarshalMsg(call.Payload); err != nil {
+		call.ReplyError(fmt.Errorf("decode probe: %w", err))
+		return
+	}
+	var reply probeReply
+	for _, group := range s.options.Host.ListGroups() {
+		if group.GetID().IsControl() || !group.GetStatus().IsLeader {
+			continue
+		}
+		if w := s.runner.GetOrStartWorker(topology.ShardID(group.GetID())); w != nil && w.Shard.GetEpoch() >= query.Epoch && w.mayOffer() {
+			reply.LedShards = append(reply.LedShards, w.ID)
+		}
+	}
+	call.Reply(codec.Encode(&reply))
+}

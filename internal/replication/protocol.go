@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+//go:generate go tool msgp -file protocol.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:replace scheduler.Class with:uint8
+//msgp:replace object.Epoch with:uint32
+//msgp:replace topology.ShardID with:uint32
+//msgp:vartuple header pullRequest probeReply chunkQuery chunkRun
+
+// Every request is a header followed by the method's payload.
+const (
+	// methodOffer carries an encoded shard.Merge. The reply is one shard.Outcome
+	// per offer. Without offers it is a heartbeat.
+	methodOffer transport.Method = 400 + iota
+	// methodFindChunks carries a chunkQuery. The reply has one byte per chunk,
+	// which is 1 if the receiver stores it.
+	methodFindChunks
+	// methodStageChunk carries an encoded shard.StageChunk. The reply is empty.
+	methodStageChunk
+	// methodGetFilter carries a pullRequest without a key. The reply is a Bloom filter of the receiver's backlog.
+	methodGetFilter
+	// methodPull carries a pullRequest. The reply is an encoded shard.Merge with at most one offer.
+	methodPull
+	// methodProbe goes to a node, not to a shard, and has no header. It carries a pullRequest without a key. The reply is a probeReply.
+	methodProbe
+)
+
+// header identifies the two ends of a request.
+type header struct {
+	SenderIncarnation   uint32
+	ReceiverIncarnation uint32
+	// Shipped is the sender's shipped version, or zero if the request does not report it.
+	Shipped object.Version
+	Class   scheduler.Class // In which the receiver serves the request.
+	// UsesPacks says that the sender's backlog holds enough bodies for the receiver to collect them in packs.
+	UsesPacks bool
+	// ReadEpoch is an epoch that the sender had logged before it read the offered records, or zero.
+	ReadEpoch object.Epoch
+}
+
+// pullRequest asks for the receiver's changes of the epochs below Epoch.
+type pullRequest struct {
+	Epoch          object.Epoch
+	Key            object.Key
+	ContentVersion object.Version // The sender's. Only a later body is returned.
+}
+
+// probeReply lists the shards for which a node can serve the pulls of the probe's epoch.
+type probeReply struct {
+	LedShards []topology.ShardID
+}
+
+// chunkQuery asks which chunks of some blobs the receiver already stores.
+type chunkQuery struct {
+	Blobs []chunkRun
+}
+
+// chunkRun names the chunks of a blob with indexes below Count.
+type chunkRun struct {
+	Blob  [16]byte
+	Count uint32
+}
+
+// decodeCommand decodes a payload that must hold a command of type T.
+func decodeCommand[T shard.Command](payload []byte) (T, []byte, error) {
+	command, bodies, err := shard.DecodeCommand(payload)
+	typed, ok := command.(T)
+	if err == nil && !ok {
+		err = fmt.Errorf("request holds a %T, expected a %T", command, typed)
+	}
+	return typed, bodies, err
+}
+
+// splitBodies returns the body of each offer that has one, after verifying it.
+func splitBodies(offers []shard.Offer, data []byte) ([][]byte, error) {
+	bodies := make([][]byte, len(offers))
+	for index := range offers {
+		if !offers[index].HasBody {
+			continue
+		}
+		content := &offers[index].Record.Content
+		if content.Size < 0 || content.Size > int64(len(data)) || object.ComputeCRC(data[:content.Size]) != content.InlineCRC {
+			return nil, fmt.Errorf("body of offer %d (%d bytes) does not match its checksum", index, content.Size)
+		}
+		bodies[index], data = data[:content.Size], data[content.Size:]
+	}
+	return bodies, nil
+}

@@ -1,0 +1,233 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/freelist"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// maxAnswerAge is the time after which the peer is asked again whether it needs the content.
+const maxAnswerAge = time.Second
+
+var (
+	errContentRefused  = errors.New("the peer still needs the content after receiving it")
+	errContentObsolete = errors.New("the peer no longer needs the content")
+)
+
+// shipment is the transfer of one object together with its content.
+type shipment struct {
+	key             object.Key
+	priority        shard.Priority
+	restoresMissing bool
+	answeredAt      time.Time            // When the peer last answered an offer.
+	readEpoch       object.Epoch         // See header.ReadEpoch.
+	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
+}
+
+// shipObject makes the peer merge the current record of an object. It returns
+// that record, or nil if there is none, and the peer's answer.
+func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, shard.Outcome, error) {
+	s.readEpoch = w.Shard.GetEpoch()
+	// The entry may have waited long, so ask again before any byte is read.
+	record, err := w.Shard.GetRecord(s.key)
+	if err != nil || record == nil {
+		return nil, 0, err
+	}
+	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
+	if err != nil || outcome != shard.OutcomeNeedContent {
+		return record, outcome, err
+	}
+
+	if record.Content.Deleted {
+		outcome, err = w.shipRemoval(ctx, s, record)
+	} else if record.Content.IsInline() {
+		record, outcome, err = w.shipInlineBody(ctx, s, record)
+	} else if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
+		record, outcome, err = w.offerLatestMetadata(ctx, s, record)
+	}
+	if err == nil && outcome == shard.OutcomeNeedContent {
+		err = errContentRefused
+	}
+	return record, outcome, err
+}
+
+func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record *object.Record, body []byte) (shard.Outcome, error) {
+	current, err := w.findCurrentVersion(s.key, record)
+	if err != nil {
+		return 0, err
+	}
+	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil, CurrentVersion: current}}}
+	r.readEpoch = s.readEpoch
+	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
+	if err != nil {
+		return 0, err
+	}
+	s.answeredAt = time.Now()
+	return outcomes[0], nil
+}
+
+// beginContent waits until byteCount bytes of the content of record may be sent, and returns their request.
+// The caller passes it to the peer, and calls end after the reply or a failure.
+// The wait can be long, so it fails with errContentObsolete if the content was superseded or pulled meanwhile.
+func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (r request, end func(), err error) {
+	inFlight := w.contentBytes[s.priority]
+	if err := inFlight.Acquire(ctx, byteCount); err != nil {
+		return request{}, nil, err
+	}
+	transfer, err := w.acquireLinkIfNeeded(ctx, s, record, byteCount)
+	if err != nil {
+		inFlight.Release(byteCount)
+		return request{}, nil, err
+	}
+	return request{lane: transport.LaneBackground, transfer: transfer}, func() {
+		transfer.Close()
+		inFlight.Release(byteCount)
+	}, nil
+}
+
+func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
+	if time.Since(s.answeredAt) > maxAnswerAge {
+		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || outcome != shard.OutcomeNeedContent {
+			return nil, cmp.Or(err, errContentObsolete)
+		}
+	}
+	transfer, err := w.link.BeginTransfer(ctx, byteCount)
+	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
+	if err == nil && w.isSuperseded(s.key, &record.Content) {
+		transfer.Close()
+		return nil, errContentObsolete
+	}
+	return transfer, err
+}
+
+// isSuperseded reports whether a delete or a write of the peer has replaced content. A later upload
+// to this cluster does not count, or a key that changes faster than it ships would never ship.
+func (w *worker) isSuperseded(key object.Key, content *object.Content) bool {
+	current, err := w.Shard.GetRecord(key)
+	return err == nil && current != nil && current.Content.Version != content.Version &&
+		(current.Content.Deleted || topology.GetOwner(current.Content.Version.Epoch) != w.cluster)
+}
+
+func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
+	r, end, err := w.beginContent(ctx, s, offered, offered.Content.Size)
+	if errors.Is(err, errContentObsolete) {
+		return w.offerLatestMetadata(ctx, s, offered)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	defer end()
+	record, body, err := w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
+	if err != nil || record == nil {
+		return nil, 0, err
+	}
+	outcome, err := w.offerRecord(ctx, r, s, record, body)
+	return record, outcome, err
+}
+
+// offerLatestMetadata publishes the staged content of shipped. An edit that was
+// made during the transfer, such as a revocation, takes effect in the same step.
+func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *object.Record) (*object.Record, shard.Outcome, error) {
+	record, err := w.Shard.GetRecord(s.key)
+	if err != nil {
+		return nil, 0, err
+	}
+	if record == nil || !record.Content.Deleted && record.Content.Version != shipped.Content.Version {
+		record = shipped // The newer content has a dirty entry of its own.
+	}
+	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
+	return record, outcome, err
+}
+
+// shipChunks stages the chunks of record that the peer lacks. It stops early if
+// the peer no longer needs them.
+func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) error {
+	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	missing, err := w.findMissingChunks(ctx, record.Content.Parts)
+	if err != nil {
+		return err
+	}
+	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
+	transfers, ctx := errgroup.WithContext(ctx)
+	for _, chunk := range missing {
+		r, end, err := w.beginContent(ctx, s, record, chunk.size)
+		if err != nil {
+			return errors.Join(transfers.Wait(), err)
+		}
+		transfers.Go(func() error {
+			defer end()
+			err := w.shipChunk(ctx, r, chunk.StageChunk)
+			if err == nil {
+				w.progress.addStagedBytes(s.deferred, chunk.size)
+			}
+			return err
+		})
+	}
+	return transfers.Wait()
+}
+
+var chunkBuffers freelist.List[[object.ChunkSize]byte]
+
+type missingChunk struct {
+	shard.StageChunk
+	size int64
+}
+
+func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]missingChunk, error) {
+	var query chunkQuery
+	var chunks []missingChunk
+	for _, part := range parts {
+		run := chunkRun{Blob: part.Blob, Count: object.CountChunks(part.Size)}
+		query.Blobs = append(query.Blobs, run)
+		for index := range run.Count {
+			size := min(object.ChunkSize, part.Size-int64(index)*object.ChunkSize)
+			chunks = append(chunks, missingChunk{StageChunk: shard.StageChunk{Blob: part.Blob, Anchor: parts[0].Blob, Index: index}, size: size})
+		}
+	}
+	isStored, err := w.callPeer(ctx, request{method: methodFindChunks, payload: [][]byte{codec.Encode(&query)}})
+	if err != nil {
+		return nil, err
+	}
+	if len(isStored) != len(chunks) {
+		return nil, fmt.Errorf("peer answered for %d of %d chunks", len(isStored), len(chunks))
+	}
+	missing := chunks[:0]
+	for index, chunk := range chunks {
+		if isStored[index] == 0 {
+			missing = append(missing, chunk)
+		}
+	}
+	return missing, nil
+}
+
+func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChunk) error {
+	buffer := chunkBuffers.GetOrNew()
+	defer chunkBuffers.Put(buffer)
+	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, buffer[:])
+	if err != nil {
+		return err
+	}
+	chunk.CRC = crc
+	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk), data}
+	if _, err := w.callPeer(ctx, r); err != nil {
+		return err
+	}
+	w.counters.bodyBytesSent.Add(uint64(len(data)))
+	return nil
+}

@@ -1,0 +1,34 @@
+package replication
+
+import (
+	"strconv"
+	"testing"
+)
+
+func TestFilterHasEveryKeyAndFewOthers(t *testing.T) {
+	const keyCount = 140_000
+	hashIndex := func(index int) keyHash { return hashKey(makeKey(strconv.Itoa(index))) }
+	filter := newKeyFilter(keyCount)
+	for index := range keyCount {
+		filter.Add(new(hashIndex(index))[:])
+	}
+	var keys staleKeySet
+	keys.settleKey(hashIndex(0))
+	keys.setFilter(filter)
+	keys.settleKey(hashIndex(1))
+	falsePositiveCount := 0
+	for index := range keyCount {
+		if isStale := keys.contains(makeKey(strconv.Itoa(index))); isStale != (index > 1) {
+			t.Fatalf("contains(key %d) = %t", index, isStale)
+		}
+		if keys.contains(makeKey(strconv.Itoa(keyCount + index))) {
+			falsePositiveCount++
+		}
+	}
+	if falsePositiveCount > keyCount/1000 || keys.needsFilter() {
+		t.Errorf("%d of %d other keys match; needsFilter() = %t", falsePositiveCount, keyCount, keys.needsFilter())
+	}
+	if largest := newKeyFilter(3e9); largest.Cap() != maxFilterBits || largest.K() == 0 {
+		t.Errorf("the largest filter has %d bits and %d hash functions", largest.Cap(), largest.K())
+	}
+}

@@ -1,2 +1,0 @@
-// Package lifecyclexml converts between lifecycle rules and S3's LifecycleConfiguration document.
-package lifecyclexml

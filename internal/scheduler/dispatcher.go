@@ -1,0 +1,84 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// dispatcher starts operations in the order of a Queue, evenly spaced in time.
+type dispatcher struct {
+	// These run with mutex held. hasCapacity reports whether another operation may be in
+	// progress. begin accounts for one that starts, and returns the interval before the next.
+	hasCapacity func() bool
+	begin       func(*operation) time.Duration
+
+	mutex     sync.Mutex
+	waiting   Queue[*operation]
+	nextStart time.Time
+	hasTimer  bool
+}
+
+type operation struct {
+	byteCount int64
+	isCommand bool // For the processors: it runs later, outside a slice.
+	started   chan struct{}
+
+	// For a Transfer. begin reduces byteCount to the first of pieceCount pieces.
+	isDivisible, isContinuation bool
+	pieceCount                  int
+}
+
+// waitForStart returns when queued may start, in the class of ctx.
+func (d *dispatcher) waitForStart(ctx context.Context, queued *operation) error {
+	class := GetClass(ctx)
+	queued.started = make(chan struct{})
+	d.mutex.Lock()
+	if queued.isContinuation {
+		d.waiting.PushFront(class, queued)
+	} else {
+		d.waiting.Push(class, queued)
+	}
+	d.dispatchLocked()
+	d.mutex.Unlock()
+	select {
+	case <-queued.started:
+	case <-ctx.Done():
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if d.waiting.Remove(class, func(other *operation) bool { return other == queued }) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// dispatchLocked starts the operations that are due.
+func (d *dispatcher) dispatchLocked() {
+	for d.waiting.Len() > 0 && !d.hasTimer && d.hasCapacity() {
+		if delay := time.Until(d.nextStart); delay > 0 {
+			d.hasTimer = true
+			time.AfterFunc(delay, d.handleTimer)
+			return
+		}
+		next := d.waiting.Pop()
+		d.postponeLocked(d.begin(next), 0)
+		close(next.started)
+	}
+}
+
+func (d *dispatcher) handleTimer() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.hasTimer = false
+	d.dispatchLocked()
+}
+
+// postponeLocked delays the next start by interval, which may have begun elapsed ago.
+// A timer that fires up to a slice late costs no throughput.
+func (d *dispatcher) postponeLocked(interval, elapsed time.Duration) {
+	if earliest := time.Now().Add(-elapsed - SliceDuration); d.nextStart.Before(earliest) {
+		d.nextStart = earliest
+	}
+	d.nextStart = d.nextStart.Add(interval)
+}

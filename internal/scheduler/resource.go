@@ -1,0 +1,156 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// minWindow is one piece of a transfer. maxWindow bounds the memory in flight.
+	minWindow, maxWindow = 64 << 10, 16 << 20
+	// One round trip changes the window by at most these factors.
+	maxGrowth, maxShrink = 1.5, 0.7
+	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
+	baseRiseDivisor = 32
+	// baseSampleCount is the number of pieces at minWindow whose shortest round trip replaces the base.
+	baseSampleCount = 16
+	// baseLifetime is the time without a round trip near the base after which the link returns to minWindow, in case its route has changed.
+	baseLifetime = time.Minute
+)
+
+// Resource hands out credits for the bytes in flight to a disk, a peer or the other cluster. Their
+// number, the window, follows the resource's own delay: it grows until operations wait half as long
+// behind each other as they take alone. It is safe for concurrent use.
+type Resource struct {
+	dispatcher
+	network *network // Set for a peer in the node's own cluster.
+
+	window        float64
+	inFlight      []*operation // Oldest first.
+	inFlightBytes int64
+	baseRoundTrip time.Duration // Without a queue; zero until the first operation.
+	// baseSamples holds the round trips of pieces at minWindow.
+	baseSamples     []time.Duration
+	baseConfirmedAt time.Time
+}
+
+// Credit is the permission for one operation on a Resource.
+type Credit struct {
+	resource  *Resource // Nil for a user's operation.
+	operation *operation
+	start     time.Time
+	isPaced   bool // By the node's network.
+}
+
+// NewResource returns an idle resource, such as a disk.
+func (s *Scheduler) NewResource() *Resource {
+	r := &Resource{window: minWindow}
+	r.hasCapacity, r.begin = r.hasCreditLocked, r.beginOperationLocked
+	return r
+}
+
+// Acquire waits for the admission of an operation of byteCount bytes, in the class of ctx. A user's
+// operation never waits. The caller must release the credit when the work is done.
+func (r *Resource) Acquire(ctx context.Context, byteCount int64) (Credit, error) {
+	return r.acquireCredit(ctx, operation{byteCount: byteCount})
+}
+
+func (r *Resource) acquireCredit(ctx context.Context, requested operation) (Credit, error) {
+	if GetClass(ctx) == ClassUser {
+		return Credit{}, nil
+	}
+	requested.byteCount = max(requested.byteCount, 1)
+	credit := Credit{resource: r, operation: new(requested)}
+	if err := r.waitForStart(ctx, credit.operation); err != nil {
+		return Credit{}, err
+	}
+	if r.network != nil {
+		var err error
+		if credit.isPaced, err = r.network.scheduler.PaceTransfer(ctx, credit.operation.byteCount); err != nil {
+			credit.Cancel()
+			return Credit{}, err
+		}
+	}
+	credit.start = time.Now()
+	return credit, nil
+}
+
+// Release returns the credit. The time since Acquire counts as a round trip unless err is set.
+func (c Credit) Release(err error) {
+	r := c.resource
+	if r == nil {
+		return
+	}
+	roundTrip := time.Since(c.start)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.updateBaseLocked(roundTrip, c)
+		r.resizeWindowLocked(roundTrip, float64(c.operation.byteCount)/float64(r.inFlightBytes))
+		if c.operation.isDivisible && time.Since(r.baseConfirmedAt) > baseLifetime {
+			r.window = minWindow
+		}
+	}
+	index := slices.Index(r.inFlight, c.operation)
+	r.inFlight, r.inFlightBytes = slices.Delete(r.inFlight, index, index+1), r.inFlightBytes-c.operation.byteCount
+	r.dispatchLocked()
+}
+
+// ExcludeServiceTime takes the time that a peer has spent on the operation out of its round trip.
+// The peer's disk has credits of its own, so its delay must not count as a queue on the network too.
+func (c *Credit) ExcludeServiceTime(serviceTime time.Duration) {
+	if c.resource != nil {
+		c.start = c.start.Add(min(serviceTime, time.Since(c.start)))
+	}
+}
+
+// Cancel returns a credit that was not used.
+func (c Credit) Cancel() { c.Release(context.Canceled) }
+
+// hasCreditLocked leaves out the oldest operation. However large that is, the
+// bytes behind it must keep the resource busy while its credit travels back.
+func (r *Resource) hasCreditLocked() bool {
+	return len(r.inFlight) == 0 || float64(r.inFlightBytes-r.inFlight[0].byteCount) < r.window
+}
+
+// beginOperationLocked spreads a window over half a round trip, so that it is no burst.
+func (r *Resource) beginOperationLocked(started *operation) time.Duration {
+	if started.isDivisible {
+		r.divideOperationLocked(started)
+	}
+	r.inFlight, r.inFlightBytes = append(r.inFlight, started), r.inFlightBytes+started.byteCount
+	return time.Duration(float64(r.baseRoundTrip) * min(float64(started.byteCount)/r.window, 1) / 2)
+}
+
+func (r *Resource) updateBaseLocked(roundTrip time.Duration, credit Credit) {
+	switch {
+	case credit.isPaced: // A slow peer's own round trip may hold the queue of other senders.
+		r.baseRoundTrip = r.network.observeRoundTrip(roundTrip)
+	case r.baseRoundTrip == 0 || roundTrip < r.baseRoundTrip:
+		r.baseRoundTrip = roundTrip
+	case r.window == minWindow && credit.operation.isDivisible:
+		// A gradual rise would end when the window leaves its minimum, at about half of a longer route's round trip.
+		if r.baseSamples = append(r.baseSamples, roundTrip); len(r.baseSamples) == baseSampleCount {
+			r.baseRoundTrip, r.baseSamples = slices.Min(r.baseSamples), r.baseSamples[:0]
+		}
+	case r.window == minWindow: // Sending less would not shorten the round trip.
+		r.baseRoundTrip += (roundTrip - r.baseRoundTrip) / baseRiseDivisor
+	}
+	if roundTrip <= r.baseRoundTrip+r.baseRoundTrip/4 {
+		r.baseConfirmedAt = time.Now()
+	}
+}
+
+// resizeWindowLocked learns from an operation that had the given share of the bytes in flight.
+func (r *Resource) resizeWindowLocked(roundTrip time.Duration, share float64) {
+	// The operation's own share of the delay is its transmission, not a queue.
+	queueDelay := (1 - share) * float64(max(roundTrip-r.baseRoundTrip, 0))
+	base, tolerated := float64(r.baseRoundTrip), float64(r.baseRoundTrip/2+SliceDuration)
+	factor := min(max((base+tolerated)/(base+queueDelay+1), maxShrink), maxGrowth)
+	// Only a window that is in use may grow. After a burst of releases it has credit, but operations still wait for their spacing.
+	if factor < 1 || r.waiting.Len() > 0 || !r.hasCreditLocked() {
+		r.window = min(max(r.window*math.Pow(factor, share), minWindow), maxWindow)
+	}
+}

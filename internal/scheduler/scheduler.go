@@ -1,0 +1,73 @@
+// Package scheduler keeps a node's background work from delaying its users' requests.
+//
+// Work has a Class, which travels in its context. Every resource serves the classes in order of
+// priority, with a floor for each (Queue), and admits background work only while that adds no
+// queue of its own: a disk or a peer connection through credits (Resource), and the processors in
+// slices (Scheduler.RunSlice). A user's request never waits here.
+package scheduler
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// SliceDuration is the most background work that a user's request should find ahead of it in any queue.
+const SliceDuration = time.Millisecond
+
+// userIdleTimeout is the time without a user's request after which background work runs at full speed.
+const userIdleTimeout = time.Second
+
+// drainIdleTimeout is the time without its traffic after which a drain counts as ended. It outlasts an election.
+const drainIdleTimeout = 3 * time.Second
+
+// Scheduler holds the resources of one node. It is safe for concurrent use.
+type Scheduler struct {
+	network    *network
+	processors *processors
+
+	startTime  time.Time
+	idleAt     atomic.Int64 // The time since startTime from which the node has no users.
+	drainEndAt atomic.Int64 // The same for a drain.
+
+	mutex sync.Mutex
+	peers map[topology.NodeID]*Resource
+}
+
+// New returns the scheduler of an idle node.
+func New() *Scheduler {
+	s := &Scheduler{processors: newProcessors(), startTime: time.Now(), peers: map[topology.NodeID]*Resource{}}
+	s.network = newNetwork(s)
+	return s
+}
+
+// ObserveUserRequest reports that the node is serving a user's read or write.
+func (s *Scheduler) ObserveUserRequest() {
+	s.idleAt.Store(int64(time.Since(s.startTime) + userIdleTimeout))
+}
+
+// ObserveDrain reports that the node is receiving part of a backlog.
+func (s *Scheduler) ObserveDrain() {
+	s.drainEndAt.Store(int64(time.Since(s.startTime) + drainIdleTimeout))
+}
+
+// IsDraining reports whether a backlog is moving through the node. Work that can wait for its end should not start.
+func (s *Scheduler) IsDraining() bool { return int64(time.Since(s.startTime)) < s.drainEndAt.Load() }
+
+// mustYield reports whether class is elastic, so that nothing waits for it, and the node has users.
+func (s *Scheduler) mustYield(class Class) bool {
+	return class >= ClassRepair && int64(time.Since(s.startTime)) < s.idleAt.Load()
+}
+
+// GetPeer returns the resource that stands for the network path to node.
+func (s *Scheduler) GetPeer(node topology.NodeID) *Resource {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.peers[node] == nil {
+		s.peers[node] = s.NewResource()
+		s.peers[node].network = s.network
+	}
+	return s.peers[node]
+}

@@ -1,2 +1,0 @@
-// Package rowcodec reads and writes rows whose values are MessagePack.
-package rowcodec

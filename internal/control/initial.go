@@ -44,7 +44,7 @@ type InitialOptions struct {
 func NewInitialConfiguration(options InitialOptions) (*Configuration, error) {
 	c := &Configuration{
 		FormatVersion:  FormatVersion,
-		ClusterVersion: release.MinClusterVersion,
+		ClusterVersion: release.MaxClusterVersion,
 		Epoch:          1,
 		Epochs:         []EpochRecord{{Epoch: 1, Reason: ReasonInitial, State: EpochActive}},
 		ShardCount:     options.ShardCount,

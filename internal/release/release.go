@@ -27,12 +27,15 @@ const (
 	VersionInitial ClusterVersion = iota + 1
 	// VersionExtensible is the first from which nodes can be upgraded one at a time.
 	VersionExtensible
+	// VersionKeyUnits is the first that merges the versions, markers and edits of a key as one unit,
+	// and the control states of both clusters after a forced failover.
+	VersionKeyUnits
 )
 
 // The range of cluster versions under which this build proposes commands.
 const (
 	MinClusterVersion = VersionExtensible
-	MaxClusterVersion = VersionExtensible
+	MaxClusterVersion = VersionKeyUnits
 )
 
 // VersionedCommand is a shard or control command that an older release could not apply, or would apply differently.

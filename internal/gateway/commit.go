@@ -151,6 +151,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	setAbsentKeyRule(write, lease)
 	sequencer := &g.sequencers[address.Shard]
 	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
+	write.ClusterVersion = configuration.ClusterVersion
 	sentAt := time.Now()
 	reply, err := g.router.Write(ctx, address, write, inline)
 	sequencer.endRequest(write.Request)

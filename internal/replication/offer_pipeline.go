@@ -241,8 +241,7 @@ func (w *worker) addDeferred(command *shard.Acknowledge, deferred shard.Deferred
 	if into := w.shipments.coalesceEntry(w.Shard.HasDeferred, &deferred); into != 0 {
 		command.AddCoalesced(&deferred.Entry, into)
 	} else {
-		command.Deferred = append(command.Deferred, deferred)
-		command.FirstDeferred = command.Deferred[0].Entry.OldestChange.Version
+		command.AddDeferred(deferred)
 	}
 }
 

@@ -79,8 +79,8 @@ func (s *Shard) findOverwrittenChanges(entry *DirtyEntry, record *object.Record)
 // has no effect unless From is the head of the list, and no result.
 type Acknowledge struct {
 	From, To uint64
-	Deferred []DeferredEntry
-	// AddResult and AddCoalesced set the other fields.
+	// AddDeferred, AddResult and AddCoalesced set the other fields.
+	Deferred  []DeferredEntry
 	Counters  CounterUpdate
 	Results   []byte // An EntryResult for each position from From on; zero if it has none.
 	Coalesced []CoalescedEntry
@@ -102,6 +102,14 @@ func (a *Acknowledge) AddResult(entry *DirtyEntry, result EntryResult) {
 		a.Results = append(a.Results, make([]byte, index+1-len(a.Results))...)
 	}
 	a.Results[index] = result.encode()
+}
+
+// AddDeferred defers an entry. Entries may be added in any order.
+func (a *Acknowledge) AddDeferred(deferred DeferredEntry) {
+	if oldest := deferred.Entry.OldestChange.Version; len(a.Deferred) == 0 || a.FirstDeferred.After(oldest) {
+		a.FirstDeferred = oldest
+	}
+	a.Deferred = append(a.Deferred, deferred)
 }
 
 // AddCoalesced clears entry because the deferred entry at position into, which has

@@ -9,6 +9,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false -unexported
 //msgp:replace topology.NodeID with:uint32
+//msgp:replace release.ClusterVersion with:uint32
 //msgp:replace object.Epoch with:uint32
 //msgp:replace object.Registers with:uint8
 //msgp:replace object.BucketID with:uint64

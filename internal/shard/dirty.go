@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 //msgp:vartuple ChangeStamp DirtyEntry
@@ -39,7 +40,11 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 	if changesContent {
 		size = change.Content.Size
 	}
-	if row.DirtyPosition < tx.state.Claimed {
+	canCoalesce, err := tx.canCoalesceInto(row.DirtyPosition)
+	if err != nil {
+		return err
+	}
+	if !canCoalesce {
 		row.DirtyPosition = tx.state.Dirty.Tail
 		return tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Version: tx.state.Version, Time: time}, Size: size})
 	}
@@ -47,6 +52,22 @@ func (tx *transaction) markDirty(row *recordRow, change *object.Record, time int
 		return nil
 	}
 	return tx.resizeDirty(row.DirtyPosition, size)
+}
+
+// canCoalesceInto reports whether the entry at position can stand for a new change. Each epoch needs its own
+// entry, because drain logs and retained copies are per epoch. The record's versions do not show the
+// entry's epoch: a prefix tombstone raises them without adding an entry.
+func (tx *transaction) canCoalesceInto(position uint64) (bool, error) {
+	state := &tx.state
+	if position < state.Claimed {
+		return false, nil
+	}
+	if tx.clusterVersion < release.VersionKeyUnits || state.OldestDirty.Version.Epoch == state.Version.Epoch {
+		return true, nil
+	}
+	tx.savePage(&tx.buffers.dirtyPage)
+	entries, err := readQueue[DirtyEntry](tx.batch, prefixDirty, position, position+1)
+	return err == nil && entries[0].GetEpoch() == state.Version.Epoch, err
 }
 
 // resizeDirty rewrites the page of the entry at position.

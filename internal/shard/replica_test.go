@@ -90,6 +90,9 @@ func (r *testReplica) write(w *Write, bodies ...[]byte) WriteResult {
 	r.t.Helper()
 	r.sequence++
 	w.Request = RequestID{Node: 1, Session: 1, Sequence: r.sequence, OldestPending: r.sequence}
+	if w.ClusterVersion == 0 {
+		w.ClusterVersion = release.MaxClusterVersion
+	}
 	if w.Epoch == 0 {
 		w.Epoch = r.GetEpoch()
 	}

@@ -91,6 +91,22 @@ func TestCoalescedUploadIsRetained(t *testing.T) {
 	link.a.requireRetained(1, "second")
 }
 
+func TestUploadAfterPurgeGetsAnEntryOfItsOwnEpoch(t *testing.T) {
+	for _, isSwept := range []bool{false, true} {
+		link := newTestLink(t)
+		link.a.put(testKey, "first")
+		link.a.run(&AdvanceEpoch{Epoch: 3})
+		link.a.purgePrefix(testKey.Name)
+		if isSwept {
+			link.a.sweepPrefixes()
+		}
+		link.a.put(testKey, "second")
+		link.a.run(&Acknowledge{From: 1, To: 1})
+		link.a.run(link.a.planAcknowledge(8, Outcome(object.AllRegisters), func(DirtyEntry) bool { return false }))
+		link.a.requireRetained(3, "second")
+	}
+}
+
 func TestCancelledBoundEditIsRetainedWithItsContent(t *testing.T) {
 	link := newTestLink(t)
 	link.a.put(testKey, "old")

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -18,7 +19,8 @@ import (
 type transaction struct {
 	*Shard
 	batch           *rowstore.Batch
-	bodies          segmentlog.Location // The current command's bodies.
+	bodies          segmentlog.Location    // The current command's bodies.
+	clusterVersion  release.ClusterVersion // Of the current Write; zero for other commands.
 	changedSessions []topology.NodeID
 	packs           packCounters
 }

@@ -29,6 +29,7 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 		return StatusEpochSealed, nil
 	}
 	tx.state.observeEpochAndRevision(w.Epoch, w.Revision)
+	tx.clusterVersion = w.ClusterVersion
 	if revision, fenced := tx.fences[w.Key.Bucket]; fenced && w.Revision <= revision {
 		return StatusBucketFenced, nil
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -51,6 +52,9 @@ type Write struct {
 	IsLegacy   bool        // See commandDecoder.getTarget.
 	Packed     *PackedBody // Replaces the inline body that would follow the command.
 	Versioning Versioning
+	// ClusterVersion selects the rules by which the write is applied. It is that of the gateway's configuration,
+	// which every member supports, so a leader whose configuration lags need not refuse it. It is zero from an older release.
+	ClusterVersion release.ClusterVersion
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
 }

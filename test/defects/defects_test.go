@@ -51,8 +51,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"failback", "jump-clock"}},
 		"unconditional dirty clear": {patch{
 			"internal/shard/dirty.go",
-			"row.DirtyPosition < tx.state.Claimed",
-			"row.DirtyPosition < tx.state.Dirty.Head",
+			"position < state.Claimed",
+			"position < state.Dirty.Head",
 		}, []string{"slow-link"}},
 		"early tombstone collection": {patch{
 			"internal/replication/stable.go",

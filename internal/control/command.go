@@ -68,6 +68,8 @@ var commandTypes = map[string]reflect.Type{
 // windowedCommands are those that S3 users can cause in any number.
 var windowedCommands = []reflect.Type{
 	reflect.TypeFor[CreateBucket](), reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketCORS](), reflect.TypeFor[BeginBucketDeletion](),
+	reflect.TypeFor[SetBucketVersioning](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](),
+	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.
@@ -77,6 +79,7 @@ type Submission struct {
 	Time      time.Time       `json:"time"`
 	Name      string          `json:"name"`
 	Arguments json.RawMessage `json:"arguments"`
+	Origin    Origin          `json:"origin,omitzero"`
 }
 
 // NewSubmission encodes command.

@@ -21,6 +21,8 @@ var (
 
 	// ErrNotLeader makes the caller ask another voter.
 	ErrNotLeader = transport.NewError(210, "this node does not lead the control group")
+	// ErrOutdated makes a submitter that still waits submit its command again, from a newer Origin.
+	ErrOutdated = transport.NewError(212, "the target of the change has been changed since it was sent")
 )
 
 // ErrOutcomeUnknown reports a change or a write that may still take effect.

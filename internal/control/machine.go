@@ -156,7 +156,11 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (Re
 	if err != nil {
 		return RequestOutcome{}, err
 	}
-	next, refusal := m.state.Configuration.Apply(command, request.Time)
+	var next *Configuration
+	refusal := m.state.Configuration.checkOrigin(command, request.Origin)
+	if refusal == nil {
+		next, refusal = m.state.Configuration.Apply(command, request.Time)
+	}
 	if refusal == nil {
 		err = writeCatalogRows(batch, next.iterateChanges(rowPosition{Revision: m.state.Configuration.CatalogRevision + 1}))
 		m.state.Configuration = next

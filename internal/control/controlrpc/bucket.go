@@ -2,6 +2,7 @@ package controlrpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -67,11 +68,21 @@ func (c *Client) AbortBucketDeletion(ctx context.Context, deleting *control.Buck
 
 // submitAsPrimary submits an S3 user's change, which only the primary accepts.
 func (c *Client) submitAsPrimary(ctx context.Context, command control.Command) (*control.Configuration, error) {
-	if _, err := c.AcquireWrite(ctx); err != nil {
-		return nil, err
+	for {
+		epoch, err := c.AcquireWrite(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.ReleaseWrite() // The control group orders the change; a switchover need not wait for it.
+		configuration, err := c.submitInEpoch(ctx, command, epoch)
+		if !errors.Is(err, control.ErrNotPrimary) {
+			return configuration, err
+		}
+		// The epoch has ended. After a switchover, this node may be admitted to the next one.
+		if _, err := c.Refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
-	c.ReleaseWrite() // The control group orders the change; a switchover need not wait for it.
-	return c.Submit(ctx, command)
 }
 
 // SetBucketPolicy replaces the policy of bucket. A nil replacement removes it.

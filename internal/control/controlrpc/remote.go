@@ -13,6 +13,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -129,6 +130,29 @@ func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leade
 // it. By then every reachable node has it too. Every
 // error but ErrOutcomeUnknown means that the command had no effect.
 func (r *Remote) Submit(ctx context.Context, command control.Command) (*control.Configuration, error) {
+	return r.submitInEpoch(ctx, command, 0)
+}
+
+// submitInEpoch is Submit for a command that applies only in epoch, or in any epoch if that is zero.
+func (r *Remote) submitInEpoch(ctx context.Context, command control.Command, epoch object.Epoch) (*control.Configuration, error) {
+	// The timeout starts at the first conflict, because the first attempt may span an election.
+	for deadline := (time.Time{}); ; {
+		configuration, err := r.submitOnce(ctx, command, epoch)
+		if !errors.Is(err, control.ErrOutdated) {
+			return configuration, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(callTimeout / 2)
+		} else if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w: too many concurrent changes have the same target", control.ErrUnavailable)
+		}
+		if _, err := r.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Remote) submitOnce(ctx context.Context, command control.Command, epoch object.Epoch) (*control.Configuration, error) {
 	request, err := control.NewSubmission(rand.Text(), command, r.now())
 	if err != nil {
 		return nil, err
@@ -137,6 +161,8 @@ func (r *Remote) Submit(ctx context.Context, command control.Command) (*control.
 	if err != nil {
 		return nil, err
 	}
+	known := r.GetConfiguration()
+	request.Origin = control.Origin{Revision: known.Revision, CatalogRevision: known.CatalogRevision, Epoch: epoch}
 	answer := callLeader[*control.Configuration](ctx, r, methodSubmit, request)
 	if leaveWindow(); answer.err != nil {
 		return nil, answer.err

@@ -21,12 +21,13 @@ fails, some keys may be deleted already; run it again.`,
 		Args: cobra.ExactArgs(2),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	overridesPolicy := command.Flags().Bool("override-policy", false, "also delete keys that a Deny in the bucket's policy protects")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		bucket, prefix := arguments[0], arguments[1]
 		if !*isConfirmed {
 			return fmt.Errorf("this permanently deletes every key of bucket %q that starts with %q; pass --yes to confirm", bucket, prefix)
 		}
-		if err := client.PurgePrefix(command.Context(), bucket, prefix); err != nil {
+		if err := client.PurgePrefix(command.Context(), bucket, prefix, *overridesPolicy); err != nil {
 			return fmt.Errorf("purge bucket %q: %w", bucket, err)
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(), "Deleted every key of bucket %q that starts with %q.\n", bucket, prefix)

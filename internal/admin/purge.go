@@ -5,22 +5,49 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // purgeRequest is the input of methodPurgePrefix.
 type purgeRequest struct {
-	Bucket, Prefix string
+	Bucket, Prefix  string
+	OverridesPolicy bool `json:",omitempty"`
+}
+
+// purgeAuthorizer refuses a purge that a Deny statement covers.
+type purgeAuthorizer struct{ control *controlrpc.Client }
+
+// ReauthorizeWrite implements gateway.Authorizer. The policy sees the operator as the owner of the bucket, over TLS from an unknown address.
+func (a purgeAuthorizer) ReauthorizeWrite(bucket gateway.Bucket, prefix string) error {
+	if bucket.Policy == nil {
+		return nil
+	}
+	request := policy.Request{
+		Action: policy.DeleteObject | policy.AbortMultipartUpload, Key: prefix, IsPrefix: true,
+		User: bucket.Owner, Time: time.Now(), IsSecure: true,
+	}
+	if bucket.IsVersioned() {
+		request.Action |= policy.DeleteObjectVersion
+	}
+	if owner := a.control.GetConfiguration().GetUser(bucket.Owner); owner != nil {
+		request.UserName = owner.Name
+	}
+	if bucket.Policy.EvaluateRequest(&request) == policy.Deny {
+		return fmt.Errorf("the bucket's policy denies deletes under prefix %q; pass --override-policy to delete those keys too", prefix)
+	}
+	return nil
 }
 
 // PurgePrefix deletes everything under prefix, through a node of the primary.
-func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string) error {
+func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string, overridesPolicy bool) error {
 	if prefix == "" || len(prefix) > s3.MaxKeyLength || !utf8.ValidString(prefix) {
 		return fmt.Errorf("prefix %q must be 1 to %d bytes of UTF-8", prefix, s3.MaxKeyLength)
 	}
@@ -38,14 +65,18 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
-	_, err = transport.CallJSON[struct{}](ctx, c.transport, nodes[index].ID, transport.LaneRequest, methodPurgePrefix, purgeRequest{bucket, prefix})
+	_, err = transport.CallJSON[struct{}](ctx, c.transport, nodes[index].ID, transport.LaneRequest, methodPurgePrefix, purgeRequest{bucket, prefix, overridesPolicy})
 	return err
 }
 
-// ServePurges makes a node with the given transport and gateway answer Client.PurgePrefix.
-func ServePurges(t *transport.Transport, objects *gateway.Gateway) {
+// ServePurges makes a node answer Client.PurgePrefix.
+func ServePurges(t *transport.Transport, objects *gateway.Gateway, control *controlrpc.Client) {
 	transport.HandleJSON(t, methodPurgePrefix, transport.AccessOperator, func(ctx context.Context, _ topology.NodeID, request purgeRequest) (struct{}, error) {
 		bucket, err := objects.ResolveBucket(ctx, request.Bucket)
+		if err == nil && !request.OverridesPolicy {
+			bucket.Authorizer = purgeAuthorizer{control}
+			err = bucket.Authorizer.ReauthorizeWrite(bucket, request.Prefix)
+		}
 		if err == nil {
 			_, err = objects.PurgePrefix(ctx, bucket, request.Prefix)
 		}

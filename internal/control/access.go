@@ -8,7 +8,8 @@ import (
 	"github.com/epochstore/epochstore/internal/policy"
 )
 
-// ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is empty and acts as ObjectWriter.
+// ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is
+// empty: ACLs are enabled, and the owner of the bucket owns every object.
 type ObjectOwnership string
 
 // The settings of ObjectOwnership.
@@ -45,18 +46,20 @@ func (b *Bucket) GetEffectiveGrants(grants []object.Grant) []object.Grant {
 
 // GetEffectiveOwner returns the owner of an object whose record names storedOwner.
 func (b *Bucket) GetEffectiveOwner(storedOwner object.UserID) object.UserID {
-	if b.Ownership == BucketOwnerEnforced {
-		return b.Owner
+	if b.Ownership == ObjectWriter || b.Ownership == BucketOwnerPreferred {
+		return storedOwner
 	}
-	return storedOwner
+	return b.Owner
 }
 
-// SelectOwner returns the owner of a new object that writer uploads with grants.
+// SelectOwner returns the owner to store in a new object that writer uploads with grants. Without
+// ownership controls that is writer, which takes effect only once the bucket has ObjectWriter or BucketOwnerPreferred.
 func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object.UserID {
-	if b.Ownership == BucketOwnerPreferred && slices.Equal(grants, []object.Grant{{Grantee: b.Owner, Permission: object.PermissionFullControl}}) {
+	if b.Ownership == BucketOwnerEnforced ||
+		b.Ownership == BucketOwnerPreferred && slices.Equal(grants, []object.Grant{{Grantee: b.Owner, Permission: object.PermissionFullControl}}) {
 		return b.Owner
 	}
-	return b.GetEffectiveOwner(writer)
+	return writer
 }
 
 // HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block and ownership controls.

@@ -17,7 +17,7 @@ func (n *Node) serveAdmin() error {
 	if n.s3 != nil {
 		options.RestoreObject = n.gateway.RestoreObject
 		options.Replication, options.GetS3Statistics = n.replication.Load(), n.s3.GetStatistics
-		admin.ServePurges(n.transport, n.gateway)
+		admin.ServePurges(n.transport, n.gateway, n.control)
 	}
 	server, client := admin.NewServer(options), admin.NewClient(n.transport, n.control.GetConfiguration().Nodes)
 

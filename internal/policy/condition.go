@@ -75,12 +75,16 @@ func (c *condition) holdsFor(request *Request, effect Decision) bool {
 	default:
 		values = key.getValues(request)
 	}
+	needsAllValues := c.needsAllValues
+	if c.key.isTag { // An ambiguous tag is resolved against the user.
+		needsAllValues = effect == Allow
+	}
 	switch {
 	case c.testsAbsence:
 		return c.acceptsValue(request, strconv.FormatBool(len(values) == 0))
 	case len(values) == 0:
 		return c.holdsIfAbsent
-	case c.needsAllValues:
+	case needsAllValues:
 		return !slices.ContainsFunc(values, func(value string) bool { return !c.acceptsValue(request, value) })
 	}
 	return slices.ContainsFunc(values, func(value string) bool { return c.acceptsValue(request, value) })

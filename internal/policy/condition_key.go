@@ -25,6 +25,8 @@ type conditionKey struct {
 	isUnknown        func(*Request) bool // May be nil.
 	isDeferrable     bool                // See Request.IsPreliminary.
 	identifiesClient bool
+	// isTag marks a key that has several values only if the names of tags differ in case alone.
+	isTag bool
 }
 
 // conditionKeys has lower-case names.
@@ -74,23 +76,23 @@ var conditionKeys = map[string]*conditionKey{
 	"s3:requestobjecttagkeys":     {valueType: typeString, actions: taggingActions, isDeferrable: true, getValues: listTagNames},
 }
 
-// findConditionKey returns the named key for a statement with the given actions. Case matters only in the name of a tag.
+// findConditionKey returns the named key for a statement with the given actions. Case is ignored, also in the name of a tag.
 func findConditionKey(name string, actions Action) (*conditionKey, error) {
 	key := conditionKeys[strings.ToLower(name)]
 	switch family, tag, _ := strings.Cut(name, "/"); {
 	case tag == "":
 	case strings.EqualFold(family, "s3:RequestObjectTag"):
 		key = &conditionKey{
-			valueType: typeString, actions: taggingActions, isDeferrable: true,
-			getValues: func(r *Request) []string { return findValue(r.Tags, tag) },
+			valueType: typeString, actions: taggingActions, isDeferrable: true, isTag: true,
+			getValues: func(r *Request) []string { return listTagValues(r.Tags, tag) },
 		}
 	case strings.EqualFold(family, "s3:ExistingObjectTag"):
 		if actions&recordlessActions != 0 {
 			return nil, errors.New("the key cannot govern uploads or deletes, which the statement's actions include")
 		}
 		key = &conditionKey{
-			valueType: typeString, actions: objectActions, isDeferrable: true,
-			getValues: func(r *Request) []string { return findValue(r.Record.Tags.Values, tag) },
+			valueType: typeString, actions: objectActions, isDeferrable: true, isTag: true,
+			getValues: func(r *Request) []string { return listTagValues(r.Record.Tags.Values, tag) },
 			isUnknown: func(r *Request) bool { return r.Record == nil },
 		}
 	}
@@ -125,6 +127,15 @@ func listTagNames(r *Request) (names []string) {
 		names = append(names, tag.Name)
 	}
 	return names
+}
+
+func listTagValues(tags []object.Pair, name string) (values []string) {
+	for _, tag := range tags {
+		if strings.EqualFold(tag.Name, name) {
+			values = append(values, tag.Value)
+		}
+	}
+	return values
 }
 
 // findValue returns the first value of name, or nil.

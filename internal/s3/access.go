@@ -9,7 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/auth"
 )
 
-// ownerActions cannot be denied to the owner of a bucket, so that no policy is irrevocable.
+// ownerActions belong to the owner of a bucket whatever its policy says, so that no policy is irrevocable and no other user can remove a Deny.
 const ownerActions = policy.GetBucketPolicy | policy.PutBucketPolicy | policy.DeleteBucketPolicy
 
 // access is one action for which a request needs permission.
@@ -44,10 +44,13 @@ func (r *request) isAllowed(bucket gateway.Bucket, needed access) bool {
 		return false
 	}
 	isOwner := r.identity.User == bucket.Owner
+	if needed.action&ownerActions != 0 {
+		return isOwner
+	}
 	if bucket.Policy != nil {
 		switch decision := bucket.Policy.EvaluateRequest(r.makePolicyRequest(bucket, needed)); {
 		case decision == policy.Deny:
-			return isOwner && needed.action&ownerActions != 0
+			return false
 		case decision == policy.Allow && (!bucket.PublicAccessBlock.RestrictsBuckets || !bucket.Policy.IsPublic()):
 			return true
 		}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/valyala/fasthttp"
@@ -41,8 +42,13 @@ func getObjectAttributes(r *request) error {
 		return nil
 	}
 	xml := r.startXML("GetObjectAttributesResponse")
+	var written []string // A repeated ObjectParts would add up to 1,000 parts each time.
 	for attribute := range strings.SplitSeq(r.Headers.Get("x-amz-object-attributes"), ",") {
-		switch attribute = strings.TrimSpace(attribute); attribute {
+		if attribute = strings.TrimSpace(attribute); slices.Contains(written, attribute) {
+			continue
+		}
+		written = append(written, attribute)
+		switch attribute {
 		case "ETag":
 			xml.AddString("ETag", content.GetETag())
 		case "ObjectSize":

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"hash"
 	"io"
+	"strconv"
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
@@ -59,6 +60,11 @@ func (r *request) openBody() error {
 	}
 	if err := b.payload.Reset(&r.Request, &r.identity, &b.socket, length); err != nil {
 		return err
+	}
+	// A signature can cover Content-Length, which Transfer-Encoding overrides. Some clients of aws-chunked send the decoded length in it.
+	if declared, found := r.Headers.Lookup("content-length"); found && length == gateway.UnknownSize &&
+		(b.payload.Size == gateway.UnknownSize || declared != strconv.FormatInt(b.payload.Size, 10)) {
+		return s3error.New(s3error.InvalidRequest, "The request has both Content-Length and Transfer-Encoding.")
 	}
 	b.source, b.expectedSize = &b.payload, b.payload.Size
 	return nil

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"net/netip"
@@ -58,7 +57,7 @@ func (r *request) confirmRepeatedCreation(grants []object.Grant, ownership contr
 	if err == nil && !slices.Equal(bucket.Grants, grants) {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has another ACL. Use PutBucketAcl to change it.")
 	}
-	if err == nil && ownership != "" && ownership != cmp.Or(bucket.Ownership, control.ObjectWriter) {
+	if err == nil && ownership != "" && ownership != bucket.Ownership {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has other ownership controls. Use PutBucketOwnershipControls to change them.")
 	}
 	return err

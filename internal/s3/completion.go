@@ -25,16 +25,16 @@ func completeUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	var completion gateway.Completion
-	if completion.Condition, err = parseWriteCondition(r.Headers); err != nil {
-		return err
-	}
 	document, err := r.readDocument("CompleteMultipartUpload", completionSchema, maxLargeDocumentSize, selectContentMD5(r.Headers))
 	if err != nil {
 		return err
 	}
 	if document == nil || len(document.Children) == 0 {
 		return newMalformedXMLError("<CompleteMultipartUpload> lists no parts")
+	}
+	var completion gateway.Completion
+	if completion.Condition, err = r.readWriteCondition(r.Headers); err != nil {
+		return err
 	}
 	if completion.Parts, err = parsePartReferences(document.Children); err != nil {
 		return err

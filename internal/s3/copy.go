@@ -243,7 +243,7 @@ func (r *request) parseCopyOptions() (options copyOptions, err error) {
 	if options.replacesTags, err = parseDirective(r.Headers, "x-amz-tagging-directive"); err != nil {
 		return options, err
 	}
-	if options.condition, err = parseWriteCondition(r.Headers); err != nil {
+	if options.condition, err = r.readWriteCondition(r.Headers); err != nil {
 		return options, err
 	}
 	options.checksumClaim, err = parseChecksumClaim(r.Headers)

@@ -16,7 +16,7 @@ const maxDeletionCount = 1000
 var deleteSchema = s3xml.Schema{"Delete": {"Object", "Quiet"}, "Object": {"Key", "VersionId", "ETag"}}
 
 func deleteObject(r *request) error {
-	condition, err := parseWriteCondition(r.Headers)
+	condition, err := r.readWriteCondition(r.Headers)
 	if err != nil {
 		return err
 	}
@@ -93,6 +93,9 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 	var indexes []int
 	for index, deletion := range deletions {
 		results[index].Err = r.authorizeAccess(access{action: policy.DeleteObject, key: deletion.Name, versionID: deletion.VersionID})
+		if results[index].Err == nil {
+			results[index].Err = r.authorizeIfMatch(deletion.Name, deletion.VersionID, deletion.Condition.IfMatch)
+		}
 		if results[index].Err == nil {
 			permitted, indexes = append(permitted, deletion), append(indexes, index)
 		}

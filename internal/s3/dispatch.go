@@ -183,6 +183,9 @@ func (r *request) answerHealthCheck(check string) error {
 	cluster := r.server.options.Node.GetSite()
 	health := r.server.control.GetConfiguration().Clusters[cluster].Health
 	switch unavailable := health.UnavailableShards; {
+	case !r.http.IsGet() && !r.http.IsHead() && !r.http.IsOptions():
+		// A 200 for CONNECT would open a tunnel through a proxy, in which the client sets X-Forwarded-For.
+		return newMethodError(r.Method)
 	case check != "live" && check != "primary" && check != "shards":
 		return s3error.New(s3error.NoSuchKey, "The health checks are %slive, %[1]sprimary and %[1]sshards.", healthPathPrefix)
 	case check == "shards" && len(unavailable) > 0:

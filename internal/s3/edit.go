@@ -5,6 +5,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 )
 
 // authorizeEdit checks the permission and the conditional headers of a metadata edit,
@@ -13,7 +14,7 @@ import (
 func (r *request) authorizeEdit(needed access) (gateway.Condition, error) {
 	conditions := parseReadConditions(r.Headers, "if-")
 	if conditions == (readConditions{ifMatch: conditions.ifMatch}) && !strings.Contains(conditions.ifMatch, ",") && r.authorizeAccess(needed) == nil {
-		return parseWriteCondition(r.Headers)
+		return r.readWriteCondition(r.Headers)
 	}
 	record, err := r.readForEdit(needed)
 	return gateway.Condition{Observed: record}, err
@@ -32,6 +33,11 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 	record, err := r.readRecord(needed)
 	if err != nil {
 		return nil, err
+	}
+	if conditions.namesContent() { // Their result reveals the ETag or the date.
+		if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
+			return nil, err
+		}
 	}
 	return record, conditions.checkRecord(record)
 }

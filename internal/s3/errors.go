@@ -13,6 +13,9 @@ import (
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
 
+// maxErrorMessageSize bounds a message that quotes the client's input.
+const maxErrorMessageSize = 4 << 10
+
 // errorCodes maps internal errors to S3's. The first match wins, so an unknown
 // outcome (500) is never reported as a refusal (503), which promises no effect.
 var errorCodes = []struct {
@@ -95,7 +98,11 @@ func (r *request) sendError(err error) {
 	}
 	r.xml.Reset("Error")
 	r.xml.AddString("Code", string(protocolError.Code))
-	r.xml.AddString("Message", strings.ToValidUTF8(protocolError.Message, "\uFFFD"))
+	message := protocolError.Message
+	if len(message) > maxErrorMessageSize {
+		message = message[:maxErrorMessageSize] + "..."
+	}
+	r.xml.AddString("Message", strings.ToValidUTF8(message, "\uFFFD"))
 	r.xml.AddOptional("Resource", string(auth.AppendEscaped(nil, r.Path, true)))
 	r.xml.AddString("RequestId", string(r.appendID(r.scratch[:0])))
 	r.xml.AddString("HostId", r.server.options.Node.String())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -44,11 +45,30 @@ func (r *request) setLifecycleRules(rules lifecycle.Rules) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
+	if err := r.authorizeExpiry(rules); err != nil {
+		return err
+	}
 	configuration, err := r.server.control.SetBucketLifecycle(r.server.ctx, r.bucket.Bucket, rules)
 	if err != nil {
 		return err
 	}
 	return r.server.gateway.FenceSettings(r.server.ctx, r.bucket, configuration)
+}
+
+// authorizeExpiry refuses rules that could delete what a Deny forbids the user to delete.
+// The owner of the bucket is exempt, because it can remove the Deny.
+func (r *request) authorizeExpiry(rules lifecycle.Rules) error {
+	if r.identity.User == r.bucket.Owner {
+		return nil
+	}
+	for _, prefix := range rules.ListPrefixes() {
+		for _, id := range []object.VersionID{object.CurrentVersionID, object.NullVersionID} {
+			if !r.isAllowed(r.bucket, access{action: policy.DeleteObject, key: prefix, versionID: id, isPrefix: true, isImplied: true}) {
+				return errAccessDenied
+			}
+		}
+	}
+	return nil
 }
 
 func addLifecycleRules(xml *s3xml.Writer, rules lifecycle.Rules) {

@@ -31,7 +31,7 @@ func createUpload(r *request) error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "x-amz-checksum-type requires x-amz-checksum-algorithm.")
 	}
-	condition, err := parseWriteCondition(r.Headers)
+	condition, err := r.readWriteCondition(r.Headers)
 	if err != nil {
 		return err
 	}

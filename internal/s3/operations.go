@@ -118,12 +118,24 @@ var operations = []operation{
 	{"ListBuckets", "GET", onService, "", needsUser, 0, listBuckets, []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}},
 }
 
+// ListOperationNames returns the names of the S3 operations that are served.
+func ListOperationNames() (names []string) {
+	for index := range operations {
+		names = append(names, operations[index].name)
+	}
+	return names
+}
+
 // preflightOperation is apart from operations because it ignores the query,
 // which belongs to the request that the browser will send next.
 var preflightOperation = operation{name: "Preflight", method: "OPTIONS", access: checkedByHandler, handle: answerPreflight}
 
 func (o *operation) isWrite() bool {
 	return o.method == "PUT" || o.method == "POST" || o.method == "DELETE"
+}
+
+func (o *operation) storesObject() bool {
+	return o.action == policy.PutObject || o.name == "PostObject"
 }
 
 func (o *operation) isCopy() bool { return o.name == "CopyObject" || o.name == "UploadPartCopy" }
@@ -151,7 +163,11 @@ func (r *request) selectOperation() error {
 	if len(r.Query) > 0 {
 		return newNotImplementedError("%s with the query parameter %q", r.Method, r.Query[0].Name)
 	}
-	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", r.Method)
+	return newMethodError(r.Method)
+}
+
+func newMethodError(method string) error {
+	return s3error.New(s3error.MethodNotAllowed, "The method %s is not allowed on this resource.", method)
 }
 
 // checkHeaders refuses a header that asks for a feature that does not exist,

@@ -91,10 +91,7 @@ func (r *request) readForm() (auth.Fields, *multipart.Part, error) {
 		name := strings.ToLower(part.FormName())
 		if name == "file" {
 			limited.N = math.MaxInt64
-			for index := range form {
-				form[index].Value = strings.ReplaceAll(form[index].Value, "${filename}", part.FileName())
-			}
-			return form, part, nil
+			return form, part, expandFileName(form, part.FileName())
 		}
 		value, err := io.ReadAll(part)
 		if err != nil {
@@ -102,6 +99,22 @@ func (r *request) readForm() (auth.Fields, *multipart.Part, error) {
 		}
 		form = form.Add(name, string(value))
 	}
+}
+
+// expandFileName replaces ${filename} in the values of form. It checks their size first, which is quadratic in the request's.
+func expandFileName(form auth.Fields, fileName string) error {
+	const variable = "${filename}"
+	var size int
+	for _, field := range form {
+		size += len(field.Value) + strings.Count(field.Value, variable)*(len(fileName)-len(variable))
+	}
+	if size > maxFormPrefixSize {
+		return s3error.New(s3error.MalformedPOSTRequest, "With %s replaced, the fields have %d bytes; the limit is %d.", variable, size, maxFormPrefixSize)
+	}
+	for index := range form {
+		form[index].Value = strings.ReplaceAll(form[index].Value, variable, fileName)
+	}
+	return nil
 }
 
 func convertFormError(err error) error {
@@ -138,7 +151,7 @@ func (r *request) parseFormCondition(headers auth.Fields) (gateway.Condition, er
 	if err := cmp.Or(err, checkExpectedOwner(headers, expectedOwnerHeader, r.bucket)); err != nil {
 		return gateway.Condition{}, err
 	}
-	return parseWriteCondition(headers)
+	return r.readWriteCondition(headers)
 }
 
 func (r *request) parseFormMetadata(headers auth.Fields) (gateway.Metadata, error) {

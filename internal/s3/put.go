@@ -10,7 +10,7 @@ func putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	condition, err := parseWriteCondition(r.Headers)
+	condition, err := r.readWriteCondition(r.Headers)
 	if err != nil {
 		return err
 	}

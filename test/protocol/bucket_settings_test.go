@@ -45,24 +45,29 @@ func checkPublicAccessBlock(c client) {
 	anonymous.expectObject("by-acl", "content")
 }
 
+func formatOwnership(ownership string) string {
+	return "<OwnershipControls><Rule><ObjectOwnership>" + ownership + "</ObjectOwnership></Rule></OwnershipControls>"
+}
+
+func (c client) setOwnership(ownership string) response {
+	return c.send("PUT", "?ownershipControls", formatOwnership(ownership))
+}
+
 func checkObjectOwnership(c client) {
-	setOwnership := func(ownership string) response {
-		return c.send("PUT", "?ownershipControls", "<OwnershipControls><Rule><ObjectOwnership>"+ownership+"</ObjectOwnership></Rule></OwnershipControls>")
-	}
 	guest := c.withUser(issueKey(c.cluster, "create", "guest"))
 	c.send("GET", "?ownershipControls", "").expectError(404, "OwnershipControlsNotFoundError")
 	c.send("PUT", "?acl", "", "x-amz-grant-write", "id="+guest.user.ID).expectStatus(200)
-	setOwnership("Nobody").expectError(400, "MalformedXML")
-	setOwnership("BucketOwnerPreferred").expectStatus(200)
+	c.setOwnership("Nobody").expectError(400, "MalformedXML")
+	c.setOwnership("BucketOwnerPreferred").expectStatus(200)
 	guest.putObject("kept", "content")
 	video := guest.createUpload("transferred", "x-amz-acl", "bucket-owner-full-control")
 	video.putPart(1, "part")
 	video.completeWith(video.parts).expectStatus(200)
 	c.send("GET", "", "").expectTexts("DisplayName", "guest", "root")
 
-	setOwnership("BucketOwnerEnforced").expectError(400, "InvalidBucketAclWithObjectOwnership")
+	c.setOwnership("BucketOwnerEnforced").expectError(400, "InvalidBucketAclWithObjectOwnership")
 	c.send("PUT", "?acl", "", "x-amz-acl", "private").expectStatus(200)
-	setOwnership("BucketOwnerEnforced").expectStatus(200)
+	c.setOwnership("BucketOwnerEnforced").expectStatus(200)
 	c.setPolicy(formatStatement("Allow", guest.user.ID, "PutObject", "/*", ""))
 	guest.putObject("uploaded", "content", "x-amz-acl", "bucket-owner-full-control")
 	guest.send("GET", "kept", "").expectDenial()
@@ -72,6 +77,8 @@ func checkObjectOwnership(c client) {
 	c.send("GET", "", "").expectTexts("DisplayName", "root", "root", "root")
 
 	c.send("DELETE", "?ownershipControls", "").expectStatus(204)
+	c.send("GET", "", "").expectTexts("DisplayName", "root", "root", "root")
+	c.setOwnership("ObjectWriter").expectStatus(200)
 	c.send("GET", "", "").expectTexts("DisplayName", "guest", "root", "root")
 	c.send("PUT", "", "", "x-amz-object-ownership", "BucketOwnerEnforced").expectError(409, "BucketAlreadyOwnedByYou")
 	c.bucket += "-enforced"

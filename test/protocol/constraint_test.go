@@ -71,7 +71,7 @@ func checkNoDigestIsIgnored(c client) {
 
 func checkFormConstraints(c client) {
 	c.send("PUT", "?acl", "", "x-amz-acl", "public-read-write").expectStatus(200)
-	etag := c.putObject("key", "original").header.Get("ETag")
+	etag := c.putObject("key", "original", "x-amz-acl", "public-read").header.Get("ETag")
 	for _, test := range []struct {
 		name, value string
 		expected    int

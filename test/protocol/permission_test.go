@@ -39,11 +39,13 @@ func checkPermissions(c client) {
 		"x-amz-grant-read-acp", grant("acl-reader"), "x-amz-grant-write-acp", grant("acl-writer"),
 	}
 	c.send("PUT", "?acl", "", bucketACL...).expectStatus(200)
+	c.setOwnership("ObjectWriter").expectStatus(200)
 	uploader := c.withUser(users["uploader"])
 	uploader.putObject("shared", "content", objectACL...)
 	c.putObject("private", "content")
 	c.putObject("public", "content", "x-amz-acl", "public-read")
 	c.putObject("members", "content", "x-amz-acl", "authenticated-read")
+	c.putObject("upload", "content") // Its completion gets 412, so the upload stays open.
 	uploadTarget := uploader.createUpload("upload").target
 	c.cluster.WaitUntilDrained()
 
@@ -75,7 +77,7 @@ func checkPermissions(c client) {
 		{"PUT", uploadTarget + "&partNumber=1", "content", nil, "uploader"},
 		{"PUT", uploadTarget + "&partNumber=1", "", copyFrom("private"), ""},
 		{"GET", uploadTarget, "", nil, "uploader"},
-		{"POST", uploadTarget, "<CompleteMultipartUpload>" + formatPart(1, computeETag("content")) + "</CompleteMultipartUpload>", []string{"If-Match", "*"}, "uploader"},
+		{"POST", uploadTarget, "<CompleteMultipartUpload>" + formatPart(1, computeETag("content")) + "</CompleteMultipartUpload>", []string{"If-None-Match", "*"}, "uploader"},
 		{"HEAD", "", "", nil, "lister"},
 		{"GET", "", "", nil, "lister"},
 		{"GET", "?list-type=2", "", nil, "lister"},
@@ -99,11 +101,14 @@ func checkPermissions(c client) {
 	}
 }
 
-// isExpectedStatus counts 404 and 409 as allowed: they describe the resource, which a denial must not.
+// isExpectedStatus counts 404 and 409 as allowed, and expects 412 of an allowed conditional
+// request: they describe the resource, which a denial must not.
 func (p permissionCase) isExpectedStatus(status int, cluster topology.Site, isAllowed bool) bool {
 	switch isStandby := cluster == topology.ClusterB; {
 	case isStandby && p.method != "GET" && p.method != "HEAD":
 		return status == 503 || status == 403 && !isAllowed
+	case isAllowed && slices.Contains(p.headers, "If-None-Match"):
+		return status == 412
 	case isAllowed:
 		return status < 300 || status == 404 || status == 409
 	default:

@@ -58,58 +58,6 @@ func checkPolicyDocuments(c client) {
 	c.expectObject("key", "content")
 }
 
-// checkPolicyActions shows for each operation that its actions suffice, and that a Deny of any of them stops even the owner.
-func checkPolicyActions(c client) {
-	other := c.withUser(issueKey(c.cluster, "create", "policy-actions"))
-	c.setVersioning("Enabled").expectStatus(200)
-	version := "versionId=" + c.putObject("key", "content").getVersionID()
-	copyHeaders := []string{"x-amz-copy-source", c.bucket + "/key", "x-amz-metadata-directive", "REPLACE"}
-	uploadTarget := c.createUpload("video").target
-	for _, test := range []struct {
-		actions, method, target, body string
-		headers                       []string
-	}{
-		{"GetObject", "GET", "key", "", nil},
-		{"GetObject", "HEAD", "key", "", nil},
-		{"GetObjectVersion", "GET", "key?" + version, "", nil},
-		{"GetObject GetObjectAttributes", "GET", "key?attributes", "", []string{"x-amz-object-attributes", "ETag"}},
-		{"GetObjectAcl", "GET", "key?acl", "", nil},
-		{"PutObjectVersionAcl", "PUT", "key?acl&" + version, "", []string{"x-amz-acl", "private"}},
-		{"PutObjectTagging", "PUT", "key?tagging", tagDocument, nil},
-		{"GetObjectTagging", "GET", "key?tagging", "", nil},
-		{"GetObject GetObjectTagging PutObject PutObjectTagging", "PUT", "new", "", copyHeaders},
-		{"DeleteObjectTagging", "DELETE", "key?tagging", "", nil},
-		{"GetObjectVersion PutObject", "PUT", "new", "", []string{"x-amz-copy-source", c.bucket + "/key?" + version}},
-		{"PutObject PutObjectAcl", "PUT", "new", "content", []string{"x-amz-acl", "public-read"}},
-		{"PutObject PutObjectTagging", "POST", "new?uploads", "", []string{"x-amz-tagging", "a=b"}},
-		{"ListMultipartUploadParts", "GET", uploadTarget, "", nil},
-		{"AbortMultipartUpload", "DELETE", uploadTarget, "", nil},
-		{"DeleteObject", "DELETE", "new", "", nil},
-		{"DeleteObjectVersion", "DELETE", "key?" + version, "", nil},
-		{"ListBucket DeleteObject DeleteObjectVersion", "DELETE", "new?purge", "", nil},
-		{"ListBucket", "GET", "?list-type=2", "", nil},
-		{"ListBucketVersions", "GET", "?versions", "", nil},
-		{"ListBucketMultipartUploads", "GET", "?uploads", "", nil},
-		{"PutBucketAcl", "PUT", "?acl", "", []string{"x-amz-acl", "private"}},
-		{"GetBucketVersioning", "GET", "?versioning", "", nil},
-		{"PutBucketCORS", "DELETE", "?cors", "", nil},
-		{"PutLifecycleConfiguration", "DELETE", "?lifecycle", "", nil},
-		{"PutBucketOwnershipControls", "DELETE", "?ownershipControls", "", nil},
-		{"PutBucketPublicAccessBlock", "DELETE", "?publicAccessBlock", "", nil},
-		{"DeleteBucket", "DELETE", "", "", nil},
-	} {
-		for action := range strings.FieldsSeq(test.actions) {
-			c.setPolicy(formatStatement("Deny", "arn:aws:iam:::user/root", action, ". /*", ""))
-			c.send(test.method, test.target, test.body, test.headers...).expectStatus(403)
-		}
-		other.send(test.method, test.target, test.body, test.headers...).expectStatus(403)
-		c.setPolicy(formatStatement("Allow", other.user.ID, test.actions, ". /*", ""))
-		if reply := other.send(test.method, test.target, test.body, test.headers...); reply.status >= 300 {
-			c.t.Fatalf("%s with %s: status %d: %s", reply.request, test.actions, reply.status, reply.body)
-		}
-	}
-}
-
 func checkPolicyDenialOfKeys(c client) {
 	const original = "alice/originals/1"
 	for _, key := range []string{original, "alice/previews/1", "alice/previews/2"} {

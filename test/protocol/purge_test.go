@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"strings"
+
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/epochstore/epochstore/internal/topology"
@@ -50,4 +52,21 @@ func checkPurgePermissions(c client) {
 	c.expectNoObject("alice/1")
 	c.send("PUT", "?acl", "", "x-amz-acl", "public-read-write").expectStatus(200)
 	c.withUser(user{}).send("DELETE", "alice/?purge", "").expectError(403, "AccessDenied")
+}
+
+func checkOperatorPurge(c client) {
+	c.setVersioning("Enabled").expectStatus(200)
+	c.putObject("alice/originals/1", "content")
+	c.putObject("alice/previews/1", "content")
+	requireHTTPS := formatStatement("Deny", "*", "DeleteObject*", "/*", `"Bool": {"aws:SecureTransport": false}`)
+	for _, action := range []string{"DeleteObject", "DeleteObjectVersion", "AbortMultipartUpload"} {
+		c.setPolicy(requireHTTPS, formatStatement("Deny", "*", action, "/alice/originals/*", ""))
+		if output, err := c.cluster.TryCommand("purge", c.bucket, "alice/", "--yes"); err == nil || !strings.Contains(output+err.Error(), "--override-policy") {
+			c.t.Fatalf("with a Deny of %s, purge printed %q with error %v", action, output, err)
+		}
+	}
+	c.cluster.RunCommand("purge", c.bucket, "alice/previews/", "--yes")
+	c.send("GET", "?versions", "").expectTexts("Key", "alice/originals/1")
+	c.cluster.RunCommand("purge", c.bucket, "alice/", "--yes", "--override-policy")
+	c.send("GET", "?versions", "").expectTexts("Key")
 }

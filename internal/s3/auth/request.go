@@ -96,13 +96,22 @@ func ParseQuery(fields Fields, rawQuery string) (Fields, error) {
 
 // copyQueryToHeaders makes content-md5 and x-amz-* query parameters visible as headers.
 // A presigned URL carries them in the query because it cannot carry headers.
-func (r *Request) copyQueryToHeaders() {
+// A header with another value is an error, because the signature may cover only the parameter.
+func (r *Request) copyQueryToHeaders() error {
 	for _, parameter := range r.Query {
 		name := strings.ToLower(parameter.Name)
-		if (strings.HasPrefix(name, "x-amz-") || name == "content-md5") && !isPresignParameter(parameter.Name) && !r.Headers.Has(name) {
+		if !strings.HasPrefix(name, "x-amz-") && name != "content-md5" || isPresignParameter(parameter.Name) {
+			continue
+		}
+		switch value, found := r.Headers.Lookup(name); {
+		case !found:
 			r.Headers = append(r.Headers, object.Pair{Name: name, Value: parameter.Value})
+		case name == payloadHashHeader && parameter.Value == unsignedPayload: // The header can only add a check.
+		case value != parameter.Value:
+			return s3error.New(s3error.AccessDenied, "The query parameter %q differs from the header of the same name.", parameter.Name)
 		}
 	}
+	return nil
 }
 
 func isPresignParameter(name string) bool {

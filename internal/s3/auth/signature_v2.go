@@ -50,7 +50,9 @@ func (v *Verifier) verifyQueryV2(request *Request) (Identity, error) {
 func (v *Verifier) verifyV2(request *Request, accessKeyID, date, signature string) (Identity, error) {
 	// This version signs few query parameters, so x-amz-* parameters are
 	// signed as the headers that they stand for.
-	request.copyQueryToHeaders()
+	if err := cmp.Or(request.copyQueryToHeaders(), checkSeparatorsV2(request)); err != nil {
+		return Identity{}, err
+	}
 	message := appendLines(nil, request.Method, request.Headers.Get("content-md5"), request.Headers.Get("content-type"), date)
 	for _, header := range request.Headers.Sorted() {
 		if strings.HasPrefix(header.Name, "x-amz-") {
@@ -85,6 +87,34 @@ func (v *Verifier) verifyMessageV2(accessKeyID, message, signature string) (Iden
 		return Identity{}, newSignatureError()
 	}
 	return Identity{User: credential.User, AccessKeyID: credential.AccessKeyID}, nil
+}
+
+// checkSeparatorsV2 refuses a field that contains the separator of the next one. The string to sign does not
+// escape them, so the holder of a signature could otherwise remove a signed field by joining it to the previous one.
+func checkSeparatorsV2(request *Request) error {
+	for _, header := range request.Headers { // Those from the query can hold any byte.
+		if strings.ContainsAny(header.Name, ":\n") || strings.Contains(header.Value, "\n") {
+			return newSeparatorError(header.Name)
+		}
+	}
+	for _, parameter := range request.Query {
+		if isSubresourceV2(parameter.Name) && (strings.ContainsAny(parameter.Name, "&=") || containsSubresourceV2(parameter.Value)) {
+			return newSeparatorError(parameter.Name)
+		}
+	}
+	return nil
+}
+
+// containsSubresourceV2 reports whether value has "&" followed by the name of a subresource.
+func containsSubresourceV2(value string) bool {
+	return slices.ContainsFunc(strings.Split(value, "&")[1:], func(element string) bool {
+		name, _, _ := strings.Cut(element, "=")
+		return isSubresourceV2(name)
+	})
+}
+
+func newSeparatorError(name string) error {
+	return s3error.New(s3error.SignatureDoesNotMatch, "The parameter %q is ambiguous in Signature Version 2. Use %s.", name, algorithmV4)
 }
 
 func formatSubresourcesV2(query Fields) string {

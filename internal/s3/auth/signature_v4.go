@@ -17,6 +17,8 @@ const (
 	algorithmV4       = "AWS4-HMAC-SHA256"
 	timestampLayout   = "20060102T150405Z"
 	payloadHashHeader = "x-amz-content-sha256"
+	// maxScopeLength bounds the entries of signingKeyCache. The longest scope of an Amazon region has about 40 bytes.
+	maxScopeLength = 256
 )
 
 // signatureV4 holds the parameters of a Signature Version 4, from either the
@@ -73,8 +75,11 @@ func (v *Verifier) verifyQueryV4(request *Request) (Identity, error) {
 		payloadHash:   cmp.Or(request.Query.Get("X-Amz-Content-Sha256"), unsignedPayload),
 		malformedCode: s3error.AuthorizationQueryParametersError,
 	}
-	if containsName(signature.signedHeaders, payloadHashHeader) {
-		signature.payloadHash = request.Headers.Get(payloadHashHeader)
+	if form := request.Headers.Get(payloadHashHeader); containsName(signature.signedHeaders, payloadHashHeader) {
+		signature.payloadHash = form
+	} else if strings.HasPrefix(form, "STREAMING-") && form != signature.payloadHash {
+		// The framing would make the object shorter than a signed Content-Length.
+		return Identity{}, s3error.New(s3error.AccessDenied, "Header %s is %q but not signed.", payloadHashHeader, form)
 	}
 	if algorithm := request.Query.Get("X-Amz-Algorithm"); algorithm != algorithmV4 {
 		return Identity{}, s3error.New(signature.malformedCode, "X-Amz-Algorithm is %q; expected %s.", algorithm, algorithmV4)
@@ -118,9 +123,12 @@ func (v *Verifier) verifyV4(request *Request, signature *signatureV4) (identity 
 		}
 	}
 	if err == nil {
-		request.copyQueryToHeaders()
+		err = request.copyQueryToHeaders()
 	}
-	return identity, err
+	if err != nil {
+		return Identity{}, err
+	}
+	return identity, nil
 }
 
 // verifyMessageV4 resolves the credential and checks the signature of the
@@ -130,6 +138,9 @@ func (v *Verifier) verifyMessageV4(signature *signatureV4, buildMessage func(*si
 	accessKeyID, scope, _ := strings.Cut(signature.credential, "/")
 	date, _, _ := strings.Cut(signature.timestamp, "T")
 	scopeDate, _, _ := strings.Cut(scope, "/")
+	if len(scope) > maxScopeLength {
+		return Identity{}, s3error.New(signature.malformedCode, "The credential scope has %d bytes; the limit is %d.", len(scope), maxScopeLength)
+	}
 	if scopeDate != date || strings.Count(scope, "/") != 3 || !strings.HasSuffix(scope, "/s3/aws4_request") {
 		return Identity{}, s3error.New(signature.malformedCode, "Credential scope %q does not have the form %s/REGION/s3/aws4_request.", scope, date)
 	}

@@ -75,8 +75,7 @@ func (v *Verifier) Authenticate(request *Request) (Identity, error) {
 	case isPresignedV2:
 		return v.verifyQueryV2(request)
 	}
-	request.copyQueryToHeaders()
-	return Identity{}, nil
+	return Identity{}, request.copyQueryToHeaders()
 }
 
 func (v *Verifier) checkClockSkew(requestTime time.Time) error {

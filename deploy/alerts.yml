@@ -75,6 +75,14 @@ groups:
           summary: 'The control group has no leader'
           action: 'Start the stopped control voters, or repair the network between the sites.'
 
+      - alert: EpochstoreDisksOutdated
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="DisksOutdated"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Shards of cluster {{ $labels.affected_site }} have only old or empty disks'
+          action: 'Start the nodes on their current disks. If those are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
+
       - alert: EpochstoreNoPrimary
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})
         for: 30s

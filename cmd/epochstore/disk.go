@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -77,6 +78,7 @@ func newDiskAddCommand() *cobra.Command {
 func newDiskRetireCommand() *cobra.Command {
 	command := &cobra.Command{Use: "retire DISK", Short: "Move the fragments of a disk to other disks, and stop using it", Args: cobra.ExactArgs(1)}
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the fragments to move")
+	writeOff := addEvacuationWriteOffFlag(command)
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, arguments []string) error {
 		id, err := topology.ParseDiskID(arguments[0])
 		if err != nil {
@@ -86,7 +88,8 @@ func newDiskRetireCommand() *cobra.Command {
 			return err
 		}
 		command.PrintErrln("Moving fragments. This continues if the command is interrupted; see: epochstore status")
-		if err := client.WaitUntilDiskRetired(command.Context(), id); err != nil {
+		writtenOffCount, err := client.WaitUntilDiskRetired(command.Context(), id, *writeOff)
+		if err := reportEvacuation(command, writtenOffCount, err); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Disk %s is retired and can be removed.\n", id)
@@ -94,8 +97,26 @@ func newDiskRetireCommand() *cobra.Command {
 	})
 }
 
+// addEvacuationWriteOffFlag needs the flag no-wait, which it excludes: only a waiting command writes off.
+func addEvacuationWriteOffFlag(command *cobra.Command) *bool {
+	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the fragments that can be neither moved nor rebuilt")
+	command.MarkFlagsMutuallyExclusive("write-off", "no-wait")
+	return writeOff
+}
+
+func reportEvacuation(command *cobra.Command, writtenOffCount int, err error) error {
+	if writtenOffCount > 0 {
+		command.PrintErrf("Gave up %d fragments. For the objects that are unreadable, see: epochstore verify --bodies\n", writtenOffCount)
+	}
+	if errors.Is(err, operator.ErrEvacuationBlocked) {
+		return fmt.Errorf(`%w; it continues once the disks that "epochstore disk list" shows as out of service are back, `+
+			"or the other cluster has supplied the bodies; to give the fragments up, repeat the command with --write-off", err)
+	}
+	return err
+}
+
 func newDiskScrubCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scrub [DISK...]", Short: "Verify every fragment of some or all disks now; damaged ones are rebuilt"}
+	command := &cobra.Command{Use: "scrub [DISK...]", Short: "Verify every fragment of some or all disks now; damaged and absent ones are rebuilt"}
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, _ *config.File, names []string) (err error) {
 		ids := make([]topology.DiskID, len(names))
 		for index, name := range names {

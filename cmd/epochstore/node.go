@@ -75,6 +75,10 @@ func newNodeCreateCommand() *cobra.Command {
 func newNodeChangeCommand(use, description string, checkArguments cobra.PositionalArgs, split func(names []string) (added, removed []string)) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: description, Args: checkArguments}
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the replicas to move")
+	writeOff := new(bool)
+	if command.Name() != "add" {
+		writeOff = addEvacuationWriteOffFlag(command)
+	}
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, names []string) error {
 		addedNames, removedNames := split(names)
 		added, addedError := findMembers(file, addedNames)
@@ -86,6 +90,10 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 			return err
 		}
 		command.PrintErrln("Moving replicas. This continues if the command is interrupted; see: epochstore node list")
+		writtenOffCount, err := client.WaitUntilNodesEvacuated(command.Context(), removed, *writeOff)
+		if err := reportEvacuation(command, writtenOffCount, err); err != nil {
+			return err
+		}
 		configuration, err := client.WaitUntilSettled(command.Context())
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ names the objects that a cluster cannot read.`,
 	var options admin.VerifyOptions
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.Flags().BoolVar(&options.Repair, "repair", false, "ship each diverged record from the cluster that has the higher version")
-	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable")
+	command.Flags().BoolVar(&options.Bodies, "bodies", false, "also read and repair every body; exit 0 only if all are readable and no fragment file is absent")
 	sources := command.Flags().StringSlice("restore-from", nil, "with --repair, also copy the objects that only this `cluster` has (a, b or a,b)")
 	command.Flags().DurationVar(&options.ShippingTimeout, "wait", admin.DefaultShippingTimeout, "how long to wait for earlier changes to be shipped")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, _ []string) error {
@@ -51,18 +52,26 @@ names the objects that a cluster cannot read.`,
 		if err != nil {
 			return fmt.Errorf("cannot compare the clusters: %w", err)
 		}
-		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil || result.Agree {
+		if err := printReport(command.OutOrStdout(), result, *asJSON, formatVerifyResult); err != nil {
 			return err
 		}
-		if count := result.DifferenceCount - result.RepairedCount; count > 0 {
-			return fmt.Errorf("the clusters differ on %d keys", count)
-		}
-		if result.Bodies != nil && result.Bodies.UnreadableCount > 0 {
-			return errors.New("some objects are unreadable; upload them again or delete them, unless the other cluster can read them")
-		}
-		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
+		return checkVerifyResult(result)
 	})
 	return command
+}
+
+func checkVerifyResult(result *admin.VerifyResult) error {
+	switch bodies := cmp.Or(result.Bodies, new(admin.BodyResult)); {
+	case result.DifferenceCount > result.RepairedCount:
+		return fmt.Errorf("the clusters differ on %d keys", result.DifferenceCount-result.RepairedCount)
+	case bodies.UnreadableCount > 0:
+		return errors.New("some objects are unreadable; upload them again or delete them, unless the other cluster can read them")
+	case !result.Agree:
+		return errors.New("earlier changes are still unshipped; wait for the drain, or raise --wait")
+	case bodies.AbsentFragmentCount > 0:
+		return fmt.Errorf("%d fragment files are absent, so packs are below full strength; for their repair, see: epochstore status", bodies.AbsentFragmentCount)
+	}
+	return nil
 }
 
 func formatVerifyResult(result *admin.VerifyResult) string {

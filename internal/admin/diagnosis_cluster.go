@@ -22,6 +22,9 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	if site == d.status.Primary && cluster.IsFailoverBlocked {
 		d.addProblem(problem.FailoverBlocked, site, "The lag exceeds max-failover-lag. %s", d.status.DescribeUnshipped(site))
 	}
+	d.addNodeProblem(problem.DisksOutdated, site, func(node *NodeStatus) string {
+		return formatIf(node.StaleReplicas > 0, "Running without committed writes")
+	})
 	switch {
 	case cluster.State == ClusterDown:
 		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s", d.status.DescribeUnshipped(site))

@@ -42,9 +42,10 @@ type pairDifference struct {
 }
 
 // classifyDifference compares two records that were read at different times while writes
-// continue. A register differs only if the higher version predates the
-// verification: a later one may simply not have existed at the earlier read.
-func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) pairDifference {
+// continue. A version issued since the verification began is no difference while its issuer holds it,
+// because it has yet to ship. If only the other cluster holds it, the issuer may have been read
+// too early, so it counts only if earlier, a previous reading of the key, has it too.
+func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, earlier recordPair) pairDifference {
 	var result pairDifference
 	if !p[0].IsVisible && !p[1].IsVisible {
 		return result
@@ -62,10 +63,11 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) p
 		}
 		higher := p[newer].Versions[index]
 		issuer := bounds[topology.GetOwner(higher.Epoch)]
+		isLostByIssuer := topology.GetOwner(higher.Epoch) != topology.Clusters[newer] && !higher.After(earlier[newer].Versions[index])
 		switch {
 		case higher == p[1-newer].Versions[index]:
 			result.kind = DifferenceConflicting
-		case !higher.After(issuer.shipped):
+		case !higher.After(issuer.shipped) || isLostByIssuer:
 			result.isNewer[newer] = true
 			if result.kind != DifferenceConflicting {
 				result.kind = DifferenceDiverged
@@ -81,6 +83,13 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds) p
 		result.kind = DifferenceMissing
 	}
 	return result
+}
+
+func (s recordSummary) countObjects() int64 {
+	if s.IsVisible {
+		return 1
+	}
+	return 0
 }
 
 func (s recordSummary) isAbsent() bool { return s.Versions[0] == object.Version{} }

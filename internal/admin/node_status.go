@@ -35,6 +35,7 @@ type NodeUsage struct {
 	Release            string `json:"release"`
 	Replicas           int    `json:"replicas"`
 	RecoveringReplicas int    `json:"recovering_replicas"`
+	StaleReplicas      int    `json:"stale_replicas,omitempty"` // Of the recovering ones: their whole group lacks committed entries.
 	IsControlLeader    bool   `json:"is_control_leader"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
@@ -86,6 +87,9 @@ func (s *Server) GetUsage() NodeUsage {
 		status := group.GetStatus()
 		if status.Recovering || status.IsStale {
 			usage.RecoveringReplicas++
+		}
+		if status.IsStale {
+			usage.StaleReplicas++
 		}
 		if group.GetID().IsControl() {
 			usage.IsControlLeader = usage.IsControlLeader || status.IsLeader

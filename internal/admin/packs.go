@@ -35,7 +35,7 @@ type PackStatus struct {
 	BodyBytes int64 `json:"body_bytes"`
 	LiveBytes int64 `json:"live_bytes"`
 	// IsAtFullStrength is set if every fragment of every pack is on a working disk that has taken its
-	// inventory. It is current, whereas the counts may be a few seconds old.
+	// inventory since the last restore, and the counts, which may be a few seconds old, agree.
 	IsAtFullStrength bool `json:"is_at_full_strength"`
 	fragments.PackCounts
 }
@@ -58,11 +58,11 @@ func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
 	if len(taken.listUnknownShards(cluster)) > 0 {
 		return nil
 	}
-	isSound := map[topology.DiskID]bool{}
+	isSound, generation := map[topology.DiskID]bool{}, taken.deployment.Clusters[cluster].GetPackTableGeneration()
 	for _, received := range taken.responses {
 		if received.err == nil {
 			for _, d := range received.report.Usage.Disks {
-				isSound[d.ID] = d.IsInventoried && !d.State.IsLost()
+				isSound[d.ID] = d.IsInventoried && cmp.Or(d.InventoryGeneration, generation) == generation && !d.State.IsLost()
 			}
 		}
 	}
@@ -73,7 +73,7 @@ func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
 		status.BodyBytes += packs.Totals.BodyBytes
 		status.LiveBytes += packs.Totals.LiveBytes
 		status.Add(packs.Counts)
-		if slices.ContainsFunc(packs.Disks, func(id topology.DiskID) bool { return !isSound[id] }) {
+		if packs.Counts.DegradedPacks > 0 || slices.ContainsFunc(packs.Disks, func(id topology.DiskID) bool { return !isSound[id] }) {
 			status.IsAtFullStrength = false
 		}
 	}

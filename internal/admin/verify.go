@@ -56,7 +56,7 @@ type VerifyResult struct {
 	// after the verification began and differences that were repaired.
 	Agree           bool                    `json:"agree"`
 	ShardCount      int                     `json:"shard_count"`
-	Objects         map[topology.Site]int64 `json:"objects"`
+	Objects         map[topology.Site]int64 `json:"objects"` // Unequal only through unrepaired differences.
 	DifferenceCount int64                   `json:"difference_count"`
 	RepairedCount   int64                   `json:"repaired_count"`
 	Differences     []Difference            `json:"differences"` // At most MaxListedDifferences.

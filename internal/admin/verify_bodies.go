@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -18,6 +19,7 @@ const (
 	methodListVoters transport.Method = 450 + iota
 	methodCheckBodies
 	methodFindBodyOwners
+	methodCountAbsentFragments
 )
 
 // BodyResult is the outcome of reading every body.
@@ -33,6 +35,8 @@ type BodyResult struct {
 	// cluster has them and S3 does not show them, so they do not make the clusters disagree.
 	LostRetainedCount int64              `json:"lost_retained_count"`
 	LostRetained      []UnreadableObject `json:"lost_retained,omitempty"` // At most MaxListedDifferences.
+	// AbsentFragmentCount counts the fragments whose files were not on their disks. They are rebuilt.
+	AbsentFragmentCount int `json:"absent_fragment_count"`
 	// UncheckedReplicaCount counts the replicas on unreachable nodes.
 	UncheckedReplicaCount int `json:"unchecked_replica_count"`
 }
@@ -67,6 +71,10 @@ func (s *Server) handleBodyChecks() {
 	handleShard(s, methodFindBodyOwners, func(ctx context.Context, led ledShard, bodies []shard.BodyKey) ([]shard.BodyOwner, error) {
 		return led.FindBodyOwners(ctx, bodies)
 	})
+	transport.HandleJSON(s.options.Transport, methodCountAbsentFragments, transport.AccessOperator,
+		func(ctx context.Context, _ topology.NodeID, request shardRequest[topology.DiskID]) (int, error) {
+			return s.options.Fragments.TakeInventory(ctx, request.Input, request.Shard)
+		})
 	transport.HandleJSON(s.options.Transport, methodCheckBodies, transport.AccessOperator,
 		func(ctx context.Context, _ topology.NodeID, request shardRequest[bodyCheckRequest]) (shard.BodyCheck, error) {
 			group := host.GetGroup(multiraft.GroupID(request.Shard))
@@ -104,10 +112,35 @@ func (v *verification) checkBodies(ctx context.Context, address shardAddress, re
 		return failure
 	}
 	owners, err := v.findBodyOwners(ctx, address, total.Unreadable)
-	if err == nil {
-		v.addBodyResult(address.cluster, total, owners, uncheckedCount)
+	if err != nil {
+		return err
 	}
-	return err
+	v.addBodyResult(address.cluster, total, owners, uncheckedCount)
+	return v.findAbsentFragments(ctx, address, reports)
+}
+
+// findAbsentFragments has each working disk compare its files with the table of one shard, because a body is readable without some of them.
+func (v *verification) findAbsentFragments(ctx context.Context, address shardAddress, reports *snapshot) error {
+	if reports.deployment.ClusterVersion < release.VersionKeyUnits {
+		return nil
+	}
+	for node, received := range reports.responses {
+		if node.GetSite() != address.cluster || received.report == nil {
+			continue
+		}
+		for _, d := range received.report.Usage.Disks {
+			if d.State.IsLost() {
+				continue
+			}
+			attempt, cancel := context.WithTimeout(ctx, shardCallTimeout)
+			count, err := transport.CallJSON[int](attempt, v.client.transport, node, transport.LaneBulk, methodCountAbsentFragments, shardRequest[topology.DiskID]{address.id, d.ID})
+			if cancel(); err != nil {
+				return fmt.Errorf("list the fragments of shard %d on disk %s: %w", address.id, d.ID, err)
+			}
+			v.updateProgress(func() { v.result.Bodies.AbsentFragmentCount += count })
+		}
+	}
+	return nil
 }
 
 func (v *verification) checkReplicas(ctx context.Context, address shardAddress, nodes []topology.NodeID) (total shard.BodyCheck, _ error) {

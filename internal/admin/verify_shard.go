@@ -32,8 +32,9 @@ func (s *shardComparison) compareShard(ctx context.Context) error {
 			return err
 		}
 		s.updateProgress(func() {
-			for index, cluster := range topology.Clusters {
-				s.result.Objects[cluster] += digests[index].ObjectCount
+			// The digests were taken at different times. One count serves both, and addDifference corrects it.
+			for _, cluster := range topology.Clusters {
+				s.result.Objects[cluster] += digests[0].ObjectCount
 			}
 			s.progress.ObjectCount += max(digests[0].ObjectCount, digests[1].ObjectCount)
 		})
@@ -102,7 +103,7 @@ func (s *shardComparison) findDifferences(ctx context.Context, request listReque
 			pairs[summary.Key] = pair
 		}
 	}
-	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.classifyDifference(s.bounds).kind == "" })
+	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.classifyDifference(s.bounds, pair).kind == "" })
 	return pairs, nil
 }
 
@@ -113,9 +114,9 @@ func (s *shardComparison) recheckDifferences(ctx context.Context, keys keyRange,
 		request.Partitions = append(request.Partitions, findPartition(key))
 	}
 	pairs, err := s.findDifferences(ctx, request)
-	maps.DeleteFunc(pairs, func(key object.Key, _ recordPair) bool {
-		_, found := earlier[key]
-		return !found
+	maps.DeleteFunc(pairs, func(key object.Key, pair recordPair) bool {
+		earlierPair, found := earlier[key]
+		return !found || pair.classifyDifference(s.bounds, earlierPair).kind == ""
 	})
 	return pairs, err
 }
@@ -123,7 +124,7 @@ func (s *shardComparison) recheckDifferences(ctx context.Context, keys keyRange,
 // repairDifferences ships the diverged records and returns the keys that still differ.
 func (s *shardComparison) repairDifferences(ctx context.Context, keys keyRange, pairs map[object.Key]recordPair) (map[object.Key]recordPair, error) {
 	for key, pair := range pairs {
-		classified := pair.classifyDifference(s.bounds)
+		classified := pair.classifyDifference(s.bounds, pair)
 		for index, source := range topology.Clusters {
 			if !classified.isNewer[index] || classified.kind == DifferenceMissing && !slices.Contains(s.options.RestoreFrom, source) {
 				continue
@@ -140,11 +141,17 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.result.DifferenceCount++
+	final := pair
 	if isRepaired {
 		s.result.RepairedCount++
+		merged := slices.MaxFunc(pair[:], func(x, y recordSummary) int { return x.Versions[0].Compare(y.Versions[0]) })
+		final = recordPair{merged, merged}
+	}
+	for index, cluster := range topology.Clusters {
+		s.result.Objects[cluster] += final[index].countObjects() - pair[0].countObjects()
 	}
 	if len(s.result.Differences) < MaxListedDifferences {
-		classified := pair.classifyDifference(s.bounds)
+		classified := pair.classifyDifference(s.bounds, pair)
 		s.result.Differences = append(s.result.Differences, Difference{
 			Bucket:     s.buckets.getName(key.GetObjectKey().Bucket),
 			Key:        key.GetObjectKey().Name,

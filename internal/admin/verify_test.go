@@ -70,7 +70,7 @@ func TestClassifyDifference(t *testing.T) {
 				pair[index] = new(recordHasher).summarizeRecord(object.Key{Name: "key"}, record)
 			}
 		}
-		if actual := pair.classifyDifference(bounds); actual != test.expected {
+		if actual := pair.classifyDifference(bounds, pair); actual != test.expected {
 			t.Errorf("%s: difference is %+v, expected %+v", name, actual, test.expected)
 		}
 	}
@@ -160,4 +160,29 @@ func TestVerifyNamesEveryDifferenceAcrossRanges(t *testing.T) {
 			t.Errorf("object counts are %v, expected %d each", result.Objects, sharedCount)
 		}
 	})
+}
+
+// After a start from old disks, the other cluster holds versions that their issuer has yet to reach.
+func TestVerifyExcusesOnlyLaterVersionsThatTheirIssuerHolds(t *testing.T) {
+	earlier, later := newRecord(newVersion(1, 1)), newRecord(newVersion(3, 1))
+	behind, ahead := map[string]*object.Record{"replaced": earlier}, map[string]*object.Record{"replaced": later, "added": later}
+	for name, test := range map[string]struct {
+		records                 [2]map[string]*object.Record
+		expectedDifferenceCount int64
+		expectedObjectCounts    [2]int64
+	}{
+		"lost by the issuer":            {[2]map[string]*object.Record{behind, ahead}, 2, [2]int64{1, 2}},
+		"written during the comparison": {[2]map[string]*object.Record{ahead, behind}, 0, [2]int64{2, 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			result, err := startMemoryClusters(t, test.records).Verify(t.Context(), VerifyOptions{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			objectCounts := [2]int64{result.Objects[topology.ClusterA], result.Objects[topology.ClusterB]}
+			if result.Agree != (test.expectedDifferenceCount == 0) || result.DifferenceCount != test.expectedDifferenceCount || objectCounts != test.expectedObjectCounts {
+				t.Errorf("%s: the result is %+v, expected %d differences and %v objects", name, result, test.expectedDifferenceCount, test.expectedObjectCounts)
+			}
+		})
+	}
 }

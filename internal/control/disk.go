@@ -53,6 +53,16 @@ func (c *Configuration) IsEvacuated(node topology.NodeID) bool {
 		!slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node && d.State != DiskRetired })
 }
 
+// GetPackTableGeneration returns a positive number that changes whenever a restore may
+// replace a pack table by an older one. An inventory of a disk holds for one generation.
+func (c *Cluster) GetPackTableGeneration() uint64 {
+	generation := uint64(1)
+	for _, restore := range c.Restores {
+		generation += uint64(restore.Incarnation)
+	}
+	return generation
+}
+
 // RegisterDisks records the directory of each disk. A disk replaces the one that its node had
 // in that directory. One without a State keeps the state that it has, or is active if it is new.
 type RegisterDisks struct {
@@ -101,7 +111,7 @@ func (r RetireDisk) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-// FinishDiskEvacuation states that no pack has a fragment on an evacuating disk.
+// FinishDiskEvacuation states that no pack has a fragment on an evacuating disk, or that an operator has given up those that remain.
 type FinishDiskEvacuation struct {
 	ID topology.DiskID
 }

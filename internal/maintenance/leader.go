@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +36,9 @@ type Leader struct {
 	Logger *slog.Logger
 
 	warnings rate.Sometimes
+
+	positionsMutex sync.Mutex
+	voterPositions map[topology.NodeID]voterPosition
 }
 
 func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader {
@@ -46,6 +50,8 @@ func newLeader(group *multiraft.Group, term uint64, logger *slog.Logger) *Leader
 		Shard:    group.GetStateMachine().(*shard.Shard),
 		Logger:   logger.With("shard", id),
 		warnings: rate.Sometimes{Interval: warningInterval},
+
+		voterPositions: map[topology.NodeID]voterPosition{},
 	}
 }
 

@@ -169,7 +169,7 @@ func (c *testCluster) isolate(id topology.NodeID) {
 func (c *testCluster) reportWatermarks() {
 	time.Sleep(5 * tickInterval)
 	for _, node := range c.nodes {
-		if host := node.host.Load(); host != nil {
+		if host := node.host.Load(); host != nil && host.AreWatermarksChecked() {
 			node.watermarks.Merge(host.GetWatermarks())
 		}
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -26,6 +28,8 @@ const (
 	// floorTimeoutTicks is how long an intact replica withholds its vote for an
 	// entry that only an absent voter has.
 	floorTimeoutTicks = int(time.Minute / tickInterval)
+	// replyExpiryTicks is the interval at which a replica discards the replies that show old disks.
+	replyExpiryTicks = 10
 )
 
 // probe asks a peer for its state, and tells a leader what the sender's disk holds.
@@ -38,7 +42,7 @@ type probe struct {
 type probeReply struct {
 	nonce        uint64
 	term         uint64
-	last         EntryID // The last entry, or the recovery target.
+	last         EntryID // See getReportedLast.
 	detachedLast EntryID // The latest detached entry, if any.
 	appliedIndex uint64
 	membership   membership
@@ -47,6 +51,11 @@ type probeReply struct {
 	// isSenderBehind means that the probe's sender lost entries that it had
 	// acknowledged to this leader. Such a reply carries nothing else.
 	isSenderBehind bool
+
+	// isExtended means that the remaining fields are sent, which needs release.VersionKeyUnits.
+	isExtended   bool
+	baseline     EntryID // Of persistentState.
+	isRecovering bool
 }
 
 type confirmation struct {
@@ -61,7 +70,7 @@ type confirmation struct {
 	replies map[topology.NodeID]probeReply
 
 	isBehind      bool // A leader reported that the disk lost entries.
-	isGroupBehind bool // Every voter replied, and none has the marked entry.
+	isGroupBehind bool // Every voter replied, and the latest log lacks a committed entry.
 	isConfirmed   bool
 	confirmedTick int
 	// groupLast is the latest entry that any voter had at the confirmation.
@@ -73,6 +82,8 @@ type confirmation struct {
 	// The watermark is an applied entry whose record is known to be synced.
 	watermark, nextWatermark EntryID
 	nextWatermarkSync        uint64
+	// lastUnchecked is the last entry when the baseline passed. The peers' watermarks may yet reject it.
+	lastUnchecked EntryID
 }
 
 func newConfirmation(last EntryID, term uint64) confirmation {
@@ -126,7 +137,7 @@ func (r *replica) sendProbe(to topology.NodeID) {
 func (r *replica) sendProbes() {
 	c := &r.confirmation
 	peers := slices.Concat(r.applied.membership.voters, r.desiredVoters)
-	needsRefresh := !c.isConfirmed || r.leaderID == 0 && (r.log.getLast().isBefore(c.voteFloor) || r.isSalvageDue())
+	needsRefresh := !c.isConfirmed || r.state.isStale || r.leaderID == 0 && (r.log.getLast().isBefore(c.voteFloor) || r.isSalvageDue())
 	if needsRefresh {
 		peers = append(peers, r.findLatestMembership().voters...)
 	}
@@ -148,10 +159,9 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		reply.isSenderBehind = true
 		r.restartTermWithout(from)
 	} else {
-		reply.term, reply.last, reply.detachedLast = status.Term, r.log.getLast(), r.salvage.last
-		if r.isRecovering() {
-			reply.last = r.state.recoveryTarget
-		}
+		reply.term, reply.last, reply.detachedLast = status.Term, r.getReportedLast(), r.salvage.last
+		reply.isExtended = r.group.host.options.GetClusterVersion() >= release.VersionKeyUnits
+		reply.baseline, reply.isRecovering = r.state.baseline, r.isRecovering()
 		reply.appliedIndex, reply.membership = r.applied.entry.Index, r.applied.membership
 		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed && !r.state.isDamaged, r.leader != nil
 	}
@@ -205,7 +215,11 @@ func (r *replica) handleProbeReply(from topology.NodeID, reply probeReply) {
 
 func (r *replica) tickConfirmation() {
 	c := &r.confirmation
-	c.ageTicks++
+	if c.ageTicks++; c.isGroupBehind && c.ageTicks%replyExpiryTicks == 0 {
+		// A peer with an old disk stops replying once it is stale. The others get absentVoterTicks to reply again.
+		clear(c.replies)
+		c.ageTicks = 0
+	}
 	r.sendProbes()
 	r.confirmIfPossible()
 	if _, isWatermarkKnown := r.getStoredWatermark(); isWatermarkKnown && r.leaderlessTicks > floorTimeoutTicks && !r.state.isDamaged {
@@ -213,12 +227,6 @@ func (r *replica) tickConfirmation() {
 		// start, a bare quorum and the watermark would have confirmed this replica.
 		c.voteFloor = EntryID{}
 	}
-}
-
-// getStoredWatermark returns the watermark that the control group holds for this replica.
-// A control group cannot vouch for its own replicas, which therefore have none.
-func (r *replica) getStoredWatermark() (watermark EntryID, isKnown bool) {
-	return r.loop.storedWatermarks[r.group.id], r.loop.hasStoredWatermarks || r.group.id.IsControl()
 }
 
 // findLatestMembership returns the membership of the replica that has applied the most.
@@ -239,6 +247,7 @@ type replySummary struct {
 	hasLeader  bool
 	term       uint64
 	last       EntryID
+	baseline   EntryID // It equals last unless a peer has a baseline.
 }
 
 func (r *replica) summarizeReplies() replySummary {
@@ -247,21 +256,22 @@ func (r *replica) summarizeReplies() replySummary {
 		reply, hasReplied := r.confirmation.replies[peer]
 		summary.isComplete = summary.isComplete && hasReplied
 		summary.hasLeader = summary.hasLeader || reply.isLeader
-		summary.term = max(summary.term, reply.term)
+		summary.term, summary.baseline = max(summary.term, reply.term), findLater(summary.baseline, reply.baseline)
 		if summary.last = findLater(summary.last, reply.last); r.state.isDamaged {
 			summary.last = findLater(summary.last, reply.detachedLast) // The entry that it lost may be among them.
 		}
 	}
+	summary.baseline = findLater(cmp.Or(summary.baseline, summary.last), r.confirmation.lastAtOpen)
 	return summary
 }
 
 func (r *replica) confirmIfPossible() {
 	c := &r.confirmation
 	watermark, isWatermarkKnown := r.getStoredWatermark()
-	if c.isConfirmed || !isWatermarkKnown && !r.loop.areWatermarksUnavailable {
+	if c.isConfirmed || r.state.isStale || !isWatermarkKnown && !r.loop.areWatermarksUnavailable {
 		return
 	}
-	summary := r.summarizeReplies()
+	summary, committed := r.summarizeReplies(), r.log.getID(r.hardState.Commit)
 	hasReplied := func(node topology.NodeID) bool {
 		_, found := c.replies[node]
 		return found || node == r.self
@@ -273,15 +283,14 @@ func (r *replica) confirmIfPossible() {
 
 	var isConfirmed bool
 	switch {
-	case summary.last.isBefore(watermark):
+	case !summary.baseline.reaches(watermark) || !summary.last.reaches(watermark) || !summary.last.reaches(committed):
 		if summary.isComplete && !c.isGroupBehind {
 			c.isGroupBehind = true
-			r.logger.Error("no voter has a committed entry: the group's disks are old", "entry", watermark)
+			r.logger.Error("the group's latest log lacks a committed entry: its disks are old", "last", summary.last, "watermark", watermark, "committed", committed)
 			r.publishStatus()
 		}
 	case isBehind:
-		// An unconfirmed peer may have lost the same entries.
-		isConfirmed = summary.membership.intersectsQuorums(r.self, func(peer topology.NodeID) bool { return c.replies[peer].isConfirmed })
+		isConfirmed = summary.membership.intersectsQuorums(r.self, r.hasAuthoritativeLog)
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
@@ -296,6 +305,10 @@ func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
+	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {
+		r.state.baseline = summary.baseline
+		r.saveState()
+	}
 	r.raiseTerm(summary.term)
 	if summary.isComplete && !summary.hasLeader {
 		r.heartbeat.votesSuspendedUntil = 0 // No replica holds a read lease.
@@ -324,54 +337,4 @@ func (r *replica) finishRecoveryIfCaughtUp() {
 		r.saveState()
 		r.publishStatus()
 	}
-}
-
-func (l *loop) setStoredWatermarks(watermarks Watermarks) {
-	if l.hasStoredWatermarks {
-		return
-	}
-	l.storedWatermarks, l.hasStoredWatermarks = watermarks, true
-	for _, replica := range l.replicas {
-		if replica.confirmation.isConfirmed {
-			replica.checkLateWatermark(watermarks[replica.group.id])
-		} else {
-			replica.confirmIfPossible()
-		}
-	}
-	l.host.areWatermarksChecked.Store(true)
-}
-
-// checkLateWatermark handles a watermark that arrives after the peers alone confirmed the replica.
-func (r *replica) checkLateWatermark(watermark EntryID) {
-	c := &r.confirmation
-	// If the others elected a leader before this confirmation, groupLast has a later term.
-	isIndexReused := getIncarnation(c.groupLast.Term) == getIncarnation(watermark.Term) && c.groupLast.Index < watermark.Index
-	switch {
-	case c.groupLast.isBefore(watermark) || isIndexReused:
-		// The group may already have reused the lost indexes, so no disk can repair it.
-		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", watermark)
-		r.state.isStale = true
-		r.revokeReadLease()
-		r.saveState()
-		r.raiseTerm(r.node.BasicStatus().Term + 1)
-	case c.lastAtOpen.isBefore(watermark) && !r.state.isDamaged:
-		r.beginRecovery(c.groupLast)
-	}
-	r.publishStatus()
-}
-
-// advanceWatermark returns the latest entry that is known to be both committed and on this disk.
-func (r *replica) advanceWatermark() EntryID {
-	c := &r.confirmation
-	if c.nextWatermarkSync <= r.loop.completedSyncs.Load() {
-		c.watermark, c.nextWatermark, c.nextWatermarkSync = c.nextWatermark, r.applied.entry, r.lastSync
-	}
-	if r.group.GetStatus().IsCatchingUp {
-		r.publishStatus()
-	}
-	return c.watermark
-}
-
-func (r *replica) isCatchingUp() bool {
-	return !r.group.id.IsControl() && (r.snapshot.isRunning || r.confirmation.watermark.isBefore(r.confirmation.groupLast))
 }

@@ -55,6 +55,8 @@ func TestReplacedDiskDoesNotElectLaggingReplica(t *testing.T) {
 					c.start(node2)
 					c.expectNoLeader()
 					c.start(node0)
+					c.waitUntilHealthy()
+					c.confirmWatermarks(threeNodes...)
 					c.verify(threeNodes...)
 				})
 			})

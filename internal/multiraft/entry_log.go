@@ -20,7 +20,9 @@ type logEntry struct {
 	location  segmentlog.Location
 	crc       uint32
 	entryType raftpb.EntryType
-	data      []byte // Nil once evicted.
+	// hasDamagedBody is set by the replay, unless a record shows that the entry is committed.
+	hasDamagedBody bool
+	data           []byte // Nil once evicted.
 }
 
 func newLogEntry(entry *raftpb.Entry, location segmentlog.Location) logEntry {
@@ -52,11 +54,14 @@ type entryLog struct {
 
 func (l *entryLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
 
-func (l *entryLog) getLast() EntryID {
-	if len(l.entries) == 0 {
+func (l *entryLog) getLast() EntryID { return l.getID(l.getLastIndex()) }
+
+// getID requires that index is that of base or of a retained entry.
+func (l *entryLog) getID(index uint64) EntryID {
+	if index == l.base.Index {
 		return l.base
 	}
-	return EntryID{Term: l.entries[len(l.entries)-1].term, Index: l.getLastIndex()}
+	return EntryID{Term: l.getEntry(index).term, Index: index}
 }
 
 // getEntry returns the entry at index, or nil if it is not retained.

@@ -13,15 +13,6 @@ import (
 // A replay keeps an entry whose bodies are damaged, and its replica may then send it to the others.
 // They repair it before they append it, because it may replace the only intact copies.
 
-// electionDeferralTicks is long enough for the other replicas to elect a leader if they can.
-const electionDeferralTicks = 5 * shardElectionTicks
-
-// defersElection reports whether the replica has a damaged body that may be uncommitted. As the leader it
-// would commit that write, although no intact copy may exist. Another leader has a copy, or discards the entry.
-func (r *replica) defersElection() bool {
-	return r.salvage.lastDamagedIndex > r.hardState.Commit && r.leaderlessTicks < electionDeferralTicks
-}
-
 // iterateDamagedBodies yields the offset of each body in entry that does not match its checksum.
 func (r *replica) iterateDamagedBodies(entry *raftpb.Entry) iter.Seq2[int, CommandBody] {
 	return func(yield func(int, CommandBody) bool) {

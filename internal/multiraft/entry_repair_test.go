@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -75,6 +77,90 @@ func TestUncommittedEntryWithoutIntactCopyIsDiscarded(t *testing.T) {
 		c.corruptItemBody(node0, 5)
 		c.start(node0)
 		c.Heal()
+		c.verify(threeNodes...)
+		c.waitForLeader(node0)
+		c.verifyLocalBodies(node0, 3)
+	})
+}
+
+// damageUncommittedItem stops every node. Only node0 has item 3, whose body is damaged.
+func (c *testCluster) damageUncommittedItem() {
+	c.write(2)
+	c.crashWhenIdle(node1, node2)
+	c.proposeAsync(c.getGroup(node0), 100)
+	c.crashWhenIdle(node0)
+	c.corruptItemBody(node0, 3)
+}
+
+func TestUncommittedEntryWithoutIntactCopyIsDiscardedAfterEveryReplicaRestarts(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.damageUncommittedItem()
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
+		c.waitForLeader(node0)
+		c.verifyLocalBodies(node0, 3)
+	})
+}
+
+func TestDamagedEntryWaitsForTheAbsentVoter(t *testing.T) {
+	t.Run("uncommitted", func(t *testing.T) {
+		runCluster(t, 0, threeNodes, func(c *testCluster) {
+			c.damageUncommittedItem()
+			c.start(node0, node1)
+			time.Sleep(2 * time.Minute)
+			c.expectNoLeader()
+			c.start(node2)
+			c.verify(threeNodes...)
+		})
+	})
+	t.Run("acknowledged", func(t *testing.T) {
+		runCluster(t, 0, threeNodes, func(c *testCluster) {
+			c.write(2)
+			c.crashWhenIdle(node1)
+			c.write(1)
+			time.Sleep(2 * time.Second)
+			c.crash(node0, node2) // No watermark covers item 3.
+			c.corruptItemBody(node0, 3)
+			c.start(node0, node1)
+			c.expectNoLeader()
+			c.start(node2)
+			c.verify(threeNodes...)
+		})
+	})
+}
+
+func TestEntryThatAQuorumStoresCommitsWithoutIntactCopy(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.crashWhenIdle(node2)
+		c.write(1)
+		time.Sleep(2 * time.Second)
+		c.crash(node0, node1) // No watermark covers the item.
+		c.corruptItemBody(node0, 1)
+		c.corruptItemBody(node1, 1)
+		c.start(threeNodes...)
+		c.write(1) // It fails the test if it reuses the index of item 1.
+	})
+}
+
+// node2 may have acknowledged the entry before it lost its disk.
+func TestRestoreDiscardsADamagedEntryOfUnknownOutcome(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.damageUncommittedItem()
+		c.nodes[node2].disk = vfs.NewCrashableMem()
+		c.start(threeNodes...)
+		c.expectNoLeader()
+		c.chooseSeed(node0)
+		c.assign(threeNodes...)
+		c.waitUntilHealthy()
+		c.verify(threeNodes...)
+	})
+}
+
+func TestUncommittedEntryWithoutIntactCopyIsNotSalvaged(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.damageUncommittedItem()
+		c.corruptItem(node0, 2)
+		c.start(threeNodes...)
 		c.verify(threeNodes...)
 		c.waitForLeader(node0)
 		c.verifyLocalBodies(node0, 3)

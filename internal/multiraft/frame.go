@@ -19,6 +19,7 @@ const (
 	itemProbe
 	itemProbeReply
 	itemHeartbeat // A message with heartbeatFields.
+	itemExtendedProbeReply
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -60,10 +61,17 @@ func (w *partWriter) writeProbe(group GroupID, request probe) {
 }
 
 func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
-	w.writeUvarints(uint64(group), uint64(itemProbeReply), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
+	kind := itemProbeReply
+	if reply.isExtended {
+		kind = itemExtendedProbeReply
+	}
+	w.writeUvarints(uint64(group), uint64(kind), reply.nonce, reply.term, reply.last.Term, reply.last.Index,
 		reply.appliedIndex, encodeBool(reply.isConfirmed), encodeBool(reply.isLeader), encodeBool(reply.isSenderBehind))
 	w.scratch = appendMembership(w.scratch, reply.membership)
 	w.writeUvarints(reply.detachedLast.Term, reply.detachedLast.Index)
+	if reply.isExtended {
+		w.writeUvarints(reply.baseline.Term, reply.baseline.Index, encodeBool(reply.isRecovering))
+	}
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
@@ -86,11 +94,14 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		item.message.Entries = d.readEntries(item.message.Index + 1)
 	case itemProbe:
 		item.probe = probe{nonce: d.readUvarint(), last: d.readEntryID(), incarnation: uint32(d.readUvarint())}
-	case itemProbeReply:
+	case itemProbeReply, itemExtendedProbeReply:
 		item.reply = probeReply{
 			nonce: d.readUvarint(), term: d.readUvarint(), last: d.readEntryID(), appliedIndex: d.readUvarint(),
 			isConfirmed: d.readBool(), isLeader: d.readBool(), isSenderBehind: d.readBool(), membership: d.readMembership(),
-			detachedLast: d.readEntryID(),
+			detachedLast: d.readEntryID(), isExtended: item.kind == itemExtendedProbeReply,
+		}
+		if item.reply.isExtended {
+			item.kind, item.reply.baseline, item.reply.isRecovering = itemProbeReply, d.readEntryID(), d.readBool()
 		}
 	default:
 		d.fail()

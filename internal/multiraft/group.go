@@ -150,6 +150,9 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 			return false, false, err
 		}
 	}
+	if !g.id.IsControl() && !g.host.AreWatermarksChecked() {
+		return false, false, ErrNotLeader
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.leaderTerm == 0 || next.term != AnyTerm && next.term != g.leaderTerm {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -41,6 +42,8 @@ type Options struct {
 	ListBodies func(id GroupID, command []byte) []CommandBody
 	// ValidateCommand runs on the proposer's goroutine, and its error refuses the proposal. It may be nil.
 	ValidateCommand func(id GroupID, data []byte) error
+	// GetClusterVersion runs on the Raft loop and must not block. The default returns release.MaxClusterVersion.
+	GetClusterVersion func() release.ClusterVersion
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
@@ -69,8 +72,9 @@ type Host struct {
 
 	isHandingOff atomic.Bool
 
-	// groupsMutex serializes SetGroups and Close. Readers load groups, which is copied on write.
-	groupsMutex sync.Mutex
+	// groupsLock is a semaphore for assignments and for changes of groups, which is copied on write.
+	groupsLock  chan struct{}
+	assignments []Assignment
 	groups      atomic.Pointer[map[GroupID]*Group]
 
 	areWatermarksChecked atomic.Bool
@@ -85,7 +89,10 @@ func Open(options Options) (*Host, error) {
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Scheduler = cmp.Or(options.Scheduler, scheduler.New())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}}
+	if options.GetClusterVersion == nil {
+		options.GetClusterVersion = func() release.ClusterVersion { return release.MaxClusterVersion }
+	}
+	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}, groupsLock: make(chan struct{}, 1)}
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Log, options.Store)
@@ -124,13 +131,32 @@ func Open(options Options) (*Host, error) {
 // missing and destroys, with their data, those that are not listed. Leaders then
 // converge membership and leadership in the background.
 func (h *Host) SetGroups(assignments []Assignment) {
-	h.groupsMutex.Lock()
-	defer h.groupsMutex.Unlock()
+	if h.lockGroups() {
+		defer h.unlockGroups()
+		h.assignments = slices.Clone(assignments)
+		h.convergeGroups()
+	}
+}
+
+// lockGroups returns false, without the lock, if the host stops first.
+func (h *Host) lockGroups() bool {
+	select {
+	case h.groupsLock <- struct{}{}:
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+func (h *Host) unlockGroups() { <-h.groupsLock }
+
+// convergeGroups makes the replicas match assignments. The caller holds groupsLock.
+func (h *Host) convergeGroups() {
 	if h.ctx.Err() != nil {
 		return
 	}
-	groups := make(map[GroupID]*Group, len(assignments))
-	for _, assignment := range assignments {
+	groups := make(map[GroupID]*Group, len(h.assignments))
+	for _, assignment := range h.assignments {
 		group, err := h.convergeReplica(assignment)
 		if err != nil {
 			h.fail(fmt.Errorf("create incarnation %d of group %v: %w", assignment.Incarnation, assignment.ID, err))
@@ -196,7 +222,7 @@ func (h *Host) SkipWatermarks() {
 }
 
 // AreWatermarksChecked reports whether ConfirmWatermarks has taken effect. Before that, a
-// replica may lead a group that was restored from old disks as a whole.
+// replica may lead a group that was restored from old disks as a whole, so it accepts no proposal.
 func (h *Host) AreWatermarksChecked() bool { return h.areWatermarksChecked.Load() }
 
 func (h *Host) raiseWatermarks(watermarks Watermarks) {
@@ -208,8 +234,8 @@ func (h *Host) raiseWatermarks(watermarks Watermarks) {
 // Close stops every replica and completes every outstanding callback.
 func (h *Host) Close() {
 	h.cancel()
-	h.groupsMutex.Lock()
-	defer h.groupsMutex.Unlock()
+	h.groupsLock <- struct{}{}
+	defer h.unlockGroups()
 	h.workers.stop()
 	h.loop.stopReplicas()
 	h.exports.closeIf(func(*exportSession) bool { return true })

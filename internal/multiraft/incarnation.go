@@ -32,16 +32,21 @@ func (r *replica) getIncarnation() uint32 { return getIncarnation(r.hardState.Te
 // Inventory describes the replicas of one Host, for the choice of a Seed.
 type Inventory struct {
 	StartID     uint64              `json:"start_id"`
-	LastEntries map[GroupID]EntryID `json:"last_entries"`
+	LastEntries map[GroupID]EntryID `json:"last_entries"` // Without the entries of elections that no watermark has confirmed.
 	Statuses    map[GroupID]Status  `json:"statuses"`
+	// LacksWatermarks means that a leader on this Host may yet prove to have an old disk.
+	LacksWatermarks bool `json:"lacks_watermarks,omitempty"`
 }
 
 // GetInventory returns the present Inventory.
 func (h *Host) GetInventory() (Inventory, error) {
-	inventory := Inventory{StartID: h.startID, LastEntries: map[GroupID]EntryID{}, Statuses: map[GroupID]Status{}}
+	inventory := Inventory{StartID: h.startID, LastEntries: map[GroupID]EntryID{}, Statuses: map[GroupID]Status{}, LacksWatermarks: !h.AreWatermarksChecked()}
 	err := h.runOnLoop(func() {
 		for id, replica := range h.loop.replicasByID {
 			inventory.LastEntries[id], inventory.Statuses[id] = replica.log.getLast(), replica.group.GetStatus()
+			if baseline := replica.state.baseline; !baseline.isZero() && baseline.isBefore(inventory.LastEntries[id]) {
+				inventory.LastEntries[id] = baseline
+			}
 		}
 	})
 	if err != nil {
@@ -66,7 +71,7 @@ func (h *Host) runOnLoop(task func()) error {
 }
 
 // convergeReplica returns the local replica of assignment, after creating it or bringing it
-// to the assignment's incarnation. The caller holds groupsMutex.
+// to the assignment's incarnation. The caller holds groupsLock.
 func (h *Host) convergeReplica(assignment Assignment) (group *Group, err error) {
 	isSeed := assignment.Seed.Node == h.options.Node
 	isOutdated := func() bool { return group.GetStatus().GetIncarnation() < assignment.Incarnation }
@@ -113,6 +118,10 @@ func (h *Host) seedIncarnation(group *Group, incarnation uint32) (*Group, error)
 	// Having applied them, it must never again take part in its own incarnation.
 	var last EntryID
 	group, err := h.reopenReplica(group, func(stored *storedReplica) error {
+		if !stored.unproven.isZero() {
+			h.options.Logger.Warn("discarding the log from an entry with a damaged body that is not known to be committed", "group", group.id.String(), "entry", stored.unproven)
+			stored.log.discardFrom(stored.unproven.Index)
+		}
 		last = stored.log.getLast()
 		stored.hardState.Commit, stored.state.isStale, stored.state.isDamaged = last.Index, true, false
 		return nil
@@ -156,6 +165,7 @@ func (h *Host) reopenReplica(group *Group, modify func(*storedReplica) error) (*
 		r.snapshot.isInstalling = true
 		stored = storedReplica{hardState: r.hardState, state: r.state, log: r.log}
 		stored.log.entries = slices.Clone(r.log.entries)
+		stored.unproven, _ = r.findUnprovenEntry()
 	})
 	if err != nil {
 		return nil, err

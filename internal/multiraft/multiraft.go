@@ -120,6 +120,8 @@ type EntryID struct {
 	Index uint64 `json:"index"`
 }
 
+func (e EntryID) isZero() bool { return e == EntryID{} }
+
 // isBefore reports whether a log that ends at e is less up to date than one that ends at other.
 func (e EntryID) isBefore(other EntryID) bool { return e.Compare(other) < 0 }
 

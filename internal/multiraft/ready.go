@@ -79,7 +79,6 @@ func (r *replica) handleStorageAppend(message *raftpb.Message) {
 
 func (r *replica) appendEntries(entries []raftpb.Entry, commitIndex uint64) {
 	r.log.discardFrom(entries[0].Index)
-	r.salvage.lastDamagedIndex = min(r.salvage.lastDamagedIndex, entries[0].Index-1)
 	for index := range entries {
 		entry := &entries[index]
 		// A crash can keep this record and lose the next, so it covers no later entry.

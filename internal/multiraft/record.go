@@ -36,6 +36,9 @@ type persistentState struct {
 	isStale        bool
 	// isDamaged means that the replica may have lost entries with a damaged record or table, and has yet to replace them.
 	isDamaged bool
+	// baseline is the group's last entry when the replica first took part in Raft without its watermark.
+	// It is zero once it has reached that watermark.
+	baseline EntryID
 }
 
 // recordWriter appends records to the segment log. Only the Raft loop uses it.
@@ -69,7 +72,7 @@ func (w *recordWriter) writeState(r *replica) {
 	w.writeHeader(r)
 	w.writer.writeUvarints(r.state.recoveryTarget.Term, r.state.recoveryTarget.Index, encodeBool(r.state.isStale))
 	w.writer.scratch = appendNodes(w.writer.scratch, r.state.initialVoters)
-	w.writer.writeUvarints(encodeBool(r.state.isDamaged))
+	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index)
 	w.finishRecord(recordState)
 }
 
@@ -112,6 +115,9 @@ func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 	case recordState:
 		decoded.state = persistentState{recoveryTarget: input.readEntryID(), isStale: input.readBool(), initialVoters: input.readNodes()}
 		decoded.state.isDamaged = len(input.remaining) > 0 && input.readBool()
+		if len(input.remaining) > 0 {
+			decoded.state.baseline = input.readEntryID()
+		}
 	case recordReset, recordDestroy:
 	default:
 		input.fail()

@@ -51,6 +51,7 @@ type storedReplica struct {
 	hasGap    bool
 	// isAfterGap means that records, possibly of this group, were lost after its last entry.
 	isAfterGap bool
+	unproven   EntryID // The result of findUnprovenEntry; only reopenReplica sets it.
 }
 
 func newStoredReplica(initialVoters []topology.NodeID) *storedReplica {
@@ -140,10 +141,8 @@ func (p *replayer) VisitEntry(entry segmentlog.Entry) error {
 	stored.hardState = decoded.hardState
 	switch entry.Kind {
 	case recordAppend, recordUnlinkedAppend:
-		if !entry.IsIntact {
-			stored.salvage.lastDamagedIndex = max(stored.salvage.lastDamagedIndex, decoded.entry.Index)
-		}
 		stored.replayEntry(&decoded.entry, decoded.previousTerm, getSuffix(entry.Location, len(decoded.entry.Data)))
+		stored.log.getEntry(decoded.entry.Index).hasDamagedBody = !entry.IsIntact
 	case recordState:
 		stored.state = decoded.state
 	case recordReset:
@@ -245,6 +244,9 @@ func (s *storedReplica) reconcileWithTable(applied EntryID) {
 		s.hardState = raftpb.HardState{Term: applied.Term}
 	}
 	s.hardState.Commit = max(applied.Index, min(s.hardState.Commit, log.getLastIndex()))
+	for index := applied.Index + 1; index <= s.hardState.Commit; index++ {
+		log.getEntry(index).hasDamagedBody = false
+	}
 	if s.state.isDamaged {
 		s.hardState.Commit = applied.Index // Lost records may have replaced the entries above it.
 		s.salvage.last, s.salvage.isPending = s.salvage.entries.findLast(), true

@@ -124,6 +124,7 @@ func (r *replica) start() {
 		r.loop.records.writeReset(r)
 	}
 	r.saveState()
+	r.checkBaseline()
 	r.sendProbes()
 }
 
@@ -183,7 +184,11 @@ func (r *replica) handleTick() {
 		r.applier.wakeIfQueued() // Rounds were too rare for wakeNextFollower to reach it.
 	}
 	r.evictableIndex = r.applyingIndex
-	if r.state.isStale || r.snapshot.isInstalling {
+	if r.snapshot.isInstalling {
+		return
+	}
+	if r.state.isStale {
+		r.tickStale()
 		return
 	}
 	r.tickConfirmation()

@@ -63,8 +63,6 @@ type salvage struct {
 	// would replace the detached entries, whose bodies may be damaged on the leader.
 	isPending  bool
 	isFetching bool
-	// lastDamagedIndex bounds the replayed entries in the log that have a damaged body.
-	lastDamagedIndex uint64
 	// isRepairingAppend means that a worker holds an append from the leader.
 	isRepairingAppend bool
 	// isSuperseded means that checkpoints no longer keep the entries, because a leader has every committed one.
@@ -126,6 +124,7 @@ func (r *replica) startSalvageFetch() {
 		entries := r.fetchSuccessors(sources, previous)
 		r.repairBodies(previous, entries)
 		r.loop.inbox.postTask(func() {
+			entries = r.truncateAtUnprovenEntry(entries)
 			r.salvage.isFetching, r.salvage.isPending = false, r.salvage.isPending && len(entries) > 0
 			r.appendSalvaged(previous, entries)
 		})

@@ -1,15 +1,23 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -32,38 +40,82 @@ func (n *Node) openDisks() {
 	})
 	n.stopLater(n.disks.Close)
 
-	listed := n.listOwnDisks(n.control.GetConfiguration())
-	var opening sync.WaitGroup
+	ctx, stop := context.WithCancel(context.Background())
+	var opening, following sync.WaitGroup
 	for _, directory := range options.Config.ListPackDirectories(n.self) {
-		// An empty directory that has had a disk is a mount point without it. Formatting it would fill the root file system.
-		isNew := !slices.ContainsFunc(listed, func(entry control.Disk) bool { return entry.Directory == directory })
-		opening.Go(func() {
-			_, _ = n.disks.Open(directory, isNew || directory == options.Config.GetDefaultPackDirectory(options.ID))
-		})
+		tasks := &opening
+		if n.mayHaveForgottenDisk(directory) {
+			tasks = &following
+		}
+		tasks.Go(func() { n.openConfiguredDisk(ctx, directory) })
 	}
 	opening.Wait()
 	n.reconcileDisks()
 
 	changed := make(chan struct{}, 1)
 	n.control.Subscribe(func(*control.Configuration) { wait.Notify(changed) })
-	stop := make(chan struct{})
-	var following sync.WaitGroup
 	following.Go(func() {
 		for {
 			select {
 			case <-changed:
 				n.reconcileDisks()
-			case <-stop:
+			case <-ctx.Done():
 				return
 			}
 		}
 	})
 	n.stopLater(func() {
-		close(stop)
+		stop()
 		following.Wait()
 	})
 	transport.HandleJSON(n.transport, operator.MethodOpenDisk, transport.AccessOperator, n.handleOpenDisk)
-	transport.HandleJSON(n.transport, operator.MethodScrubDisk, transport.AccessOperator, n.handleScrubDisk)
+}
+
+// openConfiguredDisk formats directory only if it has never had a disk. Otherwise an empty one is a mount point without its
+// disk, which would later hide the fragments. An empty marker file records a disk that the control group has yet to list.
+func (n *Node) openConfiguredDisk(ctx context.Context, directory string) {
+	for n.mayHaveForgottenDisk(directory) {
+		if wait.Sleep(ctx, controlrpc.RenewalInterval) != nil {
+			return
+		}
+	}
+	options, markerPath := n.options, n.getDiskMarkerPath(directory)
+	lacksMarker := n.isAbsent(markerPath)
+	if _, err := n.disks.Open(directory, lacksMarker && !n.isDiskListed(directory) || directory == options.Config.GetDefaultPackDirectory(options.ID)); err != nil || !lacksMarker {
+		return
+	}
+	if err := atomicfile.Write(options.FS, markerPath, nil); err != nil {
+		options.Logger.Warn("cannot record the use of a pack directory", "directory", directory, "error", err)
+	}
+}
+
+// mayHaveForgottenDisk reports whether only the control group, which has yet to answer, can tell a new directory from
+// one whose disk is not mounted. That is so if the data directory has no marker, and nothing is mounted there.
+func (n *Node) mayHaveForgottenDisk(directory string) bool {
+	_, isConfirmed := n.control.GetConfigurationAge()
+	if isConfirmed || directory == n.options.Config.GetDefaultPackDirectory(n.options.ID) || !n.isAbsent(n.getDiskMarkerPath(directory)) {
+		return false
+	}
+	return n.isAbsent(directory) && !isMountPoint(n.options.FS, n.options.FS.PathDir(directory))
+}
+
+func isMountPoint(fileSystem vfs.FS, path string) bool {
+	info, err := fileSystem.Stat(path)
+	parent, parentError := fileSystem.Stat(path + "/..") // PathDir would not follow a symbolic link.
+	return err == nil && parentError == nil && info.DeviceID() != parent.DeviceID()
+}
+
+func (n *Node) getDiskMarkerPath(directory string) string {
+	return n.options.FS.PathJoin(n.directory, fmt.Sprintf("pack-disk-%.8x", sha256.Sum256([]byte(directory))))
+}
+
+func (n *Node) isAbsent(path string) bool {
+	_, err := n.options.FS.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (n *Node) isDiskListed(directory string) bool {
+	return slices.ContainsFunc(n.listOwnDisks(n.control.GetConfiguration()), func(entry control.Disk) bool { return entry.Directory == directory })
 }
 
 // getPackReserveBytes exceeds the reserve of the log, so that fragments never stop a log on the same file system.
@@ -78,7 +130,7 @@ func (n *Node) listOwnDisks(configuration *control.Configuration) []control.Disk
 
 func (n *Node) reconcileDisks() {
 	configuration := n.control.GetConfiguration()
-	evacuating := configuration.ListEvacuatingDisks()
+	n.disks.SetRetiring(configuration.ListEvacuatingDisks())
 	var changes sync.WaitGroup
 	defer changes.Wait()
 	for _, entry := range n.listOwnDisks(configuration) {
@@ -92,9 +144,6 @@ func (n *Node) reconcileDisks() {
 			case entry.State != control.DiskRetired && d == nil && occupant == nil:
 				_, _ = n.disks.Open(entry.Directory, false)
 			}
-			if d := n.disks.Find(entry.ID); d != nil {
-				d.SetRetiring(slices.Contains(evacuating, entry.ID))
-			}
 		})
 	}
 }
@@ -104,7 +153,7 @@ func (n *Node) handleOpenDisk(_ context.Context, _ topology.NodeID, mountPoint s
 		return control.Disk{}, errors.New("the name of the directory is empty")
 	}
 	directory := n.options.Config.GetPackDirectory(n.options.ID, mountPoint)
-	if n.disks.FindDirectory(mountPoint) != nil { // As "disk list" prints it.
+	if n.isDiskListed(mountPoint) || n.disks.FindDirectory(mountPoint) != nil { // As "disk list" prints it.
 		directory = mountPoint
 	}
 	isNew := n.disks.FindDirectory(directory) == nil
@@ -120,5 +169,12 @@ func (n *Node) handleScrubDisk(ctx context.Context, _ topology.NodeID, id topolo
 	if d == nil {
 		return disk.ScrubResult{}, errors.New("it is not attached")
 	}
-	return d.Scrub(ctx)
+	absentCount, inventoryError := n.fragments.TakeInventory(ctx, id)
+	result, err := d.Scrub(ctx)
+	result.DamagedFragments += absentCount
+	return result, cmp.Or(err, inventoryError)
+}
+
+func (n *Node) handleCountBlockingFragments(ctx context.Context, _ topology.NodeID, id topology.DiskID) (int, error) {
+	return n.fragments.CountBlockingFragments(ctx, id)
 }

@@ -2,7 +2,9 @@ package node
 
 import (
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
@@ -43,4 +45,6 @@ func (n *Node) startFragmentMaintenance(router *shardrpc.Router, server *shardrp
 		Logger:    n.options.Logger,
 	})
 	n.stopLater(n.fragments.Close)
+	transport.HandleJSON(n.transport, operator.MethodScrubDisk, transport.AccessOperator, n.handleScrubDisk)
+	transport.HandleJSON(n.transport, operator.MethodCountBlockingFragments, transport.AccessOperator, n.handleCountBlockingFragments)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -106,7 +107,7 @@ func (n *Node) checkQuarantineIsEmpty() error {
 	return errors.Join(err, listError, atomicfile.SyncDirectory(n.options.FS, n.directory))
 }
 
-// startQuarantineRemoval deletes the quarantined files once every replica has recovered, or once the disk is full.
+// startQuarantineRemoval deletes the quarantined files once every replica has recovered, or needs their space to copy its leader.
 func (n *Node) startQuarantineRemoval() error {
 	names, err := n.listQuarantines()
 	if err != nil || len(names) == 0 {
@@ -129,8 +130,9 @@ func (n *Node) startQuarantineRemoval() error {
 func (n *Node) removeQuarantineIfDue(name string) bool {
 	replicas := n.host.GetStatistics()
 	hasRecovered := n.host.AreWatermarksChecked() && replicas.RecoveringCount == 0
-	// A directory of release 63c24dd holds whole replicas, which may be the last copies.
-	if !hasRecovered && (name != quarantineDirectory || !n.log.IsFull()) {
+	lacksLeader := slices.ContainsFunc(n.host.ListGroups(), func(group *multiraft.Group) bool { return group.GetStatus().Leader == 0 })
+	// The files may be the last copies if a group has no leader, or if release 63c24dd left them.
+	if !hasRecovered && (name != quarantineDirectory || !n.log.IsFull() || lacksLeader) {
 		return false
 	}
 	err := n.options.FS.RemoveAll(n.options.FS.PathJoin(n.directory, name))

@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/coordinator"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
@@ -55,6 +56,7 @@ func (n *Node) openRaftHost() error {
 		NewStateMachine:    n.newStateMachine,
 		ListBodies:         listCommandBodies,
 		ValidateCommand:    n.validateCommand,
+		GetClusterVersion:  n.getClusterVersion,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,
@@ -85,7 +87,11 @@ func (n *Node) validateCommand(id multiraft.GroupID, data []byte) error {
 	if id.IsControl() {
 		return nil
 	}
-	return shard.ValidateCommand(data, n.control.GetConfiguration().ClusterVersion)
+	return shard.ValidateCommand(data, n.getClusterVersion())
+}
+
+func (n *Node) getClusterVersion() release.ClusterVersion {
+	return n.control.GetConfiguration().ClusterVersion
 }
 
 func (n *Node) handleLeadershipChange(multiraft.GroupID, bool) {

@@ -55,6 +55,11 @@ func (s *Shard) ListRetentionPeriods() (periods []RetentionPeriod) {
 	return periods
 }
 
+// HasRetainedCopies reports whether the shard retains a superseded object. Only this cluster has it.
+func (s *Shard) HasRetainedCopies() bool {
+	return slices.ContainsFunc(s.published.Load().Retention, func(r epochRetention) bool { return r.CopyCount > 0 })
+}
+
 // StartRetention starts the retention period of Epoch, unless it is running. It has no result.
 type StartRetention struct {
 	Epoch object.Epoch

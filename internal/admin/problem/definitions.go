@@ -6,6 +6,7 @@ import "time"
 const (
 	ViewOutdated           Kind = "ViewOutdated"
 	ControlUnavailable     Kind = "ControlUnavailable"
+	DisksOutdated          Kind = "DisksOutdated"
 	NoPrimary              Kind = "NoPrimary"
 	FailoverBlocked        Kind = "FailoverBlocked"
 	ClusterDown            Kind = "ClusterDown"
@@ -47,6 +48,8 @@ var definitions = []definition{
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
 		"Start the stopped control voters, or repair the network between the sites."},
+	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old or empty disks",
+		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
 		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
 	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",

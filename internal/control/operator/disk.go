@@ -17,6 +17,8 @@ const (
 	MethodOpenDisk transport.Method = 690 + iota
 	// MethodScrubDisk verifies a disk of the node and returns a disk.ScrubResult.
 	MethodScrubDisk
+	// MethodCountBlockingFragments returns how many fragments block the evacuation of a disk of the node's cluster.
+	MethodCountBlockingFragments
 )
 
 // AddDisk puts the disk that node has mounted at mountPoint into service. It also replaces a
@@ -41,19 +43,6 @@ func (o *Operator) AddDisk(ctx context.Context, node topology.NodeID, mountPoint
 // RetireDisk starts to move the fragments of a disk to other disks.
 func (o *Operator) RetireDisk(ctx context.Context, id topology.DiskID) error {
 	_, err := o.submitIdempotent(ctx, control.RetireDisk{ID: id})
-	return err
-}
-
-// WaitUntilDiskRetired returns when no pack needs the disk.
-func (o *Operator) WaitUntilDiskRetired(ctx context.Context, id topology.DiskID) error {
-	hasState := func(c *control.Configuration, state control.DiskState) bool {
-		d := c.FindDisk(id)
-		return d != nil && d.State == state
-	}
-	configuration, err := o.WaitUntil(ctx, func(c *control.Configuration) bool { return !hasState(c, control.DiskRetiring) })
-	if err == nil && !hasState(configuration, control.DiskRetired) && configuration.IsMember(id.GetNode()) {
-		return fmt.Errorf("disk %s was replaced or added again before its fragments had moved", id)
-	}
 	return err
 }
 

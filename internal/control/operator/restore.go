@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -49,11 +50,15 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 		return nil, err
 	}
 	var inventory clusterInventory
+	answered := clusterInventory{} // The last answer of each node, even if it has since stopped.
 	for inventory == nil || time.Now().Before(deadline) {
 		if configuration, inventory, err = o.pollInventory(ctx, cluster); err != nil {
 			return nil, err
 		}
-		lost = slices.DeleteFunc(lost, func(shard topology.ShardID) bool { return inventory.hasLeader(configuration.Clusters[cluster], shard) })
+		maps.Copy(answered, inventory)
+		confirmed := maps.Clone(inventory)
+		maps.DeleteFunc(confirmed, func(_ topology.NodeID, answer multiraft.Inventory) bool { return answer.LacksWatermarks })
+		lost = slices.DeleteFunc(lost, func(shard topology.ShardID) bool { return confirmed.hasLeader(configuration.Clusters[cluster], shard) })
 		if len(lost) == 0 {
 			return nil, nil
 		}
@@ -61,7 +66,13 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	command := control.RestoreShards{Cluster: cluster, WriteOff: writeOff}
 	planned := slices.Clone(configuration.Clusters[cluster].Placement)
 	for _, shard := range lost {
+		if inventory.hasLeader(configuration.Clusters[cluster], shard) {
+			return nil, fmt.Errorf("the leader of shard %d has not reached the control group, which alone can tell whether its disk is old; nothing was changed", shard)
+		}
 		plan, err := inventory.planRestore(configuration, cluster, planned, shard)
+		if err == nil && writeOff {
+			err = answered.checkSeed(configuration, cluster, plan)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w; nothing was changed", err)
 		}
@@ -151,16 +162,33 @@ func (s clusterInventory) planRestore(c *control.Configuration, site topology.Si
 		return control.RestorePlan{}, fmt.Errorf("shard %d can be placed on only %d running nodes of cluster %s, expected at least %d; start or add nodes first",
 			shard, len(reachable), site, placement.ReplicaCount/2+1)
 	}
-	seed := reachable[0]
-	for _, node := range c.ListNodeIDs(site) {
-		if s[seed].LastEntries[group].Compare(s[node].LastEntries[group]) < 0 {
-			seed = node
-		}
-	}
+	seed := s.findLatestReplica(group, reachable[0])
 	return control.RestorePlan{
 		Shard:       shard,
 		Incarnation: cluster.GetShardIncarnation(shard),
 		Replicas:    planned[shard],
 		Seed:        multiraft.Seed{Node: seed, StartID: s[seed].StartID},
 	}, nil
+}
+
+// findLatestReplica returns the node that has the latest entry of group. preferred wins a tie.
+func (s clusterInventory) findLatestReplica(group multiraft.GroupID, preferred topology.NodeID) topology.NodeID {
+	for _, node := range slices.Sorted(maps.Keys(s)) {
+		if s[preferred].LastEntries[group].Compare(s[node].LastEntries[group]) < 0 {
+			preferred = node
+		}
+	}
+	return preferred
+}
+
+// checkSeed refuses a plan that would discard a more complete replica, whose node has stopped since the operator decided on the write-off.
+func (s clusterInventory) checkSeed(c *control.Configuration, site topology.Site, plan control.RestorePlan) error {
+	survivor := s.findLatestReplica(multiraft.GroupID(plan.Shard), plan.Seed.Node)
+	if previous := c.Clusters[site].Restores[plan.Shard].Seed.Node; s[previous].Statuses == nil && c.IsMember(previous) && !slices.Contains(c.Leaving, previous) {
+		survivor = previous
+	}
+	if survivor != plan.Seed.Node {
+		return fmt.Errorf(`node %s had the most complete replica of shard %d, and does not answer; start it, or give that replica up with "epochstore node remove %[1]s --no-wait"`, survivor, plan.Shard)
+	}
+	return nil
 }

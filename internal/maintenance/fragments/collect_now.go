@@ -20,17 +20,19 @@ func (s *Service) CollectNow(ctx context.Context) error {
 	failures := make([]error, len(collectors))
 	var running sync.WaitGroup
 	for index, c := range collectors {
-		running.Go(func() {
-			pending, _, err := c.takeInventory(ctx, s.listShards())
-			deadline := time.Now().Add(packwriter.ShortHoldTimeout)
-			for shard, ids := range groupByShard(pending) {
-				err = errors.Join(err, c.deleteAbandoned(ctx, shard, ids, deadline))
-			}
-			failures[index] = err
-		})
+		running.Go(func() { failures[index] = c.collectNow(ctx) })
 	}
 	running.Wait()
 	return errors.Join(failures...)
+}
+
+func (c collector) collectNow(ctx context.Context) error {
+	result, err := c.takeInventory(ctx, c.listShards())
+	deadline := time.Now().Add(packwriter.ShortHoldTimeout)
+	for shard, ids := range groupByShard(result.pending) {
+		err = errors.Join(err, c.deleteAbandoned(ctx, shard, ids, deadline))
+	}
+	return err
 }
 
 // deleteAbandoned deletes those of pending that are not committed by deadline.

@@ -3,7 +3,6 @@ package fragments
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,12 +12,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-const (
-	// newFragmentInterval is the time between two checks of the fragments that were written lately.
-	newFragmentInterval = 10 * time.Second
-	// inventoryInterval is the time between two inventories of a disk. The first one is taken when it enters service.
-	inventoryInterval = 6 * time.Hour
-)
+// newFragmentInterval is the time between two checks of the fragments that were written lately.
+const newFragmentInterval = 10 * time.Second
 
 // collector compares one disk with the pack tables. It deletes a file only if a linearizable
 // read, made after the file was seen, proves that no layout can ever contain it.
@@ -56,6 +51,7 @@ func (s *Service) runCollectors(ctx context.Context) {
 				s.collectors.Go(func() { s.repeatTask(ctx, taskInterval, c.reportDamage) })
 				s.collectors.Go(func() { s.repeatTask(ctx, taskInterval, c.newInventoryTask()) })
 				s.collectors.Go(func() { s.repeatTask(ctx, newFragmentInterval, c.settleFragments) })
+				s.collectors.Go(func() { s.repeatTask(ctx, taskInterval, c.newRestoreTask()) })
 			}
 		}
 		return nil
@@ -67,23 +63,6 @@ func (s *Service) repeatTask(ctx context.Context, interval time.Duration, run fu
 		if err := run(ctx); err != nil {
 			s.options.Logger.Debug("disk task failed", "error", err) // The status reports the failed disk or shard.
 		}
-	}
-}
-
-func (c collector) newInventoryTask() func(context.Context) error {
-	remaining, completedAt := c.listShards(), time.Now()
-	return func(ctx context.Context) (err error) {
-		if len(remaining) == 0 {
-			if c.disk.GetStatus().IsInventoried && time.Since(completedAt) < inventoryInterval {
-				return nil
-			}
-			remaining = c.listShards()
-		}
-		if _, remaining, err = c.takeInventory(ctx, remaining); err == nil {
-			completedAt = time.Now()
-			c.disk.MarkInventoried(c.id)
-		}
-		return err
 	}
 }
 
@@ -106,56 +85,14 @@ func groupByShard(ids []pack.FragmentID) map[topology.ShardID][]pack.FragmentID 
 	return groups
 }
 
-// takeInventory compares the disk with the tables of shards. It returns the fragments that may still be committed, and the shards for which it failed.
-func (c collector) takeInventory(ctx context.Context, shards []topology.ShardID) (pending []pack.FragmentID, failed []topology.ShardID, failures error) {
-	for _, shard := range shards {
-		if err := ctx.Err(); err != nil {
-			return pending, shards, err
-		}
-		ids, err := c.compareShard(ctx, shard)
-		if pending = append(pending, ids...); err != nil {
-			failed, failures = append(failed, shard), errors.Join(failures, err)
-		}
-	}
-	return pending, failed, failures
-}
-
-// compareShard reads the table before the directory, so a placed fragment that is not listed is lost.
-// It returns the fragments that may still be committed.
-func (c collector) compareShard(ctx context.Context, shard topology.ShardID) ([]pack.FragmentID, error) {
-	absent := map[pack.FragmentID]bool{}
-	for request := (tableRequest{Disk: c.id}); ; {
-		page, err := callShard[placedPage](ctx, c.Service, shard, methodListPlaced, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range page.Fragments {
-			absent[id] = true
-		}
-		if request.FromNumber = page.NextNumber; page.NextNumber == 0 {
-			break
-		}
-	}
-	listed, err := c.disk.ListFragments(ctx, shard)
-	if err := errors.Join(err, c.disk.CheckAttached(c.id)); err != nil {
-		return nil, err
-	}
-	var unplaced []pack.FragmentID
-	for _, id := range listed {
-		if !absent[id] {
-			unplaced = append(unplaced, id)
-		}
-		delete(absent, id)
-	}
-	damageError := c.markDamaged(ctx, shard, slices.Collect(maps.Keys(absent)))
-	pending, err := c.deleteOrphans(ctx, shard, unplaced)
-	return pending, errors.Join(damageError, err)
-}
-
 // deleteOrphans deletes the orphans among ids. It returns the fragments that may still be committed, which remain unsettled.
 func (c collector) deleteOrphans(ctx context.Context, shard topology.ShardID, ids []pack.FragmentID) (pending []pack.FragmentID, _ error) {
 	for page := range slices.Chunk(ids, pageSize) {
-		result, err := callShard[classification](ctx, c.Service, shard, methodClassify, tableRequest{Disk: c.id, Fragments: page})
+		sizes, err := c.measureEarlierFragments(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		result, err := callShard[classification](ctx, c.Service, shard, methodClassify, tableRequest{Disk: c.id, Fragments: page, Sizes: sizes})
 		if err := errors.Join(err, c.disk.CheckAttached(c.id)); err != nil {
 			return nil, err
 		}

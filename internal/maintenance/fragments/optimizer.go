@@ -28,6 +28,9 @@ func (o *layoutOptimizer) improveLayouts(ctx context.Context) error {
 		return nil
 	}
 	for time.Until(o.nextCycleAt) <= 0 {
+		if dependents, err := o.ListDependentReplicas(ctx); err != nil || len(dependents) > 0 {
+			return err // The replaced fragments could not be deleted.
+		}
 		var layouts []*pack.Layout
 		err := o.options.Scheduler.RunSlice(ctx, func() error {
 			return o.Shard.ScanPackLayouts(o.nextNumber, func(layout *pack.Layout) bool {

@@ -101,9 +101,11 @@ func (w *worker) rewritePack(ctx context.Context, layout *pack.Layout, plan pack
 		return false, errors.Join(err, w.Commit(ctx, &shard.ReleasePacks{Numbers: []uint64{reservation}}))
 	}
 	result, err := w.CommitPackCommand(ctx, &shard.ReplaceLayout{Layout: rewritten, PreviousRevision: layout.Revision})
+	if result.IsRefused {
+		w.writer.DiscardReservations()
+	}
 	if err != nil || result.IsRefused {
 		return false, err
 	}
-	w.options.Packs.DeleteReplaced(layout, &rewritten)
-	return true, nil
+	return true, w.deleteReplacedFragments(ctx, layout, &rewritten)
 }

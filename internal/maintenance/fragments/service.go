@@ -112,6 +112,8 @@ type worker struct {
 	*maintenance.Leader
 	writer *packwriter.Writer
 	counts atomic.Pointer[PackCounts] // Of the last scan for repairs.
+
+	forgotten forgottenEncodings
 }
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
@@ -133,12 +135,14 @@ func (w *worker) Run(ctx context.Context) {
 			}})
 		})
 	}
-	startTask("delete dropped packs", scheduler.ClassIngest, w.deleteDroppedPacks)
+	tasks.Go(func() { // A restore may need the space of dropped packs.
+		w.RunPeriodically(scheduler.WithClass(ctx, scheduler.ClassIngest), maintenance.Task{Description: "delete dropped packs", Interval: taskInterval, Run: w.deleteDroppedPacks})
+	})
 	startTask("repair packs", scheduler.ClassRepair, (&repairer{rewriteGroup: repairs}).repairPacks)
 	startTask("re-encode and rebalance packs", scheduler.ClassMaintenance, (&layoutOptimizer{worker: w}).improveLayouts)
 	if w.ID == 0 { // One node of the cluster suffices.
 		startTask("register disks", scheduler.ClassRepair, w.registerDisks)
-		startTask("finish the evacuation of disks", scheduler.ClassRepair, w.finishEvacuations)
+		startTask("finish the evacuation of disks", scheduler.ClassRepair, w.newEvacuationTask())
 	}
 	tasks.Wait()
 }

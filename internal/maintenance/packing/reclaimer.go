@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -89,6 +90,9 @@ func (r *reclaimer) runRound(ctx context.Context, policy reclaimPolicy, selectCl
 		victims, hasOpenPack, err := r.selectVictims(scheduler.WithClass(ctx, selectClass()), policy)
 		if err != nil || len(victims) == 0 {
 			return err == nil && !hasOpenPack, err
+		}
+		if dependents, err := r.ListDependentReplicas(ctx); err != nil || len(dependents) > 0 {
+			return false, cmp.Or(err, fmt.Errorf("the replicas on %v lag, and still need the packs that a rewrite would replace", dependents))
 		}
 		if err := r.rewritePacks(ctx, victims, selectClass); err != nil || len(victims) < maxVictimCount {
 			return false, err

@@ -111,11 +111,9 @@ type Request struct {
 	clock       *wallClock
 	incarnation uint32 // Of the shardReference.
 	// readTerm is the term in which a read was admitted, or zero for another request.
-	readTerm uint64
-	// areWatermarksChecked is Host.AreWatermarksChecked as of the request's arrival.
-	areWatermarksChecked bool
-	receivedAt           time.Time
-	pull                 PullResult
+	readTerm   uint64
+	receivedAt time.Time
+	pull       PullResult
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.
@@ -130,12 +128,7 @@ func (r Request) Reply(parts ...[]byte) {
 // ReleasePayload lets the transport reuse the memory of Payload, which nothing may refer to afterwards.
 func (r Request) ReleasePayload() { r.call.ReleasePayload() }
 
-// replyToWrite acknowledges a write, unless its shard may yet prove to be restored from old disks. The Router then asks again.
 func (r Request) replyToWrite(result *shard.WriteResult) {
-	if !r.areWatermarksChecked {
-		r.ReplyError(ErrOutcomeUnknown)
-		return
-	}
 	r.Reply(msgp.AppendUint8(msgp.AppendDuration(codec.Encode(result), time.Since(r.receivedAt)), uint8(r.pull)))
 }
 
@@ -191,7 +184,7 @@ func (s *Server) Handle(method transport.Method, handler func(Request)) {
 		}
 		handler(Request{
 			From: call.From, ID: reference.ID, Group: group, Shard: getShard(group), Payload: payload,
-			call: call, clock: s.clock, incarnation: reference.Incarnation, areWatermarksChecked: s.host.AreWatermarksChecked(), receivedAt: time.Now(),
+			call: call, clock: s.clock, incarnation: reference.Incarnation, receivedAt: time.Now(),
 		})
 	})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // startServer starts a replica of shard 0 that serves methodTest with handler.
-func startServer(t *testing.T, endpoint *transport.Transport, handler func(Request) error) (*multiraft.Host, *rowstore.Store) {
+func startServerWithoutWatermarks(t *testing.T, endpoint *transport.Transport, handler func(Request) error) (*multiraft.Host, *rowstore.Store) {
 	disk, onFatal := vfs.NewMem(), func(err error) { t.Error(err) }
 	log, err := segmentlog.Open(segmentlog.Options{FS: disk, Directory: "log", OnFatal: onFatal, SegmentSize: 1 << 20})
 	require.NoError(t, err)
@@ -41,6 +41,12 @@ func startServer(t *testing.T, endpoint *transport.Transport, handler func(Reque
 		host.Close()
 		require.NoError(t, errors.Join(store.Close(), log.Close()))
 	})
+	return host, store
+}
+
+func startServer(t *testing.T, endpoint *transport.Transport, handler func(Request) error) (*multiraft.Host, *rowstore.Store) {
+	host, store := startServerWithoutWatermarks(t, endpoint, handler)
+	host.ConfirmWatermarks(nil)
 	return host, store
 }
 
@@ -92,12 +98,12 @@ func TestWriteIsAcknowledgedOnlyOnceTheLeaderHasCheckedItsWatermark(t *testing.T
 		network := transporttest.NewNetwork(t, append([]topology.NodeID{routerNode}, replicas...)...)
 		hosts := make([]*multiraft.Host, len(replicas))
 		for index, node := range replicas {
-			hosts[index], _ = startServer(t, network.StartTransport(node), nil)
+			hosts[index], _ = startServerWithoutWatermarks(t, network.StartTransport(node), nil)
 		}
 		router := newTestRouter(network.StartTransport(routerNode))
 		write := &shard.Write{Epoch: 1, Operation: shard.OperationPut, Key: object.Key{Bucket: 1, Name: "photo"}, Record: &object.Record{}}
-		if _, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil); !errors.Is(err, ErrOutcomeUnknown) {
-			t.Errorf("a write before ConfirmWatermarks returned %v, expected ErrOutcomeUnknown", err)
+		if _, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("a write before ConfirmWatermarks returned %v, expected ErrUnavailable", err)
 		}
 		time.AfterFunc(time.Second, func() { hosts[0].ConfirmWatermarks(nil) })
 		_, err := router.Write(t.Context(), Address{Cluster: topology.ClusterA}, write, nil)

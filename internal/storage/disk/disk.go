@@ -7,6 +7,7 @@
 //	LOCK
 //	incoming/NUMBER        files that are being written
 //	fragments/SHARD/NAME   complete, synced files, named by pack.FragmentID
+//	corrupt/NAME           marks a fragment in which a read has found damage
 package disk
 
 import (
@@ -23,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -45,6 +47,8 @@ type Disk struct {
 	probeNow  chan struct{}     // Signals an I/O error to the monitor.
 	lock      io.Closer         // Only the monitor uses it.
 
+	retiringIDs *atomic.Pointer[[]topology.DiskID] // Of the Set.
+
 	readBytes, writtenBytes atomic.Uint64
 	readerCount             atomic.Int32
 
@@ -53,7 +57,8 @@ type Disk struct {
 	// durableShards holds the shards whose directory is known to survive a power loss.
 	durableShards map[topology.ShardID]bool
 	unsettled     map[pack.FragmentID]bool
-	damaged       map[pack.FragmentID]bool
+	unreported    map[pack.FragmentID]bool // See ListDamaged.
+	corrupt       map[pack.FragmentID]bool
 }
 
 // GetID returns the identity of the disk, or zero if its stamp has not been read.
@@ -97,13 +102,32 @@ func (d *Disk) ListFragments(ctx context.Context, shard topology.ShardID) (ids [
 	return ids, err
 }
 
+// GetFragmentSize returns the size that was passed to Write, or zero if the fragment is absent.
+func (d *Disk) GetFragmentSize(ctx context.Context, id pack.FragmentID) (size int64, err error) {
+	err = d.runOperation(ctx, PieceSize, func() error {
+		info, err := d.fs.Stat(d.getFragmentPath(id))
+		if err == nil {
+			size = info.Size() - (info.Size()+blockSize-1)/blockSize*checksumSize
+		}
+		return ignoreNotExist(err)
+	})
+	return size, err
+}
+
 // Delete removes a fragment, if it exists. A power loss may bring it back as an orphan.
 func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
 	err := d.runOperation(ctx, PieceSize, func() error { return ignoreNotExist(d.fs.Remove(d.getFragmentPath(id))) })
+	if err == nil && d.IsCorrupt(id) { // The marker must outlast the file.
+		err = ignoreNotExist(atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard)))
+		if err == nil {
+			err = ignoreNotExist(d.fs.Remove(d.getMarkerPath(id)))
+		}
+	}
 	if err == nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		delete(d.damaged, id)
+		delete(d.corrupt, id)
+		delete(d.unreported, id)
 		delete(d.unsettled, id)
 	}
 	return err
@@ -124,20 +148,6 @@ func (d *Disk) TakeUnsettled() []pack.FragmentID {
 	defer d.mutex.Unlock()
 	defer clear(d.unsettled)
 	return slices.Collect(maps.Keys(d.unsettled))
-}
-
-// ListDamaged returns the fragments in which a read has found damage.
-func (d *Disk) ListDamaged() []pack.FragmentID {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.damaged))
-}
-
-// ClearDamage removes id from ListDamaged, once its shard has recorded the damage.
-func (d *Disk) ClearDamage(id pack.FragmentID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	delete(d.damaged, id)
 }
 
 func ignoreNotExist(err error) error {

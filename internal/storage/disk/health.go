@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -65,8 +66,11 @@ type Status struct {
 	WrittenBytes     uint64  `json:"written_bytes"`
 	DamagedFragments uint64  `json:"damaged_fragments"`
 	// IsInventoried is set once the shards know of every fragment that the disk has found absent or damaged.
-	IsInventoried bool       `json:"is_inventoried"`
-	Scrub         ScrubState `json:"scrub"`
+	IsInventoried bool `json:"is_inventoried"`
+	// InventoryGeneration is the generation of the pack tables with which the disk was last compared. It is zero
+	// until the first inventory after the disk has entered service, and on a node of release 1.1.0.
+	InventoryGeneration uint64     `json:"inventory_generation"`
+	Scrub               ScrubState `json:"scrub"`
 
 	usableBytes uint64
 }
@@ -75,8 +79,7 @@ type Status struct {
 type health struct {
 	id                         topology.DiskID
 	failure                    error
-	isInventoried              bool
-	isRetiring                 bool
+	inventoryGeneration        uint64
 	totalBytes, availableBytes uint64
 	usableBytes                uint64 // The free space above the floor of the reserve.
 	damageCount                uint64
@@ -113,14 +116,14 @@ func (d *Disk) GetStatus() Status {
 		ID: h.id, Directory: d.directory, State: StateHealthy,
 		TotalBytes: h.totalBytes, AvailableBytes: h.availableBytes, SyncSeconds: max(h.syncDuration, stallDuration).Seconds(),
 		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount, Scrub: h.scrub,
-		IsInventoried: h.isInventoried && len(d.damaged) == 0, usableBytes: h.usableBytes,
+		IsInventoried: h.inventoryGeneration != 0 && len(d.unreported) == 0, InventoryGeneration: h.inventoryGeneration, usableBytes: h.usableBytes,
 	}
 	switch {
 	case errors.Is(failure, errNoStamp) || errors.Is(failure, fs.ErrNotExist):
 		status.State, status.Error = StateMissing, failure.Error()
 	case failure != nil:
 		status.State, status.Error = StateFailed, failure.Error()
-	case h.isRetiring:
+	case d.isRetiring():
 		status.State = StateRetiring
 	case h.availableBytes == 0:
 		status.State = StateFull
@@ -136,21 +139,26 @@ func (d *Disk) updateHealth(update func(*health)) {
 	update(&d.health)
 }
 
-// SetRetiring makes the disk refuse or accept new fragments.
-func (d *Disk) SetRetiring(isRetiring bool) {
-	d.updateHealth(func(h *health) { h.isRetiring = isRetiring })
+// isRetiring needs d.mutex.
+func (d *Disk) isRetiring() bool {
+	ids := d.retiringIDs.Load()
+	return ids != nil && slices.Contains(*ids, d.health.id)
 }
 
-// MarkInventoried records that disk id was compared with every pack table. It holds until the disk leaves service.
-func (d *Disk) MarkInventoried(id topology.DiskID) {
-	d.updateHealth(func(h *health) { h.isInventoried = h.id == id })
+// MarkInventoried records that disk id was compared with every pack table of generation. It holds until the disk leaves service.
+func (d *Disk) MarkInventoried(id topology.DiskID, generation uint64) {
+	d.updateHealth(func(h *health) {
+		if h.id == id {
+			h.inventoryGeneration = generation
+		}
+	})
 }
 
 // IsSealed reports whether the disk is retiring and no write is in progress, so that it gains no fragment.
 func (d *Disk) IsSealed() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.health.isRetiring && d.health.writerCount == 0
+	return d.isRetiring() && d.health.writerCount == 0
 }
 
 func (d *Disk) measureSync(sync func() error) error {
@@ -168,11 +176,17 @@ func (d *Disk) measureSync(sync func() error) error {
 	return d.observeError(sync())
 }
 
-// observeError returns err. One error does not fail the disk, but makes the monitor test it.
-func (d *Disk) observeError(err error) error {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// observeWriteError returns err. One error does not fail the disk, but makes the monitor test it.
+func (d *Disk) observeWriteError(err error) error {
+	if err != nil {
 		wait.Notify(d.probeNow)
 	}
+	return err
+}
+
+// observeError is observeWriteError for an operation whose file need not exist.
+func (d *Disk) observeError(err error) error {
+	_ = d.observeWriteError(ignoreNotExist(err))
 	return err
 }
 
@@ -203,7 +217,10 @@ func (d *Disk) runMonitor(ctx context.Context) {
 		usage, err := d.checkDirectory(request.mayFormat, needsProbe)
 		reserveBytes, floorBytes := d.options.GetReserveBytes(usage.TotalBytes)
 		d.updateHealth(func(h *health) {
-			h.failure, h.checkStartedAt, h.isInventoried = err, time.Time{}, h.isInventoried && err == nil
+			if err != nil || h.failure != nil {
+				h.inventoryGeneration = 0
+			}
+			h.failure, h.checkStartedAt = err, time.Time{}
 			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, reserveBytes)
 			h.usableBytes = usage.AvailBytes - min(usage.AvailBytes, floorBytes)
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
@@ -223,16 +240,17 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 	if errors.Is(err, errNoStamp) && mayFormat {
 		id, err = d.formatDirectory()
 	}
-	if err == nil && id != d.GetID() {
+	if err == nil && (id != d.GetID() || d.lock == nil) {
 		err = d.attachDirectory(id)
 	}
 	if err == nil && needsProbe {
-		err = atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, incomingDirectory, probeFile), make([]byte, blockSize))
+		err = cmp.Or(d.createSubdirectories(), atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, incomingDirectory, probeFile), make([]byte, blockSize)))
 		if errors.Is(err, syscall.ENOSPC) {
 			err = nil // A full disk has not lost its fragments.
 		}
 	}
 	if err != nil {
+		d.unlockDirectory() // An open file would prevent the unmounting of the disk.
 		return vfs.DiskUsage{}, err
 	}
 	usage, _ := d.fs.GetDiskUsage(d.directory)

@@ -122,14 +122,3 @@ func (d *Disk) readBlocks(id pack.FragmentID, file vfs.File, firstIndex int64, b
 	}
 	return parts, nil
 }
-
-func (d *Disk) recordDamage(id pack.FragmentID, cause error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.damaged[id] {
-		d.damaged[id] = true
-		d.health.damageCount++
-		d.options.Logger.Error("fragment is damaged", "path", d.getFragmentPath(id), "error", cause.Error())
-	}
-	return fmt.Errorf("%s: %w: %w", d.getFragmentPath(id), ErrDamaged, cause)
-}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +53,8 @@ type Options struct {
 
 // Set holds the pack disks of a node. It is safe for concurrent use.
 type Set struct {
-	options Options
+	options     Options
+	retiringIDs atomic.Pointer[[]topology.DiskID]
 
 	mutex    sync.Mutex
 	disks    []*Disk // Copy-on-write.
@@ -95,7 +97,7 @@ func (s *Set) addDisk(directory string) *Disk {
 		return d
 	}
 	d := &Disk{
-		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(),
+		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(), retiringIDs: &s.retiringIDs,
 		requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
 	}
 	if !s.isClosed {
@@ -112,6 +114,9 @@ func (s *Set) addDisk(directory string) *Disk {
 	}
 	return d
 }
+
+// SetRetiring names the disks that refuse new fragments. They need not be mounted yet.
+func (s *Set) SetRetiring(ids []topology.DiskID) { s.retiringIDs.Store(&ids) }
 
 // Remove takes d out of the set and releases its directory, so that it can be unmounted.
 func (s *Set) Remove(d *Disk) {
@@ -206,7 +211,7 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 	}
 	chosen.mutex.Lock()
 	defer chosen.mutex.Unlock()
-	if chosen.health.isRetiring {
+	if chosen.isRetiring() {
 		return nil, nil, ErrNoDisk
 	}
 	if chosen.health.writerCount >= maxOperationCount {

@@ -123,3 +123,47 @@ func TestFailedStalledAndFullDisksReceiveNoFragments(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedDiskReleasesItsLockUntilItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, failure := vfs.NewMem(), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+		d := openSet(t, errorfs.Wrap(memory, failure), "/disk").List()[0]
+		failure.On()
+		requireState(t, d, StateFailed)
+		synctest.Wait()
+		lock, err := memory.Lock("/disk/" + lockFile)
+		require.NoError(t, err)
+		require.NoError(t, lock.Close())
+
+		failure.Off()
+		requireState(t, d, StateHealthy)
+		if _, err := memory.Lock("/disk/" + lockFile); err == nil {
+			t.Error("the disk is in service without its lock")
+		}
+	})
+}
+
+func TestDeletedSubdirectoriesAreCreatedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openSet(t, vfs.NewMem(), "/disk").List()[0]
+		for _, name := range []string{incomingDirectory, FragmentDirectory} {
+			require.NoError(t, d.fs.RemoveAll("/disk/"+name))
+			_, _ = writeFragment(d, newFragmentID(1), 10) // It may fail, and then starts a probe.
+			requireState(t, d, StateHealthy)
+			_, err := writeFragment(d, newFragmentID(1), 10)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestWriteInFlightLeavesTheMountPointOfALostDiskEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := openSet(t, vfs.NewMem(), "/disk")
+		d := set.List()[0]
+		if d.Write(t.Context(), newFragmentID(1), 1, func() ([]byte, error) { return []byte{0}, d.fs.RemoveAll("/disk") }) == nil {
+			t.Error("the write succeeded without its disk")
+		}
+		_, err := set.Open("/disk", true)
+		require.NoError(t, err)
+	})
+}

@@ -63,14 +63,9 @@ func (d *Disk) CheckAttached(id topology.DiskID) error {
 	return nil
 }
 
-// formatDirectory gives an empty directory a new identity. It does not create the
-// parent directory, which is the mount point.
+// formatDirectory gives an empty directory a new identity.
 func (d *Disk) formatDirectory() (topology.DiskID, error) {
-	parent := d.fs.PathDir(d.directory)
-	if _, err := d.fs.Stat(parent); err != nil {
-		return 0, err
-	}
-	if err := errors.Join(d.fs.MkdirAll(d.directory, 0o700), atomicfile.SyncDirectory(d.fs, parent)); err != nil {
+	if err := d.createDirectory(d.directory); err != nil {
 		return 0, err
 	}
 	names, err := d.fs.List(d.directory)
@@ -94,23 +89,40 @@ func (d *Disk) formatDirectory() (topology.DiskID, error) {
 func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	d.unlockDirectory()
 	if d.lock, err = d.fs.Lock(d.fs.PathJoin(d.directory, lockFile)); err != nil {
-		return fmt.Errorf("another process may be using it: %w", err)
+		return fmt.Errorf("it is not writable, or another process uses it: %w", err)
 	}
-	incoming := d.fs.PathJoin(d.directory, incomingDirectory)
-	err = errors.Join(
-		d.fs.RemoveAll(incoming),
-		d.fs.MkdirAll(incoming, 0o700),
-		d.fs.MkdirAll(d.fs.PathJoin(d.directory, FragmentDirectory), 0o700),
-		atomicfile.SyncDirectory(d.fs, d.directory),
-	)
-	if err != nil {
+	corrupt, err := d.loadMarkers()
+	if err := errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(d.directory, incomingDirectory)), d.createSubdirectories()); err != nil {
 		return err
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.health.id, d.health.isRetiring, d.health.isInventoried, d.health.scrub = id, false, false, ScrubState{}
-	d.durableShards, d.damaged, d.unsettled = map[topology.ShardID]bool{}, map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
+	if d.corrupt = corrupt; d.health.id != id {
+		d.health.id, d.health.inventoryGeneration, d.health.scrub = id, 0, ScrubState{}
+		d.unreported, d.unsettled = map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
+	}
 	return nil
+}
+
+// createSubdirectories also makes each shard's next write create that shard's directory.
+func (d *Disk) createSubdirectories() (err error) {
+	d.mutex.Lock()
+	d.durableShards = map[topology.ShardID]bool{}
+	d.mutex.Unlock()
+	for _, name := range []string{incomingDirectory, FragmentDirectory} {
+		err = errors.Join(err, d.createDirectory(d.fs.PathJoin(d.directory, name)))
+	}
+	return err
+}
+
+// createDirectory syncs the parent even if the directory exists, because a
+// concurrent write or a killed process may have created it without syncing yet.
+// It does not create the parent, whose absence means that the disk is not mounted.
+func (d *Disk) createDirectory(directory string) error {
+	if _, err := d.fs.Stat(d.fs.PathDir(directory)); err != nil {
+		return err
+	}
+	return errors.Join(d.fs.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.fs, d.fs.PathDir(directory)))
 }
 
 func (d *Disk) unlockDirectory() {

@@ -28,10 +28,10 @@ func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receiv
 	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(rand.Uint64(), 10))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return d.observeError(err)
+		return d.observeWriteError(err)
 	}
 	if err = d.writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
-		err = d.measureSync(func() error { return d.publishFile(file, path, id) })
+		err = d.observeWriteError(d.measureSync(func() error { return d.publishFile(file, path, id) }))
 	}
 	if scheduler.GetClass(ctx) != scheduler.ClassUser {
 		pagecache.EvictFile(file) // A drain or a repair would otherwise displace the index and the recent uploads.
@@ -121,8 +121,6 @@ func (d *Disk) publishFile(file vfs.File, path string, id pack.FragmentID) error
 	return atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard))
 }
 
-// createShardDirectory syncs the parent even if the directory exists, because a
-// concurrent write or a killed process may have created it without syncing yet.
 func (d *Disk) createShardDirectory(shard topology.ShardID) error {
 	d.mutex.Lock()
 	durableShards := d.durableShards
@@ -131,8 +129,7 @@ func (d *Disk) createShardDirectory(shard topology.ShardID) error {
 	if isDurable {
 		return nil
 	}
-	directory := d.getShardDirectory(shard)
-	if err := errors.Join(d.fs.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.fs, d.fs.PathDir(directory))); err != nil {
+	if err := d.createDirectory(d.getShardDirectory(shard)); err != nil {
 		return err
 	}
 	d.mutex.Lock()

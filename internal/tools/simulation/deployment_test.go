@@ -47,7 +47,8 @@ type deployment struct {
 	t        *testing.T
 	config   *config.File
 	network  *memnet.Network
-	machines []*machine
+	machines []*machine // The members.
+	spares   []*machine // They are in the configuration file, and have never run.
 	admin    *admin.Client
 	operator *operator.Operator
 
@@ -67,6 +68,7 @@ type layout struct {
 	nodeCount, shardCount, segmentSize int
 	domainCount                        int // Zero gives each node its own failure domain.
 	diskCount                          int // Zero keeps the packs in the data directory.
+	spareCount                         int // Of each cluster.
 	hasAutomaticFailover               bool
 	repairDelay                        time.Duration
 	linkDelay                          time.Duration // One way, between sites.
@@ -99,10 +101,12 @@ func newConfig(shape layout) *config.File {
 	}
 	addNode := func(site topology.Site, index int) {
 		id := topology.NewNodeID(site, index)
-		file.Nodes = append(file.Nodes, config.NewNode(id, id.String(), config.DefaultPort, fmt.Sprint(site, index%cmp.Or(shape.domainCount, shape.nodeCount))))
+		node := config.NewNode(id, id.String(), config.DefaultPort, fmt.Sprint(site, index%cmp.Or(shape.domainCount, shape.nodeCount+shape.spareCount)))
+		node.Added = index >= shape.nodeCount
+		file.Nodes = append(file.Nodes, node)
 	}
 	for _, site := range topology.Clusters {
-		for index := range shape.nodeCount {
+		for index := range shape.nodeCount + shape.spareCount {
 			addNode(site, index)
 		}
 	}
@@ -128,7 +132,11 @@ func startDeployment(t *testing.T, shape layout) *deployment {
 		m := &machine{deployment: d, id: member.Name, tls: issueCertificate(member.Name.String()), disk: vfs.NewCrashableMem()}
 		m.crashRandom, m.latencyRandom = rand.New(rand.NewPCG(shape.diskSeed, uint64(m.id))), rand.New(rand.NewPCG(^shape.diskSeed, uint64(m.id)))
 		m.diskLatency.Store(int64(defaultDiskLatency))
-		d.machines = append(d.machines, m)
+		if member.Added {
+			d.spares = append(d.spares, m)
+		} else {
+			d.machines = append(d.machines, m)
+		}
 	}
 	d.setLinkDelay(shape.linkDelay)
 

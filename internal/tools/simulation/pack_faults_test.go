@@ -31,7 +31,11 @@ func (m *machine) createMountPoints() {
 		m.setAvailableBytes(diskBytes / 2)
 	}
 	for _, mountPoint := range m.deployment.config.PackDirectories {
-		if err := segmentlog.CreateDirectory(m.disk, mountPoint); err != nil {
+		if _, err := m.disk.Stat(mountPoint); err == nil {
+			continue
+		}
+		// A MemFS has no mounts, so the node's empty subdirectory stands for a blank disk.
+		if err := segmentlog.CreateDirectory(m.disk, m.deployment.config.GetPackDirectory(m.id, mountPoint)); err != nil {
 			m.deployment.t.Error(err)
 		}
 	}

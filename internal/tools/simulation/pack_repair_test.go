@@ -17,6 +17,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/tools/history"
@@ -173,7 +174,9 @@ func TestPackOfAnOutageIsReencodedAndLeavesARetiringDisk(t *testing.T) {
 		require.NoError(t, errors.Join(err, m.disk.MkdirAll("/added", 0o700)))
 		ctx, retired := newRecoveryContext(t), listDiskIDs(status, m.id)[0]
 		_, err = p.operator.AddDisk(ctx, m.id, "/added")
-		require.NoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired), p.operator.WaitUntilDiskRetired(ctx, retired)))
+		require.NoError(t, errors.Join(err, p.operator.RetireDisk(ctx, retired)))
+		_, err = p.operator.WaitUntilDiskRetired(ctx, retired, false)
+		require.NoError(t, err)
 		p.waitForFragmentCount(m, 0) // It counts only the configured disk.
 		for _, other := range p.nodes[:2] {
 			other.failPackDisk(other.listPackDirectories()[0])
@@ -228,6 +231,12 @@ func TestNodeRemovalEndsDespiteALostPack(t *testing.T) {
 					leaving.stop(0)
 				}
 				require.NoError(t, p.operator.ChangeNodes(t.Context(), nil, []topology.NodeID{leaving.id}))
+				for _, writeOff := range []bool{false, true} { // The stopped node's fragment is given up only by a write-off.
+					count, err := p.operator.WaitUntilNodesEvacuated(newRecoveryContext(t), []topology.NodeID{leaving.id}, writeOff)
+					if errors.Is(err, operator.ErrEvacuationBlocked) != (!isRunning && !writeOff) || (count == 1) != (!isRunning && writeOff) {
+						t.Fatalf("WaitUntilNodesEvacuated with writeOff %t returned %d and %v", writeOff, count, err)
+					}
+				}
 				_, err = p.operator.WaitUntil(newRecoveryContext(t), func(c *control.Configuration) bool { return c.IsRetired(leaving.id) })
 				require.NoError(t, err)
 

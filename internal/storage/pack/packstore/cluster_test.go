@@ -139,6 +139,12 @@ func (c *testCluster) getFragmentFile(layout *pack.Layout, index int) []byte {
 	return content
 }
 
+// damageBlock inverts a bit in one of the first blocks of a fragment, and marks the fragment in layout.
+func (c *testCluster) damageBlock(layout *pack.Layout, index, blockIndex int) {
+	c.getFragmentFile(layout, index)[blockIndex*disk.DamageUnit+100] ^= 1
+	layout.Fragments[index].IsDamaged = true
+}
+
 func (c *testCluster) requireRange(reader *testNode, layout *pack.Layout, offset int, expected []byte) {
 	c.t.Helper()
 	actual := make([]byte, len(expected))

@@ -62,6 +62,20 @@ func chooseCode(candidates []candidate, maxDataCount int) (best code, found bool
 	return best, found
 }
 
+// InferLayout returns the layout, without files, of another encoding of the pack of current, or nil if no
+// code has cells of cellSize. A parity cell does not depend on the parity count, so the caller may add fragments.
+func InferLayout(current *pack.Layout, encoding uint32, cellSize int64) *pack.Layout {
+	for dataCount := int64(1); dataCount <= maxFragmentCount-minParityCount; dataCount++ {
+		if (current.Size+dataCount-1)/dataCount == cellSize {
+			return &pack.Layout{
+				ID: current.ID, Size: current.Size, Encoding: encoding,
+				DataCount: uint8(dataCount), CellSize: cellSize, Fragments: make([]pack.Fragment, dataCount+minParityCount),
+			}
+		}
+	}
+	return nil
+}
+
 // encoders maps a code to its reedsolomon.Encoder, which is safe for concurrent use.
 var encoders sync.Map
 

@@ -165,13 +165,14 @@ func (z *deleteRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *diskReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendString(o, z.Directory)
 	o = msgp.AppendBool(o, z.IsRetiring)
 	o = msgp.AppendUint64(o, z.TotalBytes)
 	o = msgp.AppendUint64(o, z.AvailableBytes)
+	o = msgp.AppendUint64(o, z.InventoryGeneration)
 	return
 }
 
@@ -228,6 +229,14 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InventoryGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InventoryGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -242,7 +251,7 @@ func (z *diskReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *diskReport) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Directory) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Directory) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

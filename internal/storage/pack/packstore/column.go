@@ -3,6 +3,7 @@ package packstore
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +31,8 @@ type columnRead struct {
 	results      chan cellResult
 	pendingCount int
 	isDecoding   bool // Fragments other than the targets may be requested.
+	acceptsSlow  bool // The read waits for a slow node, because decoding would multiply the traffic of the others.
+	hasLostRange bool // A fragment has failed with errRangeLost.
 	failures     map[topology.NodeID]error
 }
 
@@ -211,6 +214,7 @@ func (r *columnRead) recordResult(result cellResult) {
 	}
 	r.failures[r.layout.Fragments[result.index].Disk.GetNode()] = result.err
 	r.states[result.index], r.isDecoding = cellFailed, true
+	r.hasLostRange = r.hasLostRange || errors.Is(result.err, errRangeLost)
 }
 
 func (r *columnRead) startHedge() {

@@ -90,6 +90,8 @@ type diskReport struct {
 	IsRetiring     bool
 	TotalBytes     uint64
 	AvailableBytes uint64
+
+	InventoryGeneration uint64 // See disk.Status.
 }
 
 // selectLane returns the lane for a transfer of size bytes.

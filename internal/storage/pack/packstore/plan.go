@@ -38,15 +38,40 @@ func (v *View) GetCondition(id topology.DiskID) Condition {
 	return ConditionSound
 }
 
-// isGone reports whether a disk has failed, or its node has been down for the repair delay.
+// isGone reports whether a disk is out of service, or its node has been down for the repair
+// delay. That is a reason to rebuild its fragments, but no evidence that they are destroyed.
 func (v *View) isGone(id topology.DiskID) bool {
 	node := v.findNode(id.GetNode())
 	return node == nil || node.isLost || node.report != nil && node.report.findDisk(id) == nil
 }
 
-// IsBeyondRepair reports whether the fragment at index is gone, together with too many others to rebuild it.
-func (v *View) IsBeyondRepair(layout *pack.Layout, index int) bool {
-	return v.isGone(layout.Fragments[index].Disk) && v.isPackLost(layout)
+// IsUnrecoverable reports whether the fragment at index can be neither moved nor rebuilt until a disk enters service.
+func (v *View) IsUnrecoverable(layout *pack.Layout, index int) bool {
+	if v.GetCondition(layout.Fragments[index].Disk) == ConditionLost {
+		return v.CountSpareFragments(layout) < 0
+	}
+	if !v.isPackLost(layout) {
+		return false
+	}
+	plan, _ := v.PlanRepair(layout)
+	return !plan.isSalvage
+}
+
+// IsConfirmedComplete reports whether every fragment is intact, on a disk that has been compared with the pack tables of generation.
+func (v *View) IsConfirmedComplete(layout *pack.Layout, generation uint64) bool {
+	return v.CountSpareFragments(layout) == layout.GetParityCount() && !slices.ContainsFunc(layout.Fragments, func(fragment pack.Fragment) bool {
+		report := v.findNode(fragment.Disk.GetNode()).report
+		return report == nil || report.findDisk(fragment.Disk).InventoryGeneration != generation
+	})
+}
+
+// ShouldAdopt reports whether the pack has too few intact fragments, and the file id is a later copy of one that it lacks.
+func (v *View) ShouldAdopt(layout *pack.Layout, id pack.FragmentID) bool {
+	if id.Encoding != layout.Encoding || int(id.Index) >= len(layout.Fragments) {
+		return false
+	}
+	placed := layout.Fragments[id.Index]
+	return id.Reservation > placed.Reservation && v.getFragmentCondition(placed) == ConditionLost && v.CountSpareFragments(layout) < 0
 }
 
 func (v *View) isPackLost(layout *pack.Layout) bool {
@@ -112,21 +137,23 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	if len(indexes) == 0 || reachableCount < int(layout.DataCount) {
 		return Plan{}, false
 	}
-	countPlaceable := func(isSelected func(*nodeView) bool) (count int) {
-		trial := v.placeReplacements(layout, indexes, v.listCandidates(isSelected))
-		for _, index := range indexes {
-			if _, found := trial.assignSpare(index); found {
-				count++
-			}
-		}
-		return count
-	}
-	if countPlaceable(func(n *nodeView) bool { return n.hasRoom() && !n.isLost }) < len(indexes) && v.canHoldCode((*nodeView).isWritable) {
+	if v.countPlaceable(layout, indexes, indexes, func(n *nodeView) bool { return n.hasRoom() && !n.isLost }) < len(indexes) && v.canHoldCode((*nodeView).isWritable) {
 		return Plan{}, true
 	}
 	slowCandidates := v.listCandidates(func(n *nodeView) bool { return n.isWritable() && n.isSlow })
 	candidates := append(v.listCandidates((*nodeView).isPreferred), slowCandidates...)
-	return Plan{indexes: indexes, placement: v.placeReplacements(layout, indexes, candidates)}, countPlaceable((*nodeView).isWritable) > 0
+	return Plan{indexes: indexes, placement: v.placeReplacements(layout, indexes, candidates)}, v.countPlaceable(layout, indexes, indexes, (*nodeView).isWritable) > 0
+}
+
+// countPlaceable returns how many of the fragments at written fit on the nodes that isSelected accepts, once those at replaced are ignored.
+func (v *View) countPlaceable(layout *pack.Layout, written, replaced []int, isSelected func(*nodeView) bool) (count int) {
+	trial := v.placeReplacements(layout, replaced, v.listCandidates(isSelected))
+	for _, index := range written {
+		if _, found := trial.assignSpare(index); found {
+			count++
+		}
+	}
+	return count
 }
 
 // planSalvage plans to move the fragments of a lost pack off evacuating disks, which needs no decoding. They
@@ -135,7 +162,7 @@ func (v *View) planSalvage(layout *pack.Layout, indexes []int) (Plan, bool) {
 	evacuating := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
 		return v.GetCondition(layout.Fragments[index].Disk) != ConditionEvacuating
 	})
-	if len(evacuating) == 0 || !v.isPackLost(layout) {
+	if !v.isPackLost(layout) || v.countPlaceable(layout, evacuating, indexes, (*nodeView).isWritable) == 0 {
 		return Plan{}, false
 	}
 	return Plan{indexes: evacuating, placement: v.placeReplacements(layout, indexes, v.listCandidates((*nodeView).isWritable)), isSalvage: true}, true

@@ -64,18 +64,26 @@ func (s *Store) readCells(ctx context.Context, layout *pack.Layout, offset int64
 	return s.readColumns(ctx, layout, offset, targets, backgroundColumnSize)
 }
 
+// readColumns is readCells in columns of up to columnSize bytes. It divides a column that it
+// cannot decode, down to single blocks, because the fragments may be damaged at different offsets.
 func (s *Store) readColumns(ctx context.Context, layout *pack.Layout, offset int64, targets []cellTarget, columnSize int) error {
-	size := len(targets[0].data)
-	return runConcurrently(ctx, (size+columnSize-1)/columnSize, func(ctx context.Context, number int) error {
-		start := number * columnSize
-		r := columnRead{store: s, layout: layout, offset: offset + int64(start), size: min(columnSize, size-start)}
+	size, misalignment := len(targets[0].data), 0
+	if columnSize == disk.DamageUnit {
+		misalignment = int(offset % disk.DamageUnit)
+	}
+	return runConcurrently(ctx, (misalignment+size+columnSize-1)/columnSize, func(ctx context.Context, number int) error {
+		start, end := max(number*columnSize-misalignment, 0), min((number+1)*columnSize-misalignment, size)
+		r := columnRead{store: s, layout: layout, offset: offset + int64(start), size: end - start}
 		for _, target := range targets {
-			r.targets = append(r.targets, cellTarget{target.index, target.data[start : start+r.size]})
+			r.targets = append(r.targets, cellTarget{target.index, target.data[start:end]})
 		}
 		err := r.fillTargets(ctx)
-		if errors.Is(err, ErrUnavailable) && r.pendingCount == 0 && r.size > disk.PieceSize {
-			// The fragments may be damaged at different offsets.
+		switch {
+		case !errors.Is(err, ErrUnavailable) || r.pendingCount > 0:
+		case r.size > disk.PieceSize:
 			return s.readColumns(ctx, layout, r.offset, r.targets, disk.PieceSize)
+		case r.hasLostRange && columnSize > disk.DamageUnit:
+			return s.readColumns(ctx, layout, r.offset, r.targets, disk.DamageUnit)
 		}
 		return err
 	})

@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestAnyRangeIsReadableWithAnyTwoNodesDown(t *testing.T) {
@@ -62,6 +64,38 @@ func TestDamageInEveryFragmentIsDecoded(t *testing.T) {
 			c.getFragmentFile(layout, index)[index*300_000] ^= 1
 		}
 		c.requireRange(c.nodes[0], layout, 0, data)
+	})
+}
+
+func TestDamageInAdjacentBlocksIsDecodedAndRepaired(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			c, data := startCluster(t, nodeCount, nodeCount), newData(1<<20)
+			layout := c.writePack(data, pack.FullStrength)
+			for index := range layout.Fragments {
+				c.damageBlock(layout, index, index)
+			}
+			for _, offset := range []int{0, 1, disk.DamageUnit - 1, disk.DamageUnit + 1} {
+				c.requireRange(c.nodes[0], layout, offset, data[offset:])
+				c.requireRange(c.nodes[0], layout, offset, data[offset:offset+2])
+			}
+			layout = c.repairPack(layout, (*View).PlanRepair)
+			c.requireCode(layout, code{nodeCount - 2, 2}, 0)
+			c.requireRange(c.nodes[0], layout, 0, data)
+		})
+	}
+}
+
+func TestReadReportsAnAbsentFragment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 5, 5), newData(1<<20)
+		layout := c.writePack(data, pack.FullStrength)
+		holder := c.getHolder(layout, 0)
+		require.NoError(t, holder.fs.RemoveAll("/packs/fragments/0"))
+		c.requireRange(holder, layout, 0, data)
+		if ids := holder.options.Disks.List()[0].ListDamaged(); len(ids) != 1 || ids[0] != layout.GetFragmentID(0) {
+			t.Errorf("ListDamaged = %v, expected %v", ids, layout.GetFragmentID(0))
+		}
 	})
 }
 

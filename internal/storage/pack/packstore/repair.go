@@ -65,8 +65,8 @@ func (s *Store) executePlan(ctx context.Context, layout *pack.Layout, plan Plan,
 
 	// The placement has ignored the old fragments. One that remains may now share a node or
 	// exceed the limit of a failure domain, so it must be replaced even if its disk recovers.
-	for _, index := range plan.indexes {
-		if !d.isWritten(index) {
+	for index, holders := range plan.placement.holders {
+		if !d.isWritten(index) && (len(holders) == 0 || slices.Contains(plan.indexes, index)) {
 			repaired.Fragments[index].IsDamaged = !repaired.Fragments[index].IsMissing()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 type planFunc func(*View, *pack.Layout) (Plan, bool)
@@ -103,6 +104,41 @@ func TestDamagedFragmentOfALostPackMovesWithItsIntactBlocks(t *testing.T) {
 		c.requireRange(holder, layout, 2*disk.DamageUnit, data[2*disk.DamageUnit:layout.CellSize])
 		if err := holder.Read(t.Context(), layout, disk.DamageUnit, make([]byte, 1)); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("the read of the lost block returned %v, expected ErrUnavailable", err)
+		}
+	})
+}
+
+func TestDecodablePackIsReencodedIfItsDamagedFragmentsCannotMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, data := startCluster(t, 6, 6), newData(1<<20)
+		layout := c.writePack(data, pack.FullStrength)
+		for index := range 3 {
+			c.damageBlock(layout, index, index)
+			c.members.Leaving = append(c.members.Leaving, c.getHolder(layout, index).id)
+		}
+		for _, n := range c.nodes {
+			n.SetMembers(c.members)
+		}
+		layout = c.repairPack(layout, (*View).PlanRepair)
+		c.requireCode(layout, replicationCode, 0)
+		c.requireRange(c.nodes[0], layout, 0, data)
+	})
+}
+
+func TestSalvagedFragmentBesideAReturningDiskIsNotFullStrength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4, 4)
+		layout := c.writePack(newData(1<<20), pack.FullStrength)
+		for index := 1; index < 4; index++ {
+			holder := c.getHolder(layout, index)
+			_, err := holder.options.Disks.Open("/second", true)
+			require.NoError(t, errors.Join(err, holder.fs.Rename("/packs", "/unmounted")))
+		}
+		c.members.Leaving = append(c.members.Leaving, c.getHolder(layout, 0).id)
+		c.nodes[0].SetMembers(c.members)
+		waitForReports()
+		if layout = c.repairPack(layout, (*View).PlanRepair); layout.IsComplete() {
+			t.Errorf("the layout is complete although a node has two of the fragments %+v", layout.Fragments)
 		}
 	})
 }

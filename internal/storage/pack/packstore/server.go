@@ -18,7 +18,7 @@ import (
 var (
 	errClosed = errors.New("the pack store is closed")
 	// errRangeLost reports a failure that a repetition of the read would have too.
-	errRangeLost = transport.NewError(601, "the range is lost")
+	errRangeLost = transport.NewError(601, "the range is absent or damaged")
 )
 
 // serveRequest runs serve on a goroutine, and answers request if serve fails.
@@ -59,10 +59,12 @@ func (s *Store) handleRead(request *transport.Request) {
 		err = d.Read(s.newContext(read.Class), read.Fragment, read.Offset, read.Size, func(parts ...[]byte) {
 			request.Reply(append(parts, binary.LittleEndian.AppendUint64(nil, uint64(time.Since(start))))...)
 		})
-		if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) && d.CheckAttached(read.Disk) == nil {
-			return fmt.Errorf("%w: %w", errRangeLost, err)
+		if errors.Is(err, fs.ErrNotExist) && d.CheckAttached(read.Disk) == nil {
+			d.RecordAbsence(read.Fragment) // The shard ignores it if the reader's layout was out of date.
+		} else if !errors.Is(err, disk.ErrDamaged) {
+			return err
 		}
-		return err
+		return fmt.Errorf("%w: %w", errRangeLost, err)
 	})
 }
 
@@ -86,7 +88,7 @@ func (s *Store) handleReport(request *transport.Request) {
 		if status := d.GetStatus(); !status.State.IsLost() {
 			report.Disks = append(report.Disks, diskReport{
 				ID: status.ID, Directory: status.Directory, IsRetiring: status.State == disk.StateRetiring,
-				TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes,
+				TotalBytes: status.TotalBytes, AvailableBytes: status.AvailableBytes, InventoryGeneration: status.InventoryGeneration,
 			})
 		}
 	}

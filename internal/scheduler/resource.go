@@ -10,8 +10,9 @@ import (
 const (
 	// minWindow is one piece of a transfer. maxWindow bounds the memory in flight.
 	minWindow, maxWindow = 64 << 10, 16 << 20
-	// One round trip changes the window by at most these factors.
-	maxGrowth, maxShrink = 1.5, 0.7
+	// One round trip changes the window by at most these factors. A smaller window shortens the queue only
+	// one round trip later, so it shrinks twice, and must still fill the link after that.
+	maxGrowth, maxShrink = 1.5, 0.85
 	// baseRiseDivisor is the number of operations over which the base follows a slower resource.
 	baseRiseDivisor = 32
 	// baseSampleCount is the number of pieces at minWindow whose shortest round trip replaces the base.

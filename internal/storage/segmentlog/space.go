@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +40,7 @@ type spaceMonitor struct {
 	sample     atomic.Pointer[spaceSample]
 	indexBytes atomic.Uint64
 
-	mutex      sync.Mutex // Held during a measurement.
+	lock       chan struct{} // A semaphore that a measurement holds.
 	hasBallast bool
 }
 
@@ -70,7 +69,7 @@ func (l *Log) SetIndexBytes(byteCount uint64) { l.space.indexBytes.Store(byteCou
 // openSpace takes the first measurement, which may release the ballast for the recovery, and limits the segment size.
 func (l *Log) openSpace() {
 	_, err := l.options.FS.Stat(l.getBallastPath())
-	l.space.hasBallast = err == nil
+	l.space.lock, l.space.hasBallast = make(chan struct{}, 1), err == nil
 	l.space.sample.Store(&spaceSample{availableBytes: math.MaxInt64})
 	l.measureSpace()
 	if reserveBytes := l.space.sample.Load().reserveBytes; reserveBytes > 0 {
@@ -78,14 +77,16 @@ func (l *Log) openSpace() {
 	}
 }
 
-// measureSpace takes a sample, unless another goroutine is taking one. A file system that
-// cannot report its free space keeps its previous state.
+// measureSpace takes a sample. It waits for a concurrent measurement, because the previous sample
+// of an idle log can have any age. A file system that cannot report its free space keeps its previous state.
 func (l *Log) measureSpace() {
-	if !l.space.mutex.TryLock() {
+	previous := l.space.sample.Load()
+	l.space.lock <- struct{}{}
+	defer func() { <-l.space.lock }()
+	if l.space.sample.Load() != previous {
 		return
 	}
-	defer l.space.mutex.Unlock()
-	sample := *l.space.sample.Load()
+	sample := *previous
 	sample.takenAt, sample.writtenBytes = time.Now(), l.writtenBytes.Load()
 	if usage, err := l.options.FS.GetDiskUsage(l.options.Directory); err == nil {
 		sample.reserveBytes = GetReserveBytes(l.options.ReserveBytes, usage.TotalBytes)

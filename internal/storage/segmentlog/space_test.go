@@ -75,3 +75,28 @@ func TestWriteWaitsForSpace(t *testing.T) {
 		}
 	})
 }
+
+// slowUsageFS takes a millisecond to report its free space.
+type slowUsageFS struct{ vfs.FS }
+
+func (f slowUsageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	time.Sleep(time.Millisecond)
+	return f.FS.GetDiskUsage(path)
+}
+
+func TestConcurrentCallersGetNoExpiredSpaceSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		log := openLog(t, makeOptions(t, slowUsageFS{disk}))
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 40})
+		time.Sleep(time.Hour)
+		results := make(chan bool, 2)
+		for range cap(results) {
+			go func() { results <- log.IsFull() }()
+		}
+		if first, second := <-results, <-results; !first || !second {
+			t.Errorf("IsFull = %t and %t an hour after the disk filled, expected true twice", first, second)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,7 @@ type corruptionMonitor struct {
 	fileSystem vfs.FS
 	path       string // Of corruptionFile.
 	onFatal    func(error)
+	store      atomic.Pointer[rowstore.Store] // Nil until the index is open.
 
 	mutex      sync.Mutex
 	isStarted  bool
@@ -38,9 +40,18 @@ func (m *corruptionMonitor) checkPreviousRun() error {
 	return fmt.Errorf("%w, as the previous run found: %s", rowstore.ErrDamaged, cause)
 }
 
+// attachDamage adds the damage of the index, if any, to err. The component whose read
+// found the damage can fail with its own error before the index has reported it.
+func (m *corruptionMonitor) attachDamage(err error) error {
+	if store := m.store.Load(); store != nil && !errors.Is(err, rowstore.ErrDamaged) {
+		return errors.Join(err, store.GetDamage())
+	}
+	return err
+}
+
 // handleFatalError passes err to onFatal. Corruption of the index first fails the next start, or instead fails the start in progress.
 func (m *corruptionMonitor) handleFatalError(err error) {
-	if errors.Is(err, rowstore.ErrDamaged) {
+	if err = m.attachDamage(err); errors.Is(err, rowstore.ErrDamaged) {
 		m.mutex.Lock()
 		if !m.isStarted {
 			m.startError = err

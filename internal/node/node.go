@@ -88,7 +88,7 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	}
 	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {
-			return nil, errors.Join(err, n.Close())
+			return nil, errors.Join(n.corruption.attachDamage(err), n.Close())
 		}
 	}
 	options.Logger.Info("node started", "peer_address", self.PeerAddress, "s3_address", self.S3Address)
@@ -133,5 +133,6 @@ func (n *Node) openStorage() error {
 		return err
 	}
 	n.closeLater(n.store.Close)
+	n.corruption.store.Store(n.store)
 	return nil
 }

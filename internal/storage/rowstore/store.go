@@ -215,6 +215,9 @@ func (s *Store) SetMetadata(key string, value []byte) { s.trees.SetMetadata(key,
 // Flush makes all earlier commits and log appends durable.
 func (s *Store) Flush() error { return s.trees.Flush() }
 
+// GetDamage returns the ErrDamaged that has stopped the store, or nil. It is set before the read that found the damage returns.
+func (s *Store) GetDamage() error { return s.trees.GetDamage() }
+
 // SetRetentionFloor lets compaction remove segments below segment. The caller
 // promises that it will not read or replay them, even after a crash, and that
 // no later batch refers to them except through a Body read in that batch.

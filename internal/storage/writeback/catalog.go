@@ -21,6 +21,7 @@ type catalog struct {
 	LastGeneration uint32
 	Metadata       map[string][]byte
 	Trees          []treeInfo
+	FlushCount     uint64 // Zero if release 1.1.0 or an earlier one wrote the catalog.
 }
 
 type treeInfo struct {
@@ -52,6 +53,9 @@ func readCatalog(reader pebble.Reader) (stored catalog, found bool, err error) {
 
 func (s *Store) loadCatalog() error {
 	stored, found, err := readCatalog(s.database)
+	if err == nil {
+		err = checkFlushCount(stored, found, s.flushCount)
+	}
 	if err != nil {
 		return err
 	}
@@ -60,6 +64,7 @@ func (s *Store) loadCatalog() error {
 		return s.checkEmpty()
 	}
 	s.hashSeed, s.lastGeneration = stored.HashSeed, generation(stored.LastGeneration)
+	s.flushCount = max(s.flushCount, stored.FlushCount)
 	maps.Copy(s.metadata, stored.Metadata)
 	for _, info := range stored.Trees {
 		filter, err := s.loadKeyFilter(generation(info.Generation), info.Filter)

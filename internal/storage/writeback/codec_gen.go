@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.HashSeed)
 	o = msgp.AppendUint32(o, z.LastGeneration)
 	o = msgp.AppendMapHeader(o, uint32(len(z.Metadata)))
@@ -30,6 +30,7 @@ func (z *catalog) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.FlushCount)
 	return
 }
 
@@ -145,6 +146,14 @@ func (z *catalog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FlushCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FlushCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -170,6 +179,7 @@ func (z *catalog) Msgsize() (s int) {
 	for za0003 := range z.Trees {
 		s += 1 + msgp.Uint64Size + msgp.Uint32Size + z.Trees[za0003].Filter.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

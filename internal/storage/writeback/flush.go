@@ -71,7 +71,13 @@ func (s *Store) flushAbove(minBytes int64) error {
 	if err := s.options.BeforeFlush(); err != nil {
 		return err
 	}
-	if err := s.ingestSSTable(f.writeSSTable); err != nil {
+	s.flushCount++
+	f.catalog.FlushCount = s.flushCount
+	err := s.ingestSSTable(f.writeSSTable)
+	if err == nil {
+		err = writeFlushMarker(s.getWaitingFS(), s.options.Directory, s.flushCount)
+	}
+	if err != nil {
 		s.fail(err)
 		return err
 	}

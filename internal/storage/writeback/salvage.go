@@ -15,12 +15,12 @@ import (
 // ErrDamaged reports that a file of the store is corrupt, unreadable, truncated or missing. Salvage recovers the rest.
 var ErrDamaged = errors.New("the index is damaged")
 
-// markDamage wraps the error of a read in ErrDamaged if its cause is in the files. A damaged manifest appears as
+// markDamage wraps the error of a read in ErrDamaged if its cause is in the files. A damaged manifest can appear as
 // a missing file: Pebble takes the damage for the end, and so expects tables that it has since deleted.
 func markDamage(err error) error {
 	// Pebble has no error value for a truncated table. ErrDBNotPristine means that its format marker is missing.
 	if err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) ||
-		errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")) {
+		errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
@@ -64,9 +64,6 @@ func (s *Store) copyStore(directory string) error {
 	options := s.makePebbleOptions(func(error) {}) // The read that finds the damage returns it.
 	options.ReadOnly, options.DisableConsistencyCheck, options.DisableTableStats = true, true, true
 	source, err := pebble.Open(directory, options)
-	if errors.Is(err, pebble.ErrDBDoesNotExist) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
 	if err != nil {
 		return markDamage(err)
 	}
@@ -74,6 +71,10 @@ func (s *Store) copyStore(directory string) error {
 	stored, found, err := readCatalog(source)
 	if err != nil || !found {
 		return markDamage(err)
+	}
+	_, markedCount, err := listFlushMarkers(s.options.FS, directory)
+	if err := errors.Join(err, checkFlushCount(stored, found, markedCount)); err != nil {
+		return err // Earlier rows can refer to deleted segments of the log.
 	}
 	for key, value := range stored.Metadata {
 		s.SetMetadata(key, value)

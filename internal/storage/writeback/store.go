@@ -82,7 +82,8 @@ type Store struct {
 
 	wakeFlusher, wakeFilterBuilder, wakeSSTableCloser chan struct{}
 	// flushLock is a semaphore that a flush holds.
-	flushLock chan struct{}
+	flushLock  chan struct{}
+	flushCount uint64 // Guarded by flushLock.
 
 	mutex          sync.Mutex
 	trees          map[TreeID]*Tree
@@ -97,7 +98,12 @@ func Open(options Options) (*Store, error) {
 	if err := removeUnusedFiles(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
+	_, flushCount, err := listFlushMarkers(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{
+		flushCount:        flushCount,
 		options:           options,
 		flushBytes:        int64(flushBytes),
 		chunkPool:         make(chunkPool, 2*flushBytes/chunkSize),
@@ -113,8 +119,8 @@ func Open(options Options) (*Store, error) {
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	s.pebbleOptions = s.makePebbleOptions(s.handleBackgroundError)
 	s.pebbleOptions.Cache = pebble.NewCache(s.pebbleOptions.CacheSize)
-	defer s.pebbleOptions.Cache.Unref() // Each handle holds a reference.
-	var err error
+	defer s.pebbleOptions.Cache.Unref()               // Each handle holds a reference.
+	s.pebbleOptions.ErrorIfNotExists = flushCount > 0 // A new database would delete the sstables.
 	if s.database, err = pebble.Open(options.Directory, s.pebbleOptions); err != nil {
 		s.cancel(err)
 		return nil, markDamage(err)
@@ -156,6 +162,14 @@ func (s *Store) fail(err error) {
 			go s.options.OnFatal(err) // Pebble may hold its mutex here.
 		})
 	}
+}
+
+// GetDamage returns the ErrDamaged that has stopped the store, or nil. It is set before the read that found the damage returns.
+func (s *Store) GetDamage() error {
+	if cause := context.Cause(s.lifetime); errors.Is(cause, ErrDamaged) {
+		return cause
+	}
+	return nil
 }
 
 // OpenTree returns the tree with the given ID, creating it if necessary.

@@ -2,6 +2,8 @@ package deploy
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"net"
 
 	"github.com/epochstore/epochstore/internal/config"
@@ -12,11 +14,16 @@ import (
 // HAProxyFileName is the name of the load balancer's configuration.
 const HAProxyFileName = "haproxy.cfg"
 
+// spareRetryCount is the number of retries that remain after a request has failed on every node.
+const spareRetryCount = 3
+
 type loadBalancer struct {
 	Address       string
 	UsesHTTPS     bool
 	AuthorityFile string
 	Servers       []server
+	RetryCount    int
+	HoldAddress   string // An abstract socket. Its name differs between the load balancers of one host.
 }
 
 type server struct {
@@ -39,5 +46,7 @@ func describeLoadBalancer(file *config.File) []output {
 			balancer.Servers = append(balancer.Servers, server{node.Name, node.S3Address, cmp.Or(certificateName, host)})
 		}
 	}
+	balancer.RetryCount = len(balancer.Servers) + spareRetryCount
+	balancer.HoldAddress = fmt.Sprintf("abns@epochstore-hold-%.8x", sha256.Sum256(fmt.Append(nil, balancer.Address, balancer.Servers)))
 	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {"haproxy.lua", "haproxy.lua", nil}}
 }

@@ -34,7 +34,8 @@ type Bucket struct {
 	// Pulls, unless nil, records the pulls for which operations on the bucket wait.
 	Pulls *PullRecorder
 
-	revision uint64
+	revision         uint64
+	namesNullVersion bool // The write being committed has versionId=null, which matters if versioning begins meanwhile.
 }
 
 // Authorizer repeats the authorization of a request.

@@ -134,6 +134,15 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	if err := bucket.checkPermissions(current, write.Key); err != nil {
 		return WriteResult{}, err
 	}
+	if current.IsVersioned() && !bucket.IsVersioned() {
+		if write.Operation == shard.OperationEdit { // Its target may no longer be current, and a self-copy must now add a version.
+			return WriteResult{}, ErrBucketChanged
+		}
+		if bucket.namesNullVersion {
+			write.Versioning = shard.VersioningExact
+		}
+	}
+	write.Time = g.control.CorrectWriteTime(ctx, g.now()).UnixMilli()
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
 	setVersioning(write, current.Versioning)
 	var inline []byte

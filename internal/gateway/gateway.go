@@ -31,6 +31,7 @@ type Control interface {
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ConfirmWrite(ctx context.Context, epoch object.Epoch) error
 	ReleaseWrite()
+	CorrectWriteTime(ctx context.Context, local time.Time) time.Time
 	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site) error

@@ -196,6 +196,8 @@ func (c *scriptedControl) ConfirmWrite(context.Context, object.Epoch) error {
 
 func (c *scriptedControl) ReleaseWrite() { c.heldCount.Add(-1) }
 
+func (*scriptedControl) CorrectWriteTime(_ context.Context, local time.Time) time.Time { return local }
+
 func (c *scriptedControl) BeginRead(context.Context) (controlrpc.RoleStatus, error) {
 	return controlrpc.RoleStatus{Cluster: c.GetConfiguration().GetPrimary()}, nil
 }

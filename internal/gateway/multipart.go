@@ -9,8 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -50,6 +53,8 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
+
+		HasUndrainedSource: body.HasUndrainedSource && g.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits,
 	}
 	_, err = g.commitWrite(ctx, bucket, write, &stored)
 	g.discardBlob(ctx, write.Key, &stored, err)
@@ -111,6 +116,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	content := &record.Content
 	content.Upload, content.MD5 = &id, completion.computeMD5()
 	selected := make([]UploadedPart, len(completion.Parts))
+	hasUndrainedSource := false
 	for index, reference := range completion.Parts {
 		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored shard.UploadedPart, number uint16) int {
 			return cmp.Compare(stored.Part.Number, number)
@@ -122,7 +128,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 		if stored.Part.Size < MinPartSize && index < len(selected)-1 {
 			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrPartTooSmall)
 		}
-		selected[index] = convertPart(stored)
+		selected[index], hasUndrainedSource = convertPart(stored), hasUndrainedSource || stored.HasUndrainedSource
 		content.Parts, content.Size = append(content.Parts, stored.Part), content.Size+stored.Part.Size
 	}
 	if content.Checksum, err = completion.ComputeChecksum(new(convertUpload(reply.Upload)), selected); err != nil {
@@ -133,7 +139,9 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if condition, err = combineConditions(condition, completion.Condition); err != nil {
 		return WriteResult{}, err
 	}
-	return g.putRecord(ctx, bucket, name, &record, condition, nil)
+	result, err := g.putRecord(ctx, bucket, name, &record, condition, nil)
+	result.Lease.Undrained = result.Lease.Undrained || hasUndrainedSource
+	return result, err
 }
 
 // findCompletion acknowledges a completion again if the object is its result.
@@ -157,11 +165,25 @@ func (g *Gateway) findCompletion(ctx context.Context, bucket Bucket, name string
 		return refused, refusal
 	}
 	result.Version = record.Content.Version
+	result.Lease.Undrained = result.Lease.Undrained || mayPrecedeDrain(g.control.GetConfiguration(), id) // The parts' marks are gone.
 	if bucket.IsVersioned() {
 		result.Target = new(record.Content.GetVersionInfo())
 	}
 	result.describeRecord(&record)
 	return result, nil
+}
+
+// mayPrecedeDrain reports whether upload id may have been created before the drain of a failover ended.
+func mayPrecedeDrain(configuration *control.Configuration, id object.UploadID) bool {
+	const clockOffsetMargin = time.Minute
+	createdAt := time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16)).Add(-clockOffsetMargin)
+	for index, record := range configuration.Epochs {
+		// A switchover drains an epoch as it activates the next.
+		if record.DrainedAt.After(createdAt) && !record.DrainedAt.Equal(configuration.Epochs[index+1].ActivatedAt) {
+			return true
+		}
+	}
+	return false
 }
 
 // computeMD5 returns the digest in the ETag of the completed object.

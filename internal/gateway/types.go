@@ -21,6 +21,9 @@ const UnknownSize = -1
 type Body struct {
 	Size   int64
 	Reader BodyReader
+	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
+	// The completion of an upload with such a part reports Lease.Undrained.
+	HasUndrainedSource bool
 }
 
 // BodyReader reads a payload and computes its digests.

@@ -73,6 +73,7 @@ func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *sha
 	if id != object.CurrentVersionID && !bucket.isOnlyVersion(id) {
 		write.Key, write.Versioning = write.Key.MakeVersionKey(id), shard.VersioningExact
 	}
+	bucket.namesNullVersion = id == object.NullVersionID
 	result, err := g.commitWrite(ctx, bucket, write, nil)
 	if result.Target != nil && errors.Is(err, ErrNoSuchKey) {
 		err = bucket.newMissingError(name, id, *result.Target, 0)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -18,11 +19,12 @@ const (
 	expiryTimeout = 2 * time.Second
 )
 
-// Control is the part of *controlrpc.Client that lifecycle rules need.
+// Control is the part of *controlrpc.Client that deletions by age need.
 type Control interface {
 	AcquireWrite(ctx context.Context) (object.Epoch, error)
 	ReleaseWrite()
-	ReadMajorityTime(ctx context.Context) (time.Time, error)
+	ReadMajorityTime(ctx context.Context) (controlrpc.MajorityTime, error)
+	Refresh(ctx context.Context) (*control.Configuration, error)
 }
 
 // LifecycleStatistics counts what lifecycle rules have done on one node since it started.
@@ -47,14 +49,9 @@ type lifecycleScanner struct {
 	completedRevision uint64                          // A catalog revision whose buckets have all been scanned on day.
 }
 
-// isDrained reports whether the shard has every change of the older epochs.
-// Before that, an expiry of a stale object or upload would supersede its unshipped changes.
-func (w *worker) isDrained(configuration *control.Configuration) bool {
-	return w.Shard.GetEpoch() == configuration.Epoch && !configuration.HasUndrainedEpoch()
-}
-
+// mayExpire reports whether the shard holds the active epoch and has every change of the older ones.
 func (w *worker) mayExpire(configuration *control.Configuration) bool {
-	return w.Shard.HoldsEpoch() && w.isDrained(configuration)
+	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && !configuration.HasUndrainedEpoch()
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
@@ -64,11 +61,11 @@ func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
 		l.scans = nil
 		return nil
 	}
-	now, err := l.options.Control.ReadMajorityTime(ctx)
+	now, err := l.readAgeClock(ctx, configuration)
 	if err != nil {
 		return err
 	}
-	if day := now.UnixMilli() / lifecycle.Day; l.scans == nil || day != l.day {
+	if day := now.Earliest.UnixMilli() / lifecycle.Day; l.scans == nil || day != l.day {
 		l.startDay(day)
 	}
 	if l.completedRevision == configuration.CatalogRevision {
@@ -122,20 +119,9 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 	}
 }
 
-// abortIfExpired applies a lifecycle rule's expiry to an upload.
-func (w *worker) abortIfExpired(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket, upload *shard.Upload, expiry lifecycle.Expiry) error {
-	if !w.mayExpire(configuration) {
-		return nil
-	}
-	if now, err := w.options.Control.ReadMajorityTime(ctx); err != nil || !expiry.IsDue(now.UnixMilli()) {
-		return err
-	}
-	return w.commitExpiries(ctx, configuration, bucket, shard.Expiry{Key: upload.Key, UploadID: &upload.ID})
-}
-
 // commitExpiries commits what was decided under configuration, if the node holds the lease of its epoch.
 func (w *worker) commitExpiries(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket, expiries ...shard.Expiry) error {
-	majorityTime, err := w.options.Control.ReadMajorityTime(ctx)
+	now, err := w.readAgeClock(ctx, configuration)
 	if err != nil {
 		return err
 	}
@@ -149,9 +135,8 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
-	// A delete marker with too early a date would shorten the retention of the version beneath it.
-	now := max(majorityTime.UnixMilli(), w.options.Now().UnixMilli())
-	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now, MarkerOwner: bucket.Owner, Expiries: expiries}
+	// The date of a delete marker starts the age of the version beneath it.
+	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now.Latest.UnixMilli(), MarkerOwner: bucket.Owner, Expiries: expiries}
 	appliedCount, err := w.Propose(ctx, shard.EncodeCommand(command))
 	if err == nil {
 		w.lifecycle.expiries.Add(appliedCount.(uint64))

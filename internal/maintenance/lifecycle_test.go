@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -34,8 +35,13 @@ func (s *maintainedShard) AcquireWrite(ctx context.Context) (object.Epoch, error
 
 func (*maintainedShard) ReleaseWrite() {}
 
-func (s *maintainedShard) ReadMajorityTime(context.Context) (time.Time, error) {
-	return time.Now().Add(time.Duration(s.clockOffset.Load())), nil
+func (s *maintainedShard) ReadMajorityTime(context.Context) (controlrpc.MajorityTime, error) {
+	now := time.Now().Add(time.Duration(s.clockOffset.Load()))
+	return controlrpc.MajorityTime{Earliest: now, Latest: now}, nil
+}
+
+func (s *maintainedShard) Refresh(context.Context) (*control.Configuration, error) {
+	return s.configuration.Load(), nil
 }
 
 // lifecycleFixture is a maintainedShard with one bucket. Its clock starts just after midnight UTC of day 0.
@@ -47,7 +53,6 @@ type lifecycleFixture struct {
 func runLifecycleTest(t *testing.T, versioning control.VersioningStatus, test func(*lifecycleFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &lifecycleFixture{startMaintainedShard(t), control.Bucket{ID: 1, Name: "photos", Versioning: versioning, LifecycleRevision: 1}}
-		f.leaseEpoch.Store(1)
 		test(f)
 	})
 }

@@ -38,17 +38,21 @@ func (w *worker) abortAbandonedUploads(ctx context.Context) error {
 // A lifecycle rule for the upload replaces uploadTimeout.
 func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) error {
 	configuration := w.options.GetConfiguration()
-	if bucket := configuration.FindBucketByID(upload.Key.Bucket); bucket != nil {
-		if expiry := bucket.Lifecycle.FindUploadExpiry(upload.Key.Name, upload.CreatedAt); expiry.Rule != nil {
-			return w.abortIfExpired(ctx, configuration, bucket, upload, expiry)
-		}
+	bucket := configuration.FindBucketByID(upload.Key.Bucket)
+	if bucket == nil && w.isBucketDeleted(upload.Key.Bucket) {
+		return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: w.options.Now().UnixMilli()})
 	}
-	now := w.options.Now()
-	isExpired := now.Sub(time.UnixMilli(upload.CreatedAt)) > uploadTimeout && w.isDrained(configuration)
-	if !isExpired && !w.isBucketDeleted(upload.Key.Bucket) {
+	if bucket == nil || !w.mayExpire(configuration) {
 		return nil
 	}
-	return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: now.UnixMilli()})
+	expiresAt := upload.CreatedAt + uploadTimeout.Milliseconds()
+	if expiry := bucket.Lifecycle.FindUploadExpiry(upload.Key.Name, upload.CreatedAt); expiry.Rule != nil {
+		expiresAt = expiry.Time
+	}
+	if now, err := w.readAgeClock(ctx, configuration); err != nil || now.Earliest.UnixMilli() < expiresAt {
+		return err
+	}
+	return w.commitExpiries(ctx, configuration, bucket, shard.Expiry{Key: upload.Key, UploadID: &upload.ID})
 }
 
 // isBucketDeleted is false for a bucket that is newer than the node's catalog. An ID is the revision of the bucket's creation.

@@ -33,13 +33,14 @@ var (
 // maintainedShard is a shard with one replica and a running Service. Its peer never ships.
 type maintainedShard struct {
 	*Leader
-	service       *Service
-	t             *testing.T
-	sequence      uint64
-	clockOffset   atomic.Int64
-	leaseEpoch    atomic.Uint32          // Zero without a lease.
-	onAcquire     atomic.Pointer[func()] // Runs once, between a scan and the commit of its expiries.
-	configuration atomic.Pointer[control.Configuration]
+	service          *Service
+	t                *testing.T
+	sequence         uint64
+	clockOffset      atomic.Int64 // Of every clock.
+	leaderClockError atomic.Int64
+	leaseEpoch       atomic.Uint32          // Zero without a lease.
+	onAcquire        atomic.Pointer[func()] // Runs once, between a scan and the commit of its expiries.
+	configuration    atomic.Pointer[control.Configuration]
 }
 
 // startMaintainedShard returns a shard in epoch 1 on which videoPart is staged.
@@ -56,13 +57,16 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 	host.ConfirmWatermarks(nil)
 
 	s := &maintainedShard{t: t}
+	s.leaseEpoch.Store(1)
 	s.setCatalog(1, control.Bucket{ID: videoKey.Bucket, Name: "videos"})
 	service := Start(Options{
 		Control:          s,
 		ArePackDisksFull: func() bool { return false },
 		Host:             host, GetConfiguration: s.configuration.Load, Scheduler: scheduler.New(), Logger: logger,
 		GetStableVersion: func(topology.ShardID) (object.Version, error) { return object.Version{}, nil },
-		Now:              func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) },
+		Now: func() time.Time {
+			return time.Now().Add(time.Duration(s.clockOffset.Load() + s.leaderClockError.Load()))
+		},
 	})
 	t.Cleanup(func() {
 		service.Close()

@@ -188,7 +188,7 @@ func (r *request) copyRange(stored *gateway.Object, selected byteRange, claim ch
 		return err
 	}
 	defer source.Close()
-	reader.source = source
+	reader.source, body.HasUndrainedSource = source, r.sawUndrained
 	return write(body)
 }
 
@@ -197,6 +197,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return nil, false, err
 	}
+	r.recordDrainState()
 	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, source.bucketName)
 	if err != nil {
 		return nil, false, err
@@ -209,8 +210,14 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if err != nil {
 		return nil, false, err
 	}
+	configuration := r.server.control.GetConfiguration()
 	if stored, err = r.readObject(bucket, source.key, id); err != nil {
 		return nil, false, err
+	}
+	// As in a ranged GET, a date that could name another content must not join ranges of both.
+	if seconds, isDate := parseSeconds(source.conditions.ifUnmodifiedSince); isDate && source.conditions.ifMatch == "" && r.Headers.Has("x-amz-copy-source-range") &&
+		!r.newDateValidator(configuration, bucket, source.key, id).IdentifiesContent(&stored.Record, seconds) {
+		return nil, false, gateway.ErrPreconditionFailed
 	}
 	if bucket.IsVersioned() {
 		r.http.Response.Header.Set("x-amz-copy-source-version-id", bucket.FormatVersionID(source.key, stored.Record.GetVersionID()))

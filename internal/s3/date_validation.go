@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
@@ -18,7 +20,7 @@ func (r *request) discardAmbiguousDates(conditions *readConditions, record *obje
 	modifiedAt := record.GetLastModified() / 1000
 	isAmbiguous := func(text string) bool {
 		seconds, isDate := parseSeconds(text)
-		return isDate && seconds >= modifiedAt && !r.newDateValidator(configuration).IdentifiesContent(record, seconds)
+		return isDate && seconds >= modifiedAt && !r.newDateValidator(configuration, r.bucket, r.key, r.versionID).IdentifiesContent(record, seconds)
 	}
 	if conditions.ifNoneMatch == "" && isAmbiguous(conditions.ifModifiedSince) {
 		conditions.ifModifiedSince = ""
@@ -30,18 +32,17 @@ func (r *request) discardAmbiguousDates(conditions *readConditions, record *obje
 	return conditions.ifMatch != "" || !isAmbiguous(conditions.ifUnmodifiedSince)
 }
 
-func (r *request) newDateValidator(configuration *control.Configuration) *control.DateValidator {
+func (r *request) newDateValidator(configuration *control.Configuration, bucket gateway.Bucket, key string, id object.VersionID) *control.DateValidator {
 	validator := &control.DateValidator{
 		Configuration:        configuration,
-		Cluster:              r.bucket.Cluster,
+		Cluster:              cmp.Or(bucket.Cluster, configuration.GetPrimary()), // A write reads the primary.
 		Now:                  r.server.options.Now(),
-		SelectsAmongVersions: r.bucket.IsVersioned() && r.versionID == object.CurrentVersionID,
+		SelectsAmongVersions: bucket.IsVersioned() && id == object.CurrentVersionID,
 		ReadPrimary: func() *object.Record {
 			ctx, cancel := context.WithTimeout(r.server.ctx, primaryReadTimeout)
 			defer cancel()
-			bucket := r.bucket
 			bucket.Cluster, bucket.Pulls = configuration.GetPrimary(), nil
-			if record, err := r.server.gateway.HeadVersion(ctx, bucket, r.key, r.versionID); err == nil {
+			if record, err := r.server.gateway.HeadVersion(ctx, bucket, key, id); err == nil {
 				return &record
 			}
 			return nil

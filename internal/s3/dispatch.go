@@ -136,6 +136,7 @@ func (r *request) runOperation() error {
 		if r.server.control.HoldForwarding() {
 			defer r.server.control.ReleaseForwarding()
 		}
+		r.recordDrainState()
 		return r.operation.handle(r)
 	}
 	begun, err := r.server.control.BeginRead(r.server.ctx)

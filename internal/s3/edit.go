@@ -30,6 +30,7 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return nil, err
 	}
+	r.recordDrainState()
 	record, err := r.readRecord(needed)
 	if err != nil {
 		return nil, err

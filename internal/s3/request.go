@@ -44,6 +44,8 @@ type request struct {
 	errorCode  s3error.Code          // Set by sendError.
 	pulls      gateway.PullRecorder
 	granted    []access // What authorizeAccess has allowed in this attempt.
+	// sawUndrained is set if an epoch was undrained at any step. The response reports the oldest state that the request read.
+	sawUndrained bool
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.

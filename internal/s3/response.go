@@ -52,7 +52,13 @@ func (r *request) reportLease(lease gateway.Lease) {
 	if lease.Epoch != 0 {
 		owner := topology.GetOwner(lease.Epoch)
 		r.role = controlrpc.RoleStatus{Role: controlrpc.RolePrimary, Cluster: owner, Primary: owner, Epoch: lease.Epoch, Undrained: lease.Undrained}
+		r.sawUndrained = r.sawUndrained || lease.Undrained
 	}
+}
+
+// recordDrainState must precede each read on which a write or its refusal depends.
+func (r *request) recordDrainState() {
+	r.sawUndrained = r.sawUndrained || r.server.control.GetRole().Undrained
 }
 
 // addVersionsHeader reports the versions of the registers that a read saw or an edit left.
@@ -74,7 +80,7 @@ func (r *request) addCommonHeaders() {
 	r.addHeader("x-epochstore-role", string(role.Role))
 	r.addHeader("x-epochstore-cluster", role.Cluster.String())
 	r.addHeaderBytes("x-epochstore-epoch", strconv.AppendUint(r.scratch[:0], uint64(role.Epoch), 10))
-	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained))
+	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained || r.sawUndrained))
 	if r.pulls.IsIncomplete() {
 		r.addHeader("x-epochstore-pulled", "incomplete")
 	} else if r.pulls.HasPulled() {

@@ -5795,8 +5795,8 @@ func (z *Upload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UploadedPart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Part.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Part")
@@ -5804,6 +5804,7 @@ func (z *UploadedPart) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.MD5)[:])
 	o = msgp.AppendInt64(o, z.ModifiedAt)
+	o = msgp.AppendBool(o, z.HasUndrainedSource)
 	return
 }
 
@@ -5840,6 +5841,14 @@ func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUndrainedSource, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUndrainedSource")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5854,7 +5863,7 @@ func (z *UploadedPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UploadedPart) Msgsize() (s int) {
-	s = 1 + z.Part.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size
+	s = 1 + z.Part.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
@@ -28,7 +30,12 @@ type UploadedPart struct {
 	Part       object.Part
 	MD5        [16]byte
 	ModifiedAt int64 // Unix milliseconds.
+	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
+	HasUndrainedSource bool
 }
+
+// undrainedSourceHeader stores HasUndrainedSource among the headers of a part's record.
+var undrainedSourceHeader = object.Pair{Name: "undrained-source"}
 
 // describeUpload returns the open upload that has the given key and record.
 func describeUpload(key object.Key, record *object.Record) *Upload {
@@ -105,6 +112,9 @@ func (tx *transaction) writePart(uploadKey object.Key, uploaded *UploadedPart, t
 	record := object.Record{
 		Content: object.Content{Size: uploaded.Part.Size, MD5: uploaded.MD5, Parts: []object.Part{uploaded.Part}},
 		Headers: object.Headers{ModifiedAt: uploaded.ModifiedAt},
+	}
+	if uploaded.HasUndrainedSource {
+		record.Headers.Values = []object.Pair{undrainedSourceHeader}
 	}
 	if status, err := tx.referenceBlobs(record.Content.Parts); err != nil || status != StatusApplied {
 		return status, err
@@ -214,7 +224,10 @@ func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts 
 	lower := append(makeRecordKey(uploadKey.MakePartKey(after)), 0)
 	err = scanValues(s.table.Load(), lower, makeRecordKey(makePartsEnd(uploadKey)), func(_ []byte, stored *storedRecord) bool {
 		if record := &stored.Record; record.IsVisible() {
-			parts = append(parts, UploadedPart{Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt})
+			parts = append(parts, UploadedPart{
+				Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt,
+				HasUndrainedSource: slices.Contains(record.Headers.Values, undrainedSourceHeader),
+			})
 		}
 		return len(parts) < limit
 	})

@@ -55,6 +55,7 @@ type Client struct {
 	writesInFlight      atomic.Int64
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
+	firstClockRead      sync.Once
 
 	listeners    []func(*control.Configuration) // Guarded by adoptLock.
 	applied      atomic.Pointer[control.Configuration]
@@ -141,6 +142,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 	c.goroutines.Go(func() { c.adoptRenewals(ctx) })
+	c.goroutines.Go(func() { c.sampleClocks(ctx) })
 	if c.options.SecretsKey != nil {
 		c.goroutines.Go(func() { c.encryptStoredSecrets(ctx) })
 	}

@@ -73,6 +73,7 @@ func (w *worker) findChunks(_ context.Context, _ *header, payload []byte) ([]byt
 	}
 	var reply []byte
 	for _, run := range query.Blobs {
+		w.Shard.RecordBlobUse(run.Blob)
 		for index := range run.Count {
 			isStored, err := w.Shard.HasChunk(run.Blob, index)
 			if err != nil {

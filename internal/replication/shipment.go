@@ -154,6 +154,10 @@ func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *
 // shipChunks stages the chunks of record that the peer lacks. It stops early if
 // the peer no longer needs them.
 func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Record) error {
+	if err := w.chunkedTransfers[s.priority].Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.chunkedTransfers[s.priority].Release(1)
 	unlock, err := w.blobLocks.lockBlobs(ctx, record.Content.Parts)
 	if err != nil {
 		return err
@@ -162,6 +166,9 @@ func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Rec
 	missing, err := w.findMissingChunks(ctx, record.Content.Parts)
 	if err != nil {
 		return err
+	}
+	if len(missing) > 0 {
+		defer w.stagedBlobs.addAnchor(missing[0].Anchor)()
 	}
 	w.progress.beginTransfer(s.deferred, record.Content.Size, missing)
 	transfers, ctx := errgroup.WithContext(ctx)

@@ -28,15 +28,17 @@ type worker struct {
 	*maintenance.Leader
 	identity header
 
-	contentBytes [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
-	blobLocks    blobLocks
-	packs        packCollector
-	shipments    *shipmentTable
-	progress     *progressMeter
-	peerProbe    chan struct{}                      // Held by the goroutine that probes an unreachable peer.
-	deferredWake [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
-	promotions   chan object.Key                    // Objects that the peer has pulled without their bodies.
-	puller       atomic.Pointer[puller]             // Nil unless the peer has an undrained epoch.
+	contentBytes     [shard.PriorityCount]*semaphore.Weighted // Sent, and not yet durable at the peer.
+	chunkedTransfers [shard.PriorityCount]*semaphore.Weighted
+	stagedBlobs      stagedBlobSet
+	blobLocks        blobLocks
+	packs            packCollector
+	shipments        *shipmentTable
+	progress         *progressMeter
+	peerProbe        chan struct{}                      // Held by the goroutine that probes an unreachable peer.
+	deferredWake     [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
+	promotions       chan object.Key                    // Objects that the peer has pulled without their bodies.
+	puller           atomic.Pointer[puller]             // Nil unless the peer has an undrained epoch.
 
 	mutex         sync.Mutex
 	isPeerDown    bool
@@ -47,17 +49,18 @@ type worker struct {
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	identity := s.getIdentity(leader)
 	return &worker{
-		Service:      s,
-		Leader:       leader,
-		identity:     identity,
-		contentBytes: [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
-		blobLocks:    blobLocks{held: map[object.BlobID]chan struct{}{}},
-		packs:        packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
-		peerProbe:    make(chan struct{}, 1),
-		deferredWake: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		promotions:   make(chan object.Key, maxQueuedPromotions),
-		shipments:    newShipmentTable(),
-		progress:     newProgressMeter(),
+		Service:          s,
+		Leader:           leader,
+		identity:         identity,
+		contentBytes:     [...]*semaphore.Weighted{semaphore.NewWeighted(maxContentBytesInFlight), semaphore.NewWeighted(maxContentBytesInFlight)},
+		chunkedTransfers: [...]*semaphore.Weighted{semaphore.NewWeighted(maxChunkedTransfers), semaphore.NewWeighted(maxChunkedTransfers)},
+		blobLocks:        blobLocks{held: map[object.BlobID]chan struct{}{}},
+		packs:            packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
+		peerProbe:        make(chan struct{}, 1),
+		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		promotions:       make(chan object.Key, maxQueuedPromotions),
+		shipments:        newShipmentTable(),
+		progress:         newProgressMeter(),
 	}
 }
 
@@ -76,6 +79,7 @@ func (w *worker) Run(ctx context.Context) {
 		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
 		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updateFilter},
+		{Description: "renew the staged blobs", Interval: stagedBlobRenewalInterval, Run: w.renewStagedBlobs},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

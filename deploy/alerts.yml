@@ -314,3 +314,11 @@ groups:
         annotations:
           summary: 'Nodes at site {{ $labels.affected_site }} may hold deleted data past the erasure deadline'
           action: 'Run "epochstore compact", which erases it or names the obstacle.'
+
+      - alert: EpochstoreBucketRevived
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="BucketRevived"})
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: 'Deleted buckets were kept for their new objects'
+          action: 'Have each owner delete the bucket, or accept it by setting or deleting its public access block.'

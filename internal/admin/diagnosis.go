@@ -38,6 +38,9 @@ func diagnoseStatus(status *Status) Diagnosis {
 		d.checkReplication()
 	}
 	d.checkReleases()
+	if len(status.RevivedBuckets) > 0 {
+		d.addProblem(problem.BucketRevived, 0, "A forced failover missed the deletion of %s. They have new objects, and are now private.", strings.Join(status.RevivedBuckets, ", "))
+	}
 	slices.SortFunc(d.problems, problem.Compare)
 	return Diagnosis{Headline: d.formatHeadline(), Problems: d.problems}
 }

@@ -57,6 +57,7 @@ type deployment struct {
 	Disks          []control.Disk
 	Clusters       map[topology.Site]*control.Cluster
 	ClusterVersion release.ClusterVersion
+	RevivedBuckets []string
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -64,6 +65,10 @@ func getRevision(configuration *control.Configuration) revision {
 }
 
 func describeDeployment(configuration *control.Configuration) *deployment {
+	var revivedBuckets []string
+	for _, bucket := range configuration.ListRevivedBuckets(true) {
+		revivedBuckets = append(revivedBuckets, bucket.Name)
+	}
 	return &deployment{
 		Revision:       getRevision(configuration),
 		Epoch:          configuration.Epoch,
@@ -76,6 +81,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Disks:          configuration.Disks,
 		Clusters:       configuration.Clusters,
 		ClusterVersion: configuration.ClusterVersion,
+		RevivedBuckets: revivedBuckets,
 	}
 }
 

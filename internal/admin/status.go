@@ -37,13 +37,15 @@ type Status struct {
 	Pending *control.EpochRecord `json:"pending,omitempty"`
 	// UndrainedEpochs lists the earlier epochs that the control group has not
 	// recorded as drained, which takes the evidence of every shard.
-	UndrainedEpochs []object.Epoch                   `json:"undrained_epochs"`
-	AbandonedEpochs []object.Epoch                   `json:"abandoned_epochs"`
-	Epochs          []control.EpochRecord            `json:"epochs"`
-	ShardCount      int                              `json:"shard_count"`
-	ClusterVersion  release.ClusterVersion           `json:"cluster_version"`
-	Clusters        map[topology.Site]*ClusterStatus `json:"clusters"`
-	Nodes           []NodeStatus                     `json:"nodes"`
+	UndrainedEpochs []object.Epoch         `json:"undrained_epochs"`
+	AbandonedEpochs []object.Epoch         `json:"abandoned_epochs"`
+	Epochs          []control.EpochRecord  `json:"epochs"`
+	ShardCount      int                    `json:"shard_count"`
+	ClusterVersion  release.ClusterVersion `json:"cluster_version"`
+	// RevivedBuckets names the deleted buckets that were kept for their uploads since a forced failover.
+	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
+	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
+	Nodes          []NodeStatus                     `json:"nodes"`
 }
 
 // ClusterStatus describes one cluster and its backlog for the other.
@@ -143,6 +145,7 @@ func buildStatus(recent []*snapshot) *Status {
 		Epochs:          current.Epochs,
 		ShardCount:      current.ShardCount,
 		ClusterVersion:  current.ClusterVersion,
+		RevivedBuckets:  current.RevivedBuckets,
 		Clusters:        map[topology.Site]*ClusterStatus{},
 	}
 	for _, node := range current.Nodes {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -27,6 +28,8 @@ type Bucket struct {
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
 
 	Revisions SettingRevisions `json:"revisions,omitzero"`
+	// OriginalName is the name that the bucket had in a replaced control group, if that was in use at the merge.
+	OriginalName string `json:"original_name,omitempty"`
 
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.
@@ -41,6 +44,12 @@ type Bucket struct {
 type DeletionRange struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
+}
+
+func (d *DeletionRange) addRange(other DeletionRange) {
+	if other.Last != 0 {
+		d.First, d.Last = min(cmp.Or(d.First, other.First), other.First), max(d.Last, other.Last)
+	}
 }
 
 // MayPrecede reports whether bucket, which is nil for a name that is not in use,

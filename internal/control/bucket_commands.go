@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -129,10 +128,9 @@ func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
+	c.removeRevived(bucket)
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
-		unfenced := &cluster.UnfencedDeletions
-		unfenced.First = min(cmp.Or(unfenced.First, d.DeletionRevision), d.DeletionRevision)
-		unfenced.Last = max(unfenced.Last, d.DeletionRevision)
+		cluster.UnfencedDeletions.addRange(DeletionRange{First: d.DeletionRevision, Last: d.DeletionRevision})
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type catalogRow struct {
 	Bucket    *Bucket    `json:"bucket,omitempty"`
 	User      *User      `json:"user,omitempty"`
 	AccessKey *AccessKey `json:"access_key,omitempty"`
+	// CreationRevision is set for a user or an access key that was created before Revision.
+	CreationRevision uint64 `json:"creation_revision,omitempty"`
 }
 
 func newTombstone(kind rowKind, name string) catalogRow {

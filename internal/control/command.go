@@ -38,6 +38,10 @@ var commandTypes = map[string]reflect.Type{
 	"revoke_access_key": reflect.TypeFor[RevokeAccessKey](),
 	"encrypt_secrets":   reflect.TypeFor[EncryptSecrets](),
 
+	"merge_catalog":       reflect.TypeFor[MergeCatalog](),
+	"merge_configuration": reflect.TypeFor[MergeConfiguration](),
+	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
+
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
 	"begin_epoch":      reflect.TypeFor[BeginEpoch](),
@@ -127,9 +131,10 @@ func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration,
 	if err := command.apply(next, now); err != nil {
 		return nil, err
 	}
-	next.Revision++
 	if next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch {
-		next.TopologyRevision = next.Revision
+		next.recordTopologyChanges(c)
+		next.TopologyRevision = next.Revision + 1
 	}
+	next.Revision++
 	return next, nil
 }

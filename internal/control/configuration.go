@@ -63,8 +63,17 @@ type Configuration struct {
 	// Forks holds, for each earlier generation of the control group, the last
 	// CatalogRevision that the forced failover which replaced or skipped it kept.
 	Forks []uint64 `json:"forks,omitempty"`
-	// RecoveredBuckets lists the buckets taken over from replaced control groups.
+	// RecoveredBuckets lists the buckets that RecoverBuckets took over from replaced control groups.
 	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`
+	// RevivedBuckets lists the buckets that a replaced control group had deleted.
+	RevivedBuckets []RevivedBucket `json:"revived_buckets,omitempty"`
+	// MergedRevisions and MergedCatalogRevisions say how much of each replaced control group this one includes.
+	MergedRevisions        RevisionVector `json:"merged_revisions,omitempty"`
+	MergedCatalogRevisions RevisionVector `json:"merged_catalog_revisions,omitempty"`
+	// ChangeRevisions holds the Revision of the last change to each register, in any control group.
+	ChangeRevisions map[RegisterName]uint64 `json:"change_revisions,omitempty"`
+	// SeedWatermarks carries the watermarks of a replaced control group to the first leader of the new one. It is never logged.
+	SeedWatermarks NodeWatermarks `json:"seed_marks,omitempty"`
 	// Voters is the desired membership of the control group, and InitialVoters
 	// the membership with which this generation started.
 	Voters        []topology.NodeID `json:"voters"`
@@ -161,6 +170,11 @@ func (c *Configuration) ListNodeIDs(sites ...topology.Site) []topology.NodeID {
 		}
 	}
 	return ids
+}
+
+// ListMemberIDs returns the IDs of the members at all sites.
+func (c *Configuration) ListMemberIDs() []topology.NodeID {
+	return c.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness)
 }
 
 // GetReplicas returns the desired replicas of shard in cluster, preferred

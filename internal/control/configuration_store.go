@@ -167,12 +167,21 @@ func (s *ConfigurationStore) appendRows(description *catalogFile, catalog *Catal
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
 }
 
-// SaveRecovery stores command durably, until RemoveRecovery.
-func (s *ConfigurationStore) SaveRecovery(command RecoverBuckets) error {
-	return s.save(recoveryFileName, command)
+// SaveSuccessor durably stores successor without its Catalog, until RemoveSuccessor.
+func (s *ConfigurationStore) SaveSuccessor(successor *Configuration) error {
+	return s.save(successorFileName, successor)
 }
 
-// LoadRecovery returns the command that SaveRecovery has stored, if any.
+// LoadSuccessor returns what SaveSuccessor has stored, or nil.
+func (s *ConfigurationStore) LoadSuccessor() (successor *Configuration, err error) {
+	_, err = s.load(successorFileName, &successor)
+	return successor, err
+}
+
+// RemoveSuccessor removes what SaveSuccessor has stored.
+func (s *ConfigurationStore) RemoveSuccessor() error { return s.remove(successorFileName) }
+
+// LoadRecovery returns the command that an earlier release has stored, if any.
 func (s *ConfigurationStore) LoadRecovery() (command RecoverBuckets, found bool, err error) {
 	found, err = s.load(recoveryFileName, &command)
 	return command, found, err

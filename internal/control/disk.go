@@ -81,11 +81,15 @@ func (r RegisterDisks) apply(c *Configuration, _ time.Time) error {
 			return d.ID == added.ID || d.ID.GetNode() == node && d.Directory == added.Directory
 		}), added)
 	}
+	sortDisks(disks)
+	c.Disks = disks
+	return nil
+}
+
+func sortDisks(disks []Disk) {
 	slices.SortFunc(disks, func(x, y Disk) int {
 		return cmp.Or(cmp.Compare(x.ID.GetNode(), y.ID.GetNode()), cmp.Compare(x.Directory, y.Directory))
 	})
-	c.Disks = disks
-	return nil
 }
 
 // RetireDisk starts to move the fragments of a disk to other disks.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -20,6 +21,11 @@ const (
 // ForceFailover returns the first Configuration of a new control group on the
 // available nodes of cluster, with an epoch of that cluster pending.
 func (c *Configuration) ForceFailover(cluster topology.Site, available []topology.Node) (*Configuration, error) {
+	return c.ForceFailoverAfter(c.GetGeneration(), cluster, available)
+}
+
+// ForceFailoverAfter is ForceFailover to a group that also replaces the given generation, which is at least that of c.
+func (c *Configuration) ForceFailoverAfter(generation uint32, cluster topology.Site, available []topology.Node) (*Configuration, error) {
 	if err := c.checkPromotable(cluster); err != nil {
 		return nil, err
 	}
@@ -28,9 +34,7 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 		return nil, err
 	}
 	next.Pending = &EpochRecord{Epoch: c.getNextEpoch(cluster), Reason: ReasonForced, State: EpochPending}
-	// Cluster b takes the odd generations and a the even ones. If each is forced
-	// without the other's knowledge, one of the two groups then replaces the other.
-	for len(next.Forks) == len(c.Forks) || (len(next.Forks)%2 == 1) != (cluster == topology.ClusterB) {
+	for next.GetGeneration() <= generation || next.GetForcedCluster() != cluster {
 		next.Forks = append(next.Forks, c.CatalogRevision)
 		next.Revision += forcedRevisionGap
 		next.CatalogRevision += forcedRevisionGap
@@ -38,15 +42,30 @@ func (c *Configuration) ForceFailover(cluster topology.Site, available []topolog
 	}
 	next.TopologyRevision = next.Revision
 	next.SkipsEpochs = true
+	next.SeedWatermarks = c.SeedWatermarks.MergeWatermarks(c.getImpliedWatermarks())
+	if c.ClusterVersion >= release.VersionKeyUnits {
+		next.MergedRevisions = c.getHistory()
+	}
 	next.Voters = placement.ChooseVoters(available, c.Voters, cluster)
 	next.InitialVoters, next.DepartingVoters = next.Voters, nil
 	return next, nil
+}
+
+// GetForcedCluster returns the cluster whose forced failover started the control group, which must not be the first.
+// Cluster b takes the odd generations and a the even ones. If each is forced
+// without the other's knowledge, one of the two groups then replaces the other.
+func (c *Configuration) GetForcedCluster() topology.Site {
+	if c.GetGeneration()%2 == 1 {
+		return topology.ClusterB
+	}
+	return topology.ClusterA
 }
 
 // RecoverBuckets adds buckets that only a replaced control group knew, so that
 // the objects which drain into them can be read. A bucket whose name has been
 // taken since gets a suffix. A missing owner is added without access keys.
 // It also recovers that group's changes to the settings of other buckets, and its revocations.
+// From release.VersionKeyUnits on, MergeCatalog replaces it.
 type RecoverBuckets struct {
 	Generation    int // The first one that lacks Buckets.
 	Buckets       []*Bucket
@@ -58,7 +77,7 @@ type RecoverBuckets struct {
 // failover which led to next branched off.
 func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	lost := RecoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
-	if len(next.Forks) <= len(c.Forks) {
+	if len(next.Forks) <= len(c.Forks) || c.Catalog == nil {
 		return lost
 	}
 	for row := range c.iterateChanges(rowPosition{Revision: next.Forks[len(c.Forks)] + 1}) {
@@ -71,9 +90,25 @@ func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	return lost
 }
 
+// SplitCommand splits r into commands that fit a log entry even if every bucket has the largest settings.
+func (r RecoverBuckets) SplitCommand() (commands []Command) {
+	const batchSize = 4
+	if len(r.RevokedKeyIDs) > 0 {
+		commands = append(commands, RecoverBuckets{Generation: r.Generation, RevokedKeyIDs: r.RevokedKeyIDs})
+	}
+	for buckets := range slices.Chunk(r.Buckets, batchSize) {
+		batch := RecoverBuckets{Generation: r.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}
+		for _, bucket := range buckets {
+			batch.Owners[bucket.Owner] = r.Owners[bucket.Owner]
+		}
+		commands = append(commands, batch)
+	}
+	return commands
+}
+
 func (r RecoverBuckets) apply(c *Configuration, _ time.Time) error {
-	if len(c.Forks) < r.Generation {
-		return fmt.Errorf("%w: this control group precedes generation %d", ErrConflict, r.Generation)
+	if err := c.checkGeneration(r.Generation); err != nil {
+		return err
 	}
 	c.recoverRevocations(r.RevokedKeyIDs)
 	for _, bucket := range r.Buckets {

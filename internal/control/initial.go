@@ -100,8 +100,12 @@ func (c *Configuration) addNodes(nodes []topology.Node) error {
 		}
 		c.Nodes = append(c.Nodes, node)
 	}
-	slices.SortFunc(c.Nodes, func(x, y topology.Node) int { return cmp.Compare(x.ID, y.ID) })
+	c.sortNodes()
 	return nil
+}
+
+func (c *Configuration) sortNodes() {
+	slices.SortFunc(c.Nodes, func(x, y topology.Node) int { return cmp.Compare(x.ID, y.ID) })
 }
 
 // placeCluster starts an incarnation of the cluster at site on its current members.

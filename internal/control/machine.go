@@ -4,31 +4,28 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"sync/atomic"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
-	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // LogEntry is one command of the control group's log. One field is set.
 type LogEntry struct {
 	// SeedPage, or Seed in format 1, starts the state of a new group, and is ignored afterwards.
-	SeedPage   *SeedPage                                `json:"seed_page,omitempty"`
-	Seed       *Configuration                           `json:"seed,omitempty"`
-	Submission *Submission                              `json:"submission,omitempty"`
-	Watermarks map[topology.NodeID]multiraft.Watermarks `json:"marks,omitempty"`
-	Backlogs   *Backlogs                                `json:"backlogs,omitempty"`
+	SeedPage   *SeedPage      `json:"seed_page,omitempty"`
+	Seed       *Configuration `json:"seed,omitempty"`
+	Submission *Submission    `json:"submission,omitempty"`
+	Watermarks NodeWatermarks `json:"marks,omitempty"`
+	Backlogs   *Backlogs      `json:"backlogs,omitempty"`
 }
 
 // MachineState is the replicated state. It is immutable once published.
 type MachineState struct {
 	Configuration *Configuration // Nil until the group is seeded.
 	seedAttemptID string
-	// Watermarks holds the log positions that each node has reported as durable.
-	Watermarks map[topology.NodeID]multiraft.Watermarks
-	backlogs   Backlogs
+	Watermarks    NodeWatermarks
+	backlogs      Backlogs
 }
 
 // The keys of the rows that hold the fields of MachineState, as JSON.
@@ -118,7 +115,7 @@ func (m *stateMachine) Apply(batch *rowstore.Batch, commands []multiraft.Command
 			}
 			changedKeys[configurationKey] = true
 		case entry.Watermarks != nil:
-			m.state.mergeWatermarks(entry.Watermarks)
+			m.state.Watermarks = m.state.Watermarks.MergeWatermarks(entry.Watermarks)
 			changedKeys[watermarksKey] = true
 		case entry.Backlogs != nil:
 			m.state.backlogs = *entry.Backlogs
@@ -167,17 +164,6 @@ func (m *stateMachine) applyOnce(batch *rowstore.Batch, request *Submission) (Re
 	}
 	outcome := newRequestOutcome(request.RequestID, refusal)
 	return outcome, errors.Join(err, m.requests.addOutcome(batch, outcome))
-}
-
-func (s *MachineState) mergeWatermarks(reported map[topology.NodeID]multiraft.Watermarks) {
-	merged := map[topology.NodeID]multiraft.Watermarks{}
-	maps.Copy(merged, s.Watermarks)
-	for node, watermarks := range reported {
-		merged[node] = multiraft.Watermarks{}
-		merged[node].Merge(s.Watermarks[node])
-		merged[node].Merge(watermarks)
-	}
-	s.Watermarks = merged
 }
 
 // GetState returns what a replica of the control group has applied.

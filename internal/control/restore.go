@@ -105,13 +105,17 @@ func (c *Configuration) restoreShard(site topology.Site, plan RestorePlan) error
 	case len(plan.Replicas) != placement.ReplicaCount || len(SubtractNodes(slices.Concat(plan.Replicas, seed), c.ListNodeIDs(site))) > 0:
 		return newInvalidError("shard %d has replicas %v and seed %q, expected %d and 1 members of cluster %s", plan.Shard, plan.Replicas, plan.Seed.Node, placement.ReplicaCount, site)
 	}
-	if cluster.Restores == nil {
-		cluster.Restores = map[topology.ShardID]ShardRestore{}
-	}
 	// The epoch keeps the number above those of a control group that a forced failover has replaced.
-	cluster.Restores[plan.Shard] = ShardRestore{Incarnation: max(plan.Incarnation+1, uint32(c.Epoch)), Seed: plan.Seed}
+	cluster.setRestore(plan.Shard, ShardRestore{Incarnation: max(plan.Incarnation+1, uint32(c.Epoch)), Seed: plan.Seed})
 	cluster.moveShard(plan.Shard, seed, plan.Replicas)
 	return nil
+}
+
+func (c *Cluster) setRestore(shard topology.ShardID, restore ShardRestore) {
+	if c.Restores == nil {
+		c.Restores = map[topology.ShardID]ShardRestore{}
+	}
+	c.Restores[shard] = restore
 }
 
 // FinishRestore states that an incarnation of a shard is reconciled with the other cluster and serves.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/pki"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 // Secret is a secret access key. Formatting or logging it prints a placeholder.
@@ -40,7 +41,11 @@ func (e EncryptSecrets) apply(c *Configuration, _ time.Time) error {
 		if stored := c.GetAccessKey(key.ID); stored != nil && stored.Secret != "" && len(key.Ciphertext) > 0 {
 			encrypted := *stored
 			encrypted.Secret, encrypted.Ciphertext = "", key.Ciphertext
-			rows = append(rows, newAccessKeyRow(encrypted))
+			row := newAccessKeyRow(encrypted)
+			if c.ClusterVersion >= release.VersionKeyUnits {
+				row.CreationRevision = new(c.getRow(kindAccessKey, key.ID)).getCreationRevision()
+			}
+			rows = append(rows, row)
 		}
 	}
 	c.changeCatalog(rows...)

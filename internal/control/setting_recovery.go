@@ -26,17 +26,22 @@ func (c *Configuration) recoverSettings(lost *Bucket) {
 	if current == nil {
 		return
 	}
-	merged := *current
-	mergeSetting(&merged.Grants, &merged.Revisions.Grants, lost.Grants, lost.Revisions.Grants)
-	mergeSetting(&merged.CORS, &merged.Revisions.CORS, lost.CORS, lost.Revisions.CORS)
-	mergeSetting(&merged.Policy, &merged.Revisions.Policy, lost.Policy, lost.Revisions.Policy)
-	mergeSetting(&merged.PublicAccessBlock, &merged.Revisions.PublicAccessBlock, lost.PublicAccessBlock, lost.Revisions.PublicAccessBlock)
-	mergeSetting(&merged.Ownership, &merged.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
-	mergeSetting(&merged.Lifecycle, &merged.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
-	mergeSetting(&merged.Versioning, &merged.VersioningRevision, lost.Versioning, lost.VersioningRevision)
-	if merged.Revisions != current.Revisions || merged.LifecycleRevision != current.LifecycleRevision || merged.VersioningRevision != current.VersioningRevision {
+	if merged := *current; merged.mergeSettings(lost) {
 		c.changeCatalog(newBucketRow(merged))
 	}
+}
+
+// mergeSettings takes each setting that lost has changed later than b, and reports whether there was one.
+func (b *Bucket) mergeSettings(lost *Bucket) bool {
+	previous := *b
+	mergeSetting(&b.Grants, &b.Revisions.Grants, lost.Grants, lost.Revisions.Grants)
+	mergeSetting(&b.CORS, &b.Revisions.CORS, lost.CORS, lost.Revisions.CORS)
+	mergeSetting(&b.Policy, &b.Revisions.Policy, lost.Policy, lost.Revisions.Policy)
+	mergeSetting(&b.PublicAccessBlock, &b.Revisions.PublicAccessBlock, lost.PublicAccessBlock, lost.Revisions.PublicAccessBlock)
+	mergeSetting(&b.Ownership, &b.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
+	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
+	mergeSetting(&b.Versioning, &b.VersioningRevision, lost.Versioning, lost.VersioningRevision)
+	return b.Revisions != previous.Revisions || b.LifecycleRevision != previous.LifecycleRevision || b.VersioningRevision != previous.VersioningRevision
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

@@ -34,6 +34,7 @@ type ChangeSettings struct {
 }
 
 func (s ChangeSettings) apply(c *Configuration, _ time.Time) error {
+	c.recordSettingChanges(s)
 	if s.AutomaticFailover != nil {
 		c.Settings.AutomaticFailover = *s.AutomaticFailover
 	}

@@ -14,7 +14,9 @@ import (
 // The files of a ConfigurationStore.
 const (
 	configurationFileName = "configuration.json"
-	// recoveryFileName holds a RecoverBuckets command until it is committed.
+	// successorFileName holds the Configuration of a later control group until the node has joined it.
+	successorFileName = "successor.json"
+	// recoveryFileName holds a RecoverBuckets command that an earlier release had yet to commit.
 	recoveryFileName = "recovered-buckets.json"
 )
 

@@ -39,7 +39,7 @@ func (w *worker) abortAbandonedUploads(ctx context.Context) error {
 func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) error {
 	configuration := w.options.GetConfiguration()
 	bucket := configuration.FindBucketByID(upload.Key.Bucket)
-	if bucket == nil && w.isBucketDeleted(upload.Key.Bucket) {
+	if bucket == nil && configuration.HasDeletedBucket(upload.Key.Bucket) {
 		return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: w.options.Now().UnixMilli()})
 	}
 	if bucket == nil || !w.mayExpire(configuration) {
@@ -53,12 +53,6 @@ func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) err
 		return err
 	}
 	return w.commitExpiries(ctx, configuration, bucket, shard.Expiry{Key: upload.Key, UploadID: &upload.ID})
-}
-
-// isBucketDeleted is false for a bucket that is newer than the node's catalog. An ID is the revision of the bucket's creation.
-func (w *worker) isBucketDeleted(id object.BucketID) bool {
-	configuration := w.options.GetConfiguration()
-	return configuration.FindBucketByID(id) == nil && uint64(id) <= configuration.CatalogRevision
 }
 
 // convertLocalUploads makes the uploads of the first storage format replicate.

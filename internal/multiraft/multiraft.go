@@ -134,6 +134,11 @@ func (e EntryID) Compare(other EntryID) int {
 // the node's disk. A disk that lacks such an entry is old or empty.
 type Watermarks map[GroupID]EntryID
 
+// GetLowestWatermark returns a watermark that every replica with a committed entry has reached, and no empty one.
+func GetLowestWatermark() EntryID {
+	return EntryID{Term: initialEntry.Term, Index: initialEntry.Index + 1}
+}
+
 // Merge raises each watermark of m to the corresponding watermark of other.
 func (m Watermarks) Merge(other Watermarks) {
 	for id, watermark := range other {

@@ -154,8 +154,8 @@ func (z *chunkRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.SenderIncarnation)
 	o = msgp.AppendUint32(o, z.ReceiverIncarnation)
 	o, err = z.Shipped.MarshalMsg(o)
@@ -166,6 +166,7 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o = msgp.AppendBool(o, z.UsesPacks)
 	o = msgp.AppendUint32(o, uint32(z.ReadEpoch))
+	o = msgp.AppendUint32(o, z.Generation)
 	return
 }
 
@@ -234,6 +235,14 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -248,7 +257,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -45,6 +45,8 @@ type header struct {
 	UsesPacks bool
 	// ReadEpoch is an epoch that the sender had logged before it read the offered records, or zero.
 	ReadEpoch object.Epoch
+	// Generation is that of the control group whose configuration the sender has adopted.
+	Generation uint32
 }
 
 // pullRequest asks for the receiver's changes of the epochs below Epoch.

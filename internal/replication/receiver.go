@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
@@ -51,6 +52,10 @@ func (w *worker) serveRequest(ctx context.Context, request []byte, handler reque
 	if received.SenderIncarnation != w.identity.ReceiverIncarnation || received.ReceiverIncarnation != w.identity.SenderIncarnation {
 		return nil, fmt.Errorf("request is from incarnation %d to %d, expected from %d to %d",
 			received.SenderIncarnation, received.ReceiverIncarnation, w.identity.ReceiverIncarnation, w.identity.SenderIncarnation)
+	}
+	// A node adopts a forced failover once its bucket settings are merged. Its objects must not be served under older ones.
+	if received.Generation != w.identity.Generation && w.options.GetConfiguration().ClusterVersion >= release.VersionKeyUnits {
+		return nil, fmt.Errorf("request is from generation %d of the control group, expected %d", received.Generation, w.identity.Generation)
 	}
 	w.mutex.Lock()
 	w.peerShipped = object.MaxVersion(w.peerShipped, received.Shipped)

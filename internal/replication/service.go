@@ -68,7 +68,7 @@ func Start(options Options) *Service {
 		retrySlots: make(chan struct{}, maxRetryingEntries),
 	}
 	s.context, s.cancel = context.WithCancel(context.Background())
-	// A worker serves one term and one incarnation of the peer, so none of its memory can be outdated.
+	// A worker serves one term, one control group and one incarnation of the peer, so none of its memory can be outdated.
 	s.runner = maintenance.StartRunner(maintenance.RunnerOptions[*worker]{
 		Host:       options.Host,
 		Logger:     options.Logger,
@@ -122,8 +122,10 @@ func (s *Service) Repair(ctx context.Context, id topology.ShardID, key object.Ke
 
 // getIdentity takes the own incarnation from the Raft group, which follows the configuration with a delay.
 func (s *Service) getIdentity(leader *maintenance.Leader) header {
-	clusters := s.options.GetConfiguration().Clusters
+	configuration := s.options.GetConfiguration()
+	clusters := configuration.Clusters
 	return header{
+		Generation:          configuration.GetGeneration(),
 		SenderIncarnation:   max(clusters[s.cluster].Incarnation, leader.Group.GetStatus().GetIncarnation()),
 		ReceiverIncarnation: clusters[s.cluster.GetPeer()].GetShardIncarnation(leader.ID),
 	}

@@ -36,6 +36,7 @@ const (
 	NoSpaceForReplicas     Kind = "NoSpaceForReplicas"
 	CertificateExpiring    Kind = "CertificateExpiring"
 	ErasureOverdue         Kind = "ErasureOverdue"
+	BucketRevived          Kind = "BucketRevived"
 	DamageFound            Kind = "DamageFound"
 	PackDiskSlow           Kind = "PackDiskSlow"
 	Evacuating             Kind = "Evacuating"
@@ -108,6 +109,8 @@ var definitions = []definition{
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
 	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",
 		`Run "epochstore compact", which erases it or names the obstacle.`},
+	{BucketRevived, Warning, 0, "Deleted buckets were kept for their new objects",
+		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},
 	{PackDiskSlow, Info, 0, "Pack disks of cluster {site} are slow",

@@ -15,11 +15,23 @@ const catalogPageTimeout = 2 * time.Second
 // adoptFrom is Adopt for a Configuration whose Catalog, or a later one, source has.
 func (r *Remote) adoptFrom(ctx context.Context, source topology.NodeID, configuration *control.Configuration) error {
 	if r.lacksCatalog(configuration) {
+		if err := r.checkBeforeTransfer(configuration); err != nil {
+			return err
+		}
 		if err := r.fetchCatalog(ctx, source, configuration); err != nil {
 			return fmt.Errorf("%w: fetch the catalog from node %s: %s", control.ErrUnavailable, source, err.Error())
 		}
 	}
 	return r.adoptConfiguration(source, configuration)
+}
+
+// checkBeforeTransfer lets a node act on a forced failover without waiting for its catalog.
+func (r *Remote) checkBeforeTransfer(configuration *control.Configuration) error {
+	if configuration.GetGeneration() <= r.GetConfiguration().GetGeneration() {
+		return nil
+	}
+	defer r.lockAdoption()()
+	return r.checkAdoptable(configuration)
 }
 
 // lacksCatalog reports whether r must fetch rows to adopt configuration, which may be nil.

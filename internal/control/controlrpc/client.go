@@ -63,8 +63,12 @@ type Client struct {
 	renewal      atomic.Pointer[renewal] // The latest one whose Configuration is to be adopted.
 	onRenewal    chan struct{}
 	renewNow     chan struct{}
-	recoverNow   chan struct{}
 	isRecovering atomic.Bool // Set while recoveryFileName exists.
+
+	successor           atomic.Pointer[control.Configuration] // Without its Catalog. It is written under adoptLock.
+	onSuccessor         chan struct{}
+	lastMerge           completedMerge // Guarded by adoptLock.
+	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -83,14 +87,14 @@ type Statistics struct {
 // answers no peer until Start.
 func OpenClient(options ClientOptions) (*Client, error) {
 	c := &Client{
-		options:    options,
-		self:       options.Transport.GetSelf(),
-		files:      control.NewConfigurationStore(options.FS, options.Directory),
-		recoverNow: make(chan struct{}, 1),
-		onApplied:  make(chan struct{}, 1),
-		onRenewal:  make(chan struct{}, 1),
-		renewNow:   make(chan struct{}, 1),
-		stop:       func() {},
+		options:     options,
+		self:        options.Transport.GetSelf(),
+		files:       control.NewConfigurationStore(options.FS, options.Directory),
+		onSuccessor: make(chan struct{}, 1),
+		onApplied:   make(chan struct{}, 1),
+		onRenewal:   make(chan struct{}, 1),
+		renewNow:    make(chan struct{}, 1),
+		stop:        func() {},
 	}
 	known, err := c.files.LoadConfiguration()
 	var minRevision uint64
@@ -108,10 +112,17 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	if known.IsRetired(c.self) {
 		return nil, fmt.Errorf("node %s: %w", c.self, ErrRetired)
 	}
-	options.Transport.SetNodes(known.Nodes)
-	options.Transport.SetRetiredNodes(known.Retired)
+	successor, err := c.files.LoadSuccessor()
+	if err != nil {
+		return nil, err
+	}
+	c.successor.Store(successor)
+	if err := c.forgetSuccessor(known); err != nil {
+		return nil, err
+	}
+	c.setPeers(known)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
-	c.checkAdoptable, c.onAdopt, c.minRevision = c.stopIfUnusable, c.installConfiguration, minRevision
+	c.checkAdoptable, c.onPeers, c.onAdopt, c.minRevision = c.checkConfiguration, c.setPeers, c.installConfiguration, minRevision
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
 	return c, nil
@@ -136,11 +147,13 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodAllowStaleReads, transport.AccessOperator, c.handleAllowStaleReads)
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)
 	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
+	transport.HandleJSON(c.transport, methodGetForkState, transport.AccessOperator, c.handleGetForkState)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
+	c.goroutines.Go(func() { c.joinSuccessors(ctx) })
 	c.goroutines.Go(func() { c.adoptRenewals(ctx) })
 	c.goroutines.Go(func() { c.sampleClocks(ctx) })
 	if c.options.SecretsKey != nil {
@@ -169,6 +182,14 @@ func (c *Client) GetStatistics() Statistics {
 	return Statistics{Renewals: c.renewalCount.Load(), RenewalFailures: c.renewalFailureCount.Load()}
 }
 
+// checkConfiguration returns an error unless the node may adopt configuration.
+func (c *Client) checkConfiguration(configuration *control.Configuration) error {
+	if err := c.stopIfUnusable(configuration); err != nil {
+		return err
+	}
+	return c.checkSuccessor(configuration)
+}
+
 // stopIfUnusable stops the node if its release or its secrets key does not fit configuration.
 func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
 	err := errors.Join(configuration.CheckFormat(), c.checkSecretsKey(configuration))
@@ -180,16 +201,16 @@ func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
 
 // installConfiguration persists a newer Configuration and then publishes it.
 func (c *Client) installConfiguration(configuration *control.Configuration) error {
-	err := c.saveLostBuckets(configuration)
-	if err == nil {
-		err = c.files.SaveConfiguration(configuration)
-	}
-	if err != nil {
+	if err := c.files.SaveConfiguration(configuration); err != nil {
 		err = fmt.Errorf("persist the control configuration: %w", err)
 		c.options.OnFatal(err)
 		return err
 	}
+	c.inheritWatermarks(configuration)
 	previous := c.configuration.Swap(configuration)
+	if err := c.forgetSuccessor(configuration); err != nil {
+		c.options.Logger.Warn("obsolete record of a forced failover not removed", "error", err)
+	}
 	c.setLeaseConfiguration(configuration)
 	if configuration.IsRetired(c.self) {
 		c.options.OnFatal(fmt.Errorf("node %s: %w", c.self, ErrRetired))

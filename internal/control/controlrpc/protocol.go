@@ -28,6 +28,7 @@ const (
 	methodAllowStaleReads
 	methodHoldUploads
 	methodReadClock
+	methodGetForkState
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.
@@ -36,6 +37,8 @@ type readRequest struct {
 	Report   *NodeReport `json:"report,omitempty"`
 	// Watermarks is nil until the sender has received its stored watermarks.
 	Watermarks multiraft.Watermarks `json:"marks"`
+	// InheritedWatermarks are those of a replaced control group. The leader commits them before it answers.
+	InheritedWatermarks *control.NodeWatermarks `json:"inherited_marks,omitempty"`
 }
 
 type readResponse struct {
@@ -61,6 +64,7 @@ type LocalReplicas interface {
 	GetLatencies() multiraft.Latencies
 	// AdvanceEpoch logs epoch in the shards that the node leads, as far as it can.
 	AdvanceEpoch(ctx context.Context, epoch object.Epoch)
+	GetGroup(id multiraft.GroupID) *multiraft.Group
 	GetWatermarks() multiraft.Watermarks
 	ConfirmWatermarks(stored multiraft.Watermarks)
 	SkipWatermarks()

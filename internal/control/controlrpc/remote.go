@@ -43,8 +43,9 @@ type Remote struct {
 	configuration atomic.Pointer[control.Configuration]
 
 	checkAdoptable func(*control.Configuration) error
-	source         atomic.Uint32 // The NodeID that sent configuration.
-	minRevision    uint64        // The Revision that the node knew before its catalog was damaged, or zero.
+	onPeers        func(*control.Configuration) // Passes the members to the transport.
+	source         atomic.Uint32                // The NodeID that sent configuration.
+	minRevision    uint64                       // The Revision that the node knew before its catalog was damaged, or zero.
 
 	transferLock *semaphore.Weighted      // Guards transfer.
 	transfer     *control.CatalogTransfer // Nil unless one is incomplete.
@@ -60,9 +61,13 @@ func NewRemote(t *transport.Transport, known *control.Configuration, now func() 
 		now:            now,
 		adoptLock:      make(chan struct{}, 1),
 		checkAdoptable: (*control.Configuration).CheckFormat,
-		transferLock:   semaphore.NewWeighted(1),
-		refreshes:      refreshQueue{readLock: make(chan struct{}, 1)},
-		submissions:    newSubmissionWindow(),
+		onPeers: func(configuration *control.Configuration) {
+			t.SetNodes(configuration.Nodes)
+			t.SetRetiredNodes(configuration.Retired)
+		},
+		transferLock: semaphore.NewWeighted(1),
+		refreshes:    refreshQueue{readLock: make(chan struct{}, 1)},
+		submissions:  newSubmissionWindow(),
 	}
 	remote.configuration.Store(known)
 	return remote
@@ -77,7 +82,7 @@ func (r *Remote) lockAdoption() (unlock func()) {
 }
 
 // Adopt makes configuration the latest known one, unless it is nil or not
-// newer. It must be committed, or the result of ForceFailover.
+// newer. It must be committed.
 func (r *Remote) Adopt(configuration *control.Configuration) error {
 	return r.adoptConfiguration(r.getCatalogSource(), configuration)
 }
@@ -107,8 +112,7 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *contr
 		return fmt.Errorf("%w: node %s did not supply catalog revision %d", control.ErrUnavailable, source, configuration.CatalogRevision)
 	}
 	r.source.Store(uint32(source))
-	r.transport.SetNodes(complete.Nodes)
-	r.transport.SetRetiredNodes(complete.Retired)
+	r.onPeers(complete)
 	if r.onAdopt != nil {
 		return r.onAdopt(complete)
 	}

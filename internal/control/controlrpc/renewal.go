@@ -26,14 +26,25 @@ const (
 func (c *Client) renewLeases(ctx context.Context) {
 	startedAt := time.Now()
 	// A forced failover may have replaced the control group that this node
-	// knows, and that group may still have a quorum.
-	c.probeVoters(ctx)
+	// knows, and that group may still have a quorum. None of its voters need be in the forced cluster.
+	c.probeVoters(ctx, c.listOtherClusterNodes()...)
 
 	ticker := time.NewTicker(RenewalInterval)
 	defer ticker.Stop()
+	waitForRenewal := func() {
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		case <-c.renewNow:
+		}
+	}
 	areWatermarksConfirmed := false
 	for ctx.Err() == nil {
-		request := readRequest{Report: new(c.getReport())}
+		if c.isSuperseded() {
+			waitForRenewal()
+			continue
+		}
+		request := readRequest{Report: new(c.getReport()), InheritedWatermarks: c.inheritedWatermarks.Load()}
 		if areWatermarksConfirmed {
 			request.Watermarks = c.replicas.GetWatermarks()
 		}
@@ -55,6 +66,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 			continue
 		}
 		c.renewalCount.Add(1)
+		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		if !areWatermarksConfirmed {
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
 			areWatermarksConfirmed = true
@@ -63,18 +75,22 @@ func (c *Client) renewLeases(ctx context.Context) {
 			c.renewal.Store(&answer)
 			wait.Notify(c.onRenewal)
 		}
-		select {
-		case <-ctx.Done():
-		case <-ticker.C:
-		case <-c.renewNow:
-		}
+		waitForRenewal()
 	}
 }
 
-// probeVoters adopts the newest Configuration of the control voters. If a quorum answers, the
+// listOtherClusterNodes returns the members of the peer of this node's cluster. A witness has no peer.
+func (c *Client) listOtherClusterNodes() []topology.NodeID {
+	if c.self.GetSite() == topology.Witness {
+		return nil
+	}
+	return c.GetConfiguration().ListNodeIDs(c.self.GetSite().GetPeer())
+}
+
+// probeVoters adopts the newest Configuration of the control voters and of others. If a quorum answers, the
 // node is not isolated and lacks only a leader, so requests keep waiting for the lease.
-func (c *Client) probeVoters(ctx context.Context) (hasQuorum bool) {
-	answered := c.Exchange(ctx, c.GetConfiguration().ListPossibleVoters(), nil)
+func (c *Client) probeVoters(ctx context.Context, others ...topology.NodeID) (hasQuorum bool) {
+	answered := c.Exchange(ctx, append(control.SubtractNodes(c.GetConfiguration().ListPossibleVoters(), others), others...), nil)
 	voters := c.GetConfiguration().Voters
 	if silent := control.SubtractNodes(voters, answered); 2*len(silent) >= len(voters) {
 		return false

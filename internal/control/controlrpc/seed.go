@@ -14,7 +14,7 @@ import (
 func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 	known := s.client.GetConfiguration()
 	group := s.host.GetGroup(known.GetControlGroup())
-	if group == nil || !group.GetStatus().IsLeader {
+	if group == nil || !group.GetStatus().IsLeader || s.client.isSuperseded() {
 		return nil, control.ErrNotLeader
 	}
 	if current := control.GetState(group).Configuration; current != nil && current.ClusterVersion >= release.MinClusterVersion {
@@ -31,6 +31,13 @@ func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 }
 
 func seedGroup(ctx context.Context, group *multiraft.Group, known *control.Configuration) error {
+	if len(known.SeedWatermarks) > 0 {
+		if err := proposeEntry(ctx, group, control.LogEntry{Watermarks: known.SeedWatermarks}); err != nil {
+			return err
+		}
+		known = new(*known)
+		known.SeedWatermarks = nil
+	}
 	for page := (control.SeedPage{AttemptID: rand.Text()}); control.GetState(group).Configuration == nil; {
 		// A new witness has no root user until it has adopted another voter's Configuration.
 		if known.Revision < control.InitialRevision || page.Configuration != nil {

@@ -83,6 +83,9 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	}
 	if request.Report != nil && !control.GetState(group).Configuration.IsRetired(from) {
 		s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
+		if inherited := request.InheritedWatermarks; inherited != nil && proposeEntry(ctx, group, control.LogEntry{Watermarks: *inherited}) != nil {
+			return readResponse{}, control.ErrNotLeader
+		}
 	}
 	if wait.ForCallback(ctx, group.ReadIndex) != nil {
 		return readResponse{}, control.ErrNotLeader

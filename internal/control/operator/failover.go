@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,16 +64,17 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*c
 	if err := o.checkCandidate(ctx, cluster); err != nil {
 		return nil, err
 	}
-	known = o.GetConfiguration()
-	available := slices.DeleteFunc(known.ListStayingNodes(cluster), func(node topology.Node) bool { return !slices.Contains(reachable, node.ID) })
-	forced, err := known.ForceFailover(cluster, available)
+	base, err := o.findForkBase(ctx, reachable)
 	if err != nil {
 		return nil, err
 	}
-	if err := o.Adopt(forced); err != nil {
+	forced, err := base.configuration.ForceFailoverAfter(base.generation, cluster, base.candidates)
+	if err != nil {
 		return nil, err
 	}
-	o.Exchange(ctx, reachable, forced)
+	if err := o.startControlGroup(ctx, base, forced, reachable); err != nil {
+		return nil, err
+	}
 	return o.waitUntilWritable(ctx, cluster)
 }
 

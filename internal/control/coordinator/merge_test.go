@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// replaceOperator starts an Operator which, like a new command, knows only what the running nodes know.
+func (d *deployment) replaceOperator() {
+	network := require.Value(transport.New(d.network.NewOptions(transport.Operator)))
+	d.t.Cleanup(func() { require.NoError(d.t, network.Close()) })
+	d.Operator = operator.New(network, d.initial.Nodes)
+}
+
+// forceFailoverPast calls change while cluster b is stopped, stops the other sites and forces b. It returns the stopped nodes.
+func (d *deployment) forceFailoverPast(change func()) []topology.NodeID {
+	d.stopNodes(listNodes(b, testNodeCount)...)
+	change()
+	stopped := require.Value(d.Refresh(d.t.Context())).ListNodeIDs(a, witness)
+	time.Sleep(time.Second)
+	d.stopNodes(stopped...)
+	d.startNodes(listNodes(b, testNodeCount)...)
+	d.replaceOperator()
+	require.Value(d.ForceFailover(d.t.Context(), b))
+	return stopped
+}
+
+// addSpareNode returns the Configuration in which the spare node of cluster a has its share of the replicas.
+func (d *deployment) addSpareNode() *control.Configuration {
+	spare := topology.NewNodeID(a, testNodeCount)
+	d.startNodes(spare)
+	require.Value(d.Submit(d.t.Context(), control.ChangeNodes{Add: d.describeNodes(spare)}))
+	time.Sleep(30 * time.Second)
+	return d.waitUntil("the node has replicas", func(c *control.Configuration) bool {
+		return len(c.ListAssignments(spare)) > 0 && len(c.Clusters[a].Departing) == 0
+	})
+}
+
+func expectClusterA(t *testing.T, actual, expected *control.Configuration) {
+	t.Helper()
+	if !slices.Equal(actual.ListNodes(a), expected.ListNodes(a)) || !slices.EqualFunc(actual.Clusters[a].Placement, expected.Clusters[a].Placement, slices.Equal) {
+		t.Errorf("cluster a has the nodes %v and the placement %v, expected %v and %v", actual.ListNodeIDs(a), actual.Clusters[a].Placement, expected.ListNodeIDs(a), expected.Clusters[a].Placement)
+	}
+}
+
+func TestReturningClusterKeepsItsMovedReplicas(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		var grown *control.Configuration
+		d.startNodes(d.forceFailoverPast(func() { grown = d.addSpareNode() })...)
+		expectClusterA(t, d.waitUntil("a has drained", isDrained), grown)
+	})
+}
+
+func TestClusterThatCouldNotMergeIsForcedFromItsOwnState(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		var grown *control.Configuration
+		stopped := d.forceFailoverPast(func() { grown = d.addSpareNode() })
+		d.stopNodes(listNodes(b, testNodeCount)[1:]...)
+		delete(d.disks, topology.NewNodeID(witness, 0)) // It has nothing to merge, and adopts the group of b.
+		time.Sleep(5 * time.Second)
+		d.startNodes(stopped...)
+		time.Sleep(5 * time.Second)
+		d.stopNodes(listNodes(b, 1)...)
+		expectClusterA(t, require.Value(d.ForceFailover(t.Context(), a)), grown)
+	})
+}
+
+func TestForcedFailoverKeepsTheWatermarks(t *testing.T) {
+	for name, hasBackup := range map[string]bool{"old disks": true, "empty disks": false} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, control.InitialOptions{DisableAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+				nodes, backups := listNodes(a, testNodeCount), map[topology.NodeID]vfs.FS{}
+				d.stopNodes(nodes...)
+				for _, id := range nodes {
+					if backups[id] = vfs.NewMem(); hasBackup {
+						require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
+					}
+				}
+				d.startNodes(nodes...)
+				time.Sleep(10 * time.Second) // Each shard logs the entry of a new term.
+				stopped := d.forceFailoverPast(func() {})
+				for _, id := range nodes {
+					d.disks[id] = backups[id]
+				}
+				d.startNodes(stopped[:testNodeCount]...)
+				time.Sleep(10 * time.Second)
+				if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
+					t.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
+				}
+				if _, err := d.Failover(t.Context(), a); err == nil {
+					t.Error("cluster a was promoted although it has lost entries")
+				}
+			})
+		})
+	}
+}
+
+func TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster(t *testing.T) {
+	runTest(t, control.InitialOptions{RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+		stopped := d.forceFailoverPast(func() {
+			d.waitUntil("b has no vote", func(c *control.Configuration) bool {
+				return len(control.SubtractNodes(c.ListPossibleVoters(), c.ListNodeIDs(a, witness))) == 0
+			})
+		})
+		d.stopNodes(listNodes(b, testNodeCount)[1:]...) // The new group has no leader that could announce it.
+		time.Sleep(5 * time.Second)
+		for range 2 {
+			d.startNodes(stopped...)
+			time.Sleep(5 * time.Second)
+			expectRefusal(t, d.getNode(a, 0))
+			d.stopNodes(stopped...)
+			d.cutSites(b, a, witness)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package control
+
+import (
+	"encoding/json"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// fieldClasses says what becomes of each field of a type when a replaced control group merges into a new one.
+type fieldClasses struct {
+	merged []string // A change in the replaced group alone is taken as it is.
+	// combined fields get a value that derives from both groups. Other tests cover them.
+	combined []string
+	kept     []string // Constant, or the new group's value holds.
+	reset    []string // The new group derives the value anew.
+}
+
+var mergeClasses = map[reflect.Type]fieldClasses{
+	reflect.TypeFor[MachineState](): {combined: []string{"Configuration", "Watermarks"}, reset: []string{"seedAttemptID", "backlogs"}},
+	reflect.TypeFor[Configuration](): {
+		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings"},
+		combined: []string{"Catalog", "Clusters", "Epochs", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
+		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
+			"DrainedThrough", "ShardCount", "Forks", "RecoveredBuckets", "SecretsKeyID"},
+		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks"},
+	},
+	reflect.TypeFor[Cluster](): {
+		merged: []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
+		reset:  []string{"Health"},
+	},
+	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline"}},
+	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt"}},
+	reflect.TypeFor[Bucket](): {
+		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "Revisions"},
+		kept:   []string{"ID", "Name", "OriginalName", "Owner", "CreatedAt"},
+		reset:  []string{"Deleting", "DeletionRevision"},
+	},
+	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}},
+	reflect.TypeFor[AccessKey](): {kept: []string{"ID", "Secret", "Ciphertext", "User", "CreatedAt"}},
+}
+
+func TestEveryFieldOfTheControlStateHasAMergeClass(t *testing.T) {
+	for structType, classes := range mergeClasses {
+		var names []string
+		for field := range structType.Fields() {
+			names = append(names, field.Name)
+		}
+		classified := slices.Concat(classes.merged, classes.combined, classes.kept, classes.reset)
+		slices.Sort(names)
+		if slices.Sort(classified); !slices.Equal(names, classified) {
+			t.Errorf("%v has the fields %v, but mergeClasses has %v: decide what a forced failover does with each", structType, names, classified)
+		}
+	}
+}
+
+func (s *testState) moveFirstReplica(shard topology.ShardID, target topology.NodeID) {
+	replicas := slices.Concat([]topology.NodeID{target}, s.GetReplicas(a, shard)[1:])
+	s.applyCommands(SetReplicas{Revision: s.Revision, Cluster: a, Move: placement.Move{Shard: shard, Replicas: replicas}, IsRepair: true})
+}
+
+// changeEveryMergedField changes cluster a, the bucket "photos" and the rest of the Configuration.
+func (s *testState) changeEveryMergedField() {
+	photos, nodes := s.GetBucket("photos").GetReference(), newNodes(a, 3, 5)
+	public := require.Value(policy.Parse(`{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::photos/*"}}`, "photos", nil))
+	deleted := s.createBucket("deleted").GetReference()
+	s.applyCommands(RaiseClusterVersion{Revision: s.Revision, Version: release.VersionKeyUnits}, RecordServing{},
+		ChangeSettings{new(false), new(time.Hour), new(5000), new(time.Hour), new(time.Hour), new(time.Hour)},
+		SetBucketGrants{Bucket: photos, Grants: []object.Grant{{Grantee: "ann"}}}, SetBucketCORS{Bucket: photos, Rules: []CORSRule{{ID: "rule"}}},
+		SetBucketVersioning{Bucket: photos, Status: VersioningEnabled}, SetBucketPolicy{Bucket: photos, Policy: public},
+		SetPublicAccessBlock{Bucket: photos, Block: PublicAccessBlock{IsConfigured: true}}, SetObjectOwnership{Bucket: photos, Ownership: ObjectWriter},
+		SetBucketLifecycle{Bucket: photos, Rules: lifecycle.Rules{{IsEnabled: true, Days: 1}}})
+	s.failOver(b)
+	s.applyCommands(RebuildCluster{Cluster: a, Incarnation: 1, Nodes: nodes[:3], WriteOff: true}, BeginBucketDeletion{Bucket: deleted},
+		ChangeNodes{Add: nodes[3:], Remove: []topology.NodeID{nodes[0].ID}}, RegisterDisks{Disks: []Disk{{ID: topology.NewDiskID(nodes[1].ID, 1), Directory: "/disk"}}})
+	s.applyCommands(DeleteBucket{Bucket: deleted, DeletionRevision: s.GetBucket("deleted").DeletionRevision, Unfenced: a},
+		RestoreShards{Cluster: a, WriteOff: true, Plans: []RestorePlan{{Shard: 1, Incarnation: 2, Replicas: s.GetReplicas(a, 1), Seed: multiraft.Seed{Node: nodes[1].ID}}}})
+	s.moveFirstReplica(0, nodes[3].ID)
+}
+
+func TestMergeTakesEveryMergedField(t *testing.T) {
+	replaced := newTestState(t)
+	replaced.ClusterVersion = release.MinClusterVersion
+	replaced.createBucket("photos")
+	s := replaced.forkGroup(b)
+	forked := s.Configuration
+	replaced.changeEveryMergedField()
+	s.recoverChanges(replaced.Configuration)
+
+	listParts := func(c *Configuration) []any { return []any{c, c.Clusters[a], &c.Settings, c.GetBucket("photos")} }
+	for index, part := range listParts(forked) {
+		for _, name := range mergeClasses[reflect.TypeOf(part).Elem()].merged {
+			encodeField := func(c *Configuration) string {
+				return string(require.Value(json.Marshal(reflect.ValueOf(listParts(c)[index]).Elem().FieldByName(name).Interface())))
+			}
+			if expected := encodeField(replaced.Configuration); expected == encodeField(forked) {
+				t.Errorf("changeEveryMergedField leaves %T.%s unchanged", part, name)
+			} else if actual := encodeField(s.Configuration); actual != expected {
+				t.Errorf("%T.%s is %s, expected %s", part, name, actual, expected)
+			}
+		}
+	}
+}
+
+func TestMergeKeepsTheLatestChangeOfEachRegisterInAnyOrderOfNodes(t *testing.T) {
+	replaced, added := newTestState(t), newNodes(a, 3, 2)
+	oldWitness, witnesses := replaced.ListNodeIDs(topology.Witness), newNodes(topology.Witness, 1, 2)
+	shared := *replaced
+	replaced.applyCommands(ChangeNodes{Add: added}, ChangeSettings{Retention: new(time.Hour), RepairDelay: new(time.Hour)})
+	replaced.moveFirstReplica(0, added[0].ID)
+	lagging := replaced.Configuration
+	replaced.moveFirstReplica(0, added[1].ID)
+	replaced.applyCommands(ChangeSettings{Retention: new(2 * time.Hour)}, ChangeNodes{Add: witnesses[:1], Remove: oldWitness},
+		RestoreShards{Cluster: a, WriteOff: true, Plans: []RestorePlan{{Shard: 1, Incarnation: 1, Replicas: replaced.GetReplicas(a, 1), Seed: multiraft.Seed{Node: added[0].ID}}}})
+	for _, order := range [][]*Configuration{{lagging, replaced.Configuration}, {replaced.Configuration, lagging}} {
+		s := &testState{require.Value(shared.ForceFailover(b, shared.ListNodes(b))), t}
+		s.applyCommands(ActivateEpoch{Epoch: s.Pending.Epoch}, ChangeSettings{RepairDelay: new(DefaultRepairDelay)}, ChangeNodes{Add: witnesses[1:], Remove: oldWitness})
+		for _, known := range order {
+			s.applyCommands(MergeConfiguration{Replaced: known})
+		}
+		if !reflect.DeepEqual(s.Clusters[a], replaced.Clusters[a]) {
+			t.Errorf("cluster a is %+v, expected %+v", s.Clusters[a], replaced.Clusters[a])
+		}
+		if s.Settings.Retention != 2*time.Hour || s.Settings.RepairDelay != DefaultRepairDelay {
+			t.Errorf("the settings are %+v, expected the replaced group's last retention and the new group's repair delay", s.Settings)
+		}
+		if staying := s.ListStayingNodes(topology.Witness); !slices.Equal(staying, witnesses[1:]) {
+			t.Errorf("the witnesses are %v, expected %v", staying, witnesses[1:])
+		}
+		s.applyCommands(RecordShipped{Cluster: a, Through: s.Epoch})
+		s.expectEpochs(EpochAbandoned, 1)
+	}
+}

@@ -1,0 +1,57 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// forkBase is the state from which a new control group starts.
+type forkBase struct {
+	configuration *control.Configuration
+	source        topology.NodeID // Has the catalog of configuration. Zero selects the node that sent it to the Operator.
+	generation    uint32          // The latest that any node has learned of.
+	watermarks    control.NodeWatermarks
+	// candidates are the nodes that can vote from the start, because they have no state to merge first.
+	candidates []topology.Node
+}
+
+// findForkBase chooses the newest known Configuration, unless one of nodes has yet to merge its own
+// into that. It then chooses the unmerged one, because the replicas of that node follow it.
+func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (forkBase, error) {
+	o.Exchange(ctx, nodes, nil)
+	newest := o.GetConfiguration()
+	base, states := forkBase{configuration: newest, generation: newest.GetGeneration()}, map[topology.NodeID]*control.Configuration{}
+	for _, node := range nodes {
+		state, err := o.GetForkState(ctx, node)
+		if err != nil && newest.ClusterVersion < release.VersionKeyUnits {
+			continue // The node may run a release without the method.
+		} else if err != nil {
+			return forkBase{}, fmt.Errorf("read the control state of node %s: %w; nothing was changed", node, err)
+		}
+		states[node] = state.Configuration
+		base.generation, base.watermarks = max(base.generation, state.Generation), base.watermarks.MergeWatermarks(state.Watermarks)
+		if !newest.IncludesState(state.Configuration) && (base.source == 0 || state.Configuration.Revision > base.configuration.Revision) {
+			base.configuration, base.source = state.Configuration, node
+		}
+	}
+	base.candidates = slices.DeleteFunc(slices.Clone(base.configuration.Nodes), func(node topology.Node) bool {
+		state := states[node.ID]
+		return !slices.Contains(nodes, node.ID) || slices.Contains(base.configuration.Leaving, node.ID) || state != nil && !base.configuration.IncludesState(state)
+	})
+	return base, nil
+}
+
+// startControlGroup offers first, which was forked from base, to nodes.
+func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *control.Configuration, nodes []topology.NodeID) error {
+	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
+	if err := o.AdoptFork(base.source, first); err != nil {
+		return err
+	}
+	o.Exchange(ctx, nodes, first)
+	return nil
+}

@@ -1,0 +1,89 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+)
+
+// RevivedBucket is a bucket that a replaced control group had deleted. The primary
+// deletes it again once every epoch has drained, unless it has objects by then.
+type RevivedBucket struct {
+	ID object.BucketID `json:"id"`
+	// Revision is the CatalogRevision at which the bucket was made private.
+	Revision uint64 `json:"revision"`
+	IsKept   bool   `json:"is_kept,omitempty"`
+}
+
+// markRevived removes, once, every setting of the bucket that could publish or expire its new objects.
+func (c *Configuration) markRevived(id object.BucketID) {
+	bucket := c.FindBucketByID(id)
+	if bucket == nil || c.findRevived(id) != nil {
+		return
+	}
+	private, revision := *bucket, c.CatalogRevision+1
+	private.Grants, private.Revisions.Grants = nil, revision
+	private.CORS, private.Revisions.CORS = nil, revision
+	private.Policy, private.Revisions.Policy = nil, revision
+	private.Lifecycle, private.LifecycleRevision = nil, revision
+	private.PublicAccessBlock = PublicAccessBlock{IsConfigured: true, BlocksACLs: true, IgnoresACLs: true, BlocksPolicy: true, RestrictsBuckets: true}
+	private.Revisions.PublicAccessBlock = revision
+	c.changeCatalog(newBucketRow(private))
+	c.RevivedBuckets = append(c.RevivedBuckets, RevivedBucket{ID: id, Revision: revision})
+}
+
+func (c *Configuration) findRevived(id object.BucketID) *RevivedBucket {
+	if index := slices.IndexFunc(c.RevivedBuckets, func(revived RevivedBucket) bool { return revived.ID == id }); index >= 0 {
+		return &c.RevivedBuckets[index]
+	}
+	return nil
+}
+
+// ListRevivedBuckets returns the revived buckets with the given IsKept. It omits
+// those that their owner has accepted by changing the public access block.
+func (c *Configuration) ListRevivedBuckets(isKept bool) (buckets []*Bucket) {
+	for _, revived := range c.RevivedBuckets {
+		if bucket := c.FindBucketByID(revived.ID); bucket != nil && revived.IsKept == isKept && bucket.Revisions.PublicAccessBlock == revived.Revision {
+			buckets = append(buckets, bucket)
+		}
+	}
+	return buckets
+}
+
+// KeepRevivedBucket states that a revived bucket has objects although every epoch has drained.
+type KeepRevivedBucket struct {
+	ID    object.BucketID
+	Epoch object.Epoch // The active epoch, with no undrained one, before the objects were listed.
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (KeepRevivedBucket) GetClusterVersion() release.ClusterVersion { return release.VersionKeyUnits }
+
+func (k KeepRevivedBucket) apply(c *Configuration, _ time.Time) error {
+	revived := c.findRevived(k.ID)
+	if revived == nil || k.Epoch != c.Epoch {
+		return fmt.Errorf("%w: bucket %d is not revived, or epoch %d has ended", ErrConflict, k.ID, k.Epoch)
+	}
+	revived.IsKept = true
+	return nil
+}
+
+// removeRevived runs after a bucket's deletion. If that repeats the deletion by a replaced control
+// group, the bucket that this group then created under the same name gets the name back.
+func (c *Configuration) removeRevived(deleted *Bucket) {
+	if revived := c.findRevived(deleted.ID); revived != nil && !revived.IsKept {
+		for successor := range c.IterateBuckets() {
+			if successor.OriginalName == deleted.Name {
+				renamed := *successor
+				renamed.Name, renamed.OriginalName = deleted.Name, ""
+				c.changeCatalog(newTombstone(kindBucket, successor.Name))
+				c.changeCatalog(newBucketRow(renamed))
+				break
+			}
+		}
+	}
+	c.RevivedBuckets = slices.DeleteFunc(c.RevivedBuckets, func(revived RevivedBucket) bool { return revived.ID == deleted.ID })
+}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// forceFailoverPastDeletion deletes the public bucket without cluster b's knowledge, calls afterDeletion and forces b.
+func (f bucketFixture) forceFailoverPastDeletion(afterDeletion func()) (restartSites func()) {
+	f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "policy=", Body: []byte(publicReadPolicy)}, http.StatusNoContent, "a PUT")
+	f.putResource("old", "", "content")
+	heal, startSites := f.forceFailoverPast(func() {
+		for _, key := range []string{"old", ""} {
+			f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodDelete, Key: key}, http.StatusNoContent, "a DELETE")
+		}
+		afterDeletion()
+	})
+	return func() {
+		heal()
+		startSites()
+		require.NoError(f.t, f.waitUntilReplicated())
+		time.Sleep(pastLease)
+	}
+}
+
+func (f bucketFixture) requireAnonymousDenial(site topology.Site, key string) {
+	f.t.Helper()
+	anonymous := http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialS3(ctx, address) }}
+	response, err := anonymous.RoundTrip(require.Value(http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.config.GetEndpoints(site)[0]+"/simulation/"+key, nil)))
+	require.NoError(f.t, err)
+	if require.NoError(f.t, response.Body.Close()); response.StatusCode != http.StatusForbidden {
+		f.t.Fatalf("an anonymous GET has status %d on cluster %s, expected 403", response.StatusCode, site)
+	}
+}
+
+func TestRevivedBucketIsDeletedAgain(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.forceFailoverPastDeletion(func() {})()
+		f.requireObjectStatus("", http.StatusNotFound, "the deleted bucket")
+	})
+}
+
+func TestRevivedBucketYieldsItsNameToItsSuccessor(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.forceFailoverPastDeletion(func() {
+			f.putResource("", "", "")
+			f.putResource("new", "", "content")
+		})()
+		f.requireObjectStatus("new", http.StatusOK, "the successor's object")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "policy="}, http.StatusNotFound, "the policy")
+	})
+}
+
+func TestRevivedBucketWithUploadsStaysPrivateAndIsReported(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.setLifecycleRule("<Filter></Filter><Expiration><Days>1</Days></Expiration>")
+		restartSites := f.forceFailoverPastDeletion(func() {})
+		f.putResource("new", "", "content")
+		restartSites()
+		f.requireObjectStatus("new", http.StatusOK, "the acknowledged upload")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "lifecycle="}, http.StatusNotFound, "the lifecycle rules")
+		for _, site := range topology.Clusters {
+			f.requireAnonymousDenial(site, "new")
+		}
+		f.waitForProblem(problem.BucketRevived, true)
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Query: "publicAccessBlock="}, http.StatusNoContent, "a DELETE")
+		f.waitForProblem(problem.BucketRevived, false)
+	})
+}

@@ -294,7 +294,9 @@ func (r *replica) confirmIfPossible() {
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		isConfirmed = knowsLastEntry && isWatermarkKnown && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
+		// Control voters have no watermarks, so a bare quorum that has restarted as a whole could be arbitrarily old.
+		hasEvidence := !r.group.id.IsControl() || slices.ContainsFunc(summary.membership.voters, r.hasAuthoritativeLog)
+		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
 	}
 	if isConfirmed {
 		r.completeConfirmation(summary, isBehind)

@@ -77,19 +77,24 @@ func TestJointConfigurationNeedsRepliesFromBothVoterSets(t *testing.T) {
 
 // Of four single voters, the two that remain would be no quorum.
 func TestJointConfigurationSurvivesARestartAndTheLossOfBothMovingVoters(t *testing.T) {
-	runCluster(t, ControlGroup, threeNodes, func(c *testCluster) {
-		c.write(10)
-		c.start(node3)
-		c.assign(node0, node1, node3)
-		c.waitUntil("the configuration is joint", func() bool { return len(c.getGroup(node1).GetStatus().Voters) == 4 })
-		c.crash(allNodes...)
-		c.start(node0, node1)
-		time.Sleep(10 * time.Second)
-		c.verify(node0, node1)
-		c.start(node3)
-		c.waitUntilHealthy()
-		c.verify(node0, node1, node3)
-	})
+	// A bare quorum of control voters needs one that has kept running.
+	for id, restarted := range map[GroupID][]topology.NodeID{0: {node0, node1}, ControlGroup: {node0}} {
+		t.Run(id.String(), func(t *testing.T) {
+			runCluster(t, id, threeNodes, func(c *testCluster) {
+				c.write(10)
+				c.start(node3)
+				c.assign(node0, node1, node3)
+				c.waitUntil("the configuration is joint", func() bool { return len(c.getGroup(node1).GetStatus().Voters) == 4 })
+				c.crash(slices.Concat(restarted, allNodes[2:])...)
+				c.start(restarted...)
+				time.Sleep(10 * time.Second)
+				c.verify(node0, node1)
+				c.start(node3)
+				c.waitUntilHealthy()
+				c.verify(node0, node1, node3)
+			})
+		})
+	}
 }
 
 func TestOutgoingLeaderDoesNotLeaveTheJointConfiguration(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
-	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -35,6 +34,7 @@ func (n *Node) openDisks() {
 		ScrubDeadline:   options.Config.GetScrubDeadline(),
 		Now:             options.Now,
 		GetReserveBytes: n.getPackReserveBytes,
+		ClaimDisk:       n.claimDisk,
 		Scheduler:       n.scheduler,
 		Logger:          options.Logger,
 	})
@@ -72,21 +72,15 @@ func (n *Node) openDisks() {
 }
 
 // openConfiguredDisk formats directory only if it has never had a disk. Otherwise an empty one is a mount point without its
-// disk, which would later hide the fragments. An empty marker file records a disk that the control group has yet to list.
+// disk, which would later hide the fragments. The marker of claimDisk covers a directory that the control group does not list.
 func (n *Node) openConfiguredDisk(ctx context.Context, directory string) {
 	for n.mayHaveForgottenDisk(directory) {
 		if wait.Sleep(ctx, controlrpc.RenewalInterval) != nil {
 			return
 		}
 	}
-	options, markerPath := n.options, n.getDiskMarkerPath(directory)
-	lacksMarker := n.isAbsent(markerPath)
-	if _, err := n.disks.Open(directory, lacksMarker && !n.isDiskListed(directory) || directory == options.Config.GetDefaultPackDirectory(options.ID)); err != nil || !lacksMarker {
-		return
-	}
-	if err := atomicfile.Write(options.FS, markerPath, nil); err != nil {
-		options.Logger.Warn("cannot record the use of a pack directory", "directory", directory, "error", err)
-	}
+	isNew := n.isAbsent(n.getDiskMarkerPath(directory)) && !n.isDiskListed(directory)
+	_, _ = n.disks.Open(directory, isNew || directory == n.options.Config.GetDefaultPackDirectory(n.options.ID))
 }
 
 // mayHaveForgottenDisk reports whether only the control group, which has yet to answer, can tell a new directory from
@@ -156,6 +150,8 @@ func (n *Node) handleOpenDisk(_ context.Context, _ topology.NodeID, mountPoint s
 	if n.isDiskListed(mountPoint) || n.disks.FindDirectory(mountPoint) != nil { // As "disk list" prints it.
 		directory = mountPoint
 	}
+	n.addedPackDirectories.Store(directory, struct{}{})
+	defer n.addedPackDirectories.Delete(directory)
 	isNew := n.disks.FindDirectory(directory) == nil
 	d, err := n.disks.Open(directory, true)
 	if err != nil && isNew {

@@ -19,6 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/replication"
 	"github.com/epochstore/epochstore/internal/s3"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/disk"
 	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -52,6 +53,8 @@ type Node struct {
 	packing     *packing.Service
 	gateway     *gateway.Gateway
 	s3          *s3.Server
+
+	addedPackDirectories sync.Map // Its keys are the directories for which "disk add" is running.
 
 	closers   []func() error // In the order of opening.
 	closeOnce sync.Once
@@ -126,6 +129,7 @@ func (n *Node) openStorage() error {
 		Log:           n.log,
 		Logger:        options.Logger,
 		OnFatal:       options.OnFatal,
+		HasSameBody:   shard.HasSameBody,
 		MemoryBytes:   options.MemoryBytes,
 		ScrubDeadline: options.Config.GetScrubDeadline(),
 		Now:           options.Now,

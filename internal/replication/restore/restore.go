@@ -97,6 +97,7 @@ type reconciler struct {
 	nextKey       object.Key
 	nextRetained  []byte
 	nextRow       shard.BodyKey
+	packGroup     uint64
 	readablePacks map[uint64]bool // By number.
 }
 

@@ -35,7 +35,7 @@ var (
 	ErrNoDisk = errors.New("no pack disk is in service")
 )
 
-// Options configures a Set. Every field is required.
+// Options configures a Set. Every field but ClaimDisk is required.
 type Options struct {
 	FS           vfs.FS
 	Node         topology.NodeID
@@ -47,8 +47,10 @@ type Options struct {
 	// GetReserveBytes returns the space that fragments leave free on a file system of totalBytes,
 	// and the part of it that remains even for an Allocation that may use the reserve.
 	GetReserveBytes func(totalBytes uint64) (reserveBytes, floorBytes uint64)
-	Scheduler       *scheduler.Scheduler
-	Logger          *slog.Logger
+	// ClaimDisk runs before a disk is attached. Its error keeps the disk out of service and unchanged until the next check.
+	ClaimDisk func(id topology.DiskID, directory string, hasFragments bool) error
+	Scheduler *scheduler.Scheduler
+	Logger    *slog.Logger
 }
 
 // Set holds the pack disks of a node. It is safe for concurrent use.

@@ -85,9 +85,24 @@ func (d *Disk) formatDirectory() (topology.DiskID, error) {
 	return id, atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, stampFile), encoded)
 }
 
+// claimDirectory calls Options.ClaimDisk. The directory of a shard counts as fragments, because only a write creates it.
+func (d *Disk) claimDirectory(id topology.DiskID) error {
+	if d.options.ClaimDisk == nil {
+		return nil
+	}
+	shards, err := d.fs.List(d.fs.PathJoin(d.directory, FragmentDirectory))
+	if err := ignoreNotExist(err); err != nil {
+		return err
+	}
+	return d.options.ClaimDisk(id, d.directory, len(shards) > 0)
+}
+
 // attachDirectory locks a directory whose stamp names id, and discards its incomplete files.
 func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	d.unlockDirectory()
+	if err := d.claimDirectory(id); err != nil {
+		return err
+	}
 	if d.lock, err = d.fs.Lock(d.fs.PathJoin(d.directory, lockFile)); err != nil {
 		return fmt.Errorf("it is not writable, or another process uses it: %w", err)
 	}

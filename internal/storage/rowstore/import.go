@@ -73,7 +73,7 @@ func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, 
 	stagedBodies := make([]Body, len(rows))
 	err = scanRows(i.tree, startKey, nextKey, func(key []byte, staged Row) bool {
 		index, found := slices.BinarySearchFunc(rows, key, func(row snapshot.Row, key []byte) int { return bytes.Compare(row.Key, key) })
-		if found && staged.matchesDescription(&rows[index]) {
+		if found && i.table.store.matchesDescription(staged, &rows[index]) {
 			stagedBodies[index] = staged.Body
 		} else {
 			batch.Delete(key)
@@ -86,7 +86,7 @@ func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, 
 			body = NewPackedBody(*row.Packed)
 		}
 		if row.BodyLength > 0 && body.IsEmpty() {
-			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !active.Row().matchesDescription(&row) {
+			if !active.SeekGE(row.Key) || !bytes.Equal(active.Key(), row.Key) || !i.table.store.matchesDescription(active.Row(), &row) {
 				missing = append(missing, row)
 				continue
 			}

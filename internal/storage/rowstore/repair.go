@@ -63,7 +63,7 @@ func (t *Table) ServeBody(request []byte, findUnapplied func(length, crc uint32)
 	if err != nil {
 		return nil, err
 	}
-	if !row.matchesDescription(&requested) {
+	if !t.store.matchesDescription(row, &requested) {
 		return findUnapplied(requested.BodyLength, requested.BodyCRC), nil
 	}
 	return t.store.readVerified(row.Body, nil)

@@ -67,9 +67,13 @@ func describeRow(key []byte, row Row) snapshot.Row {
 	return description
 }
 
-// matchesDescription reports whether r has the body of described, which has the same key.
-func (r Row) matchesDescription(described *snapshot.Row) bool {
-	return r.Body.Location.Length == described.BodyLength && r.Body.CRC == described.BodyCRC && bytes.Equal(r.Value, described.Value)
+// matchesDescription reports whether row has the body of described, which has the same key.
+func (s *Store) matchesDescription(row Row, described *snapshot.Row) bool {
+	if row.Body.Location.Length != described.BodyLength || row.Body.CRC != described.BodyCRC {
+		return false
+	}
+	hasSameBody := s.options.HasSameBody
+	return bytes.Equal(row.Value, described.Value) || row.Body.IsInLog() && hasSameBody != nil && hasSameBody(described.Key, row.Value, described.Value)
 }
 
 // An encoded row is one byte that holds the length of the body reference, the

@@ -55,6 +55,8 @@ type Options struct {
 	Scheduler *scheduler.Scheduler
 	// OnFatal is called when the rows are corrupt or cannot be written.
 	OnFatal func(error)
+	// HasSameBody reports whether two different values of the row at key describe one body. It may be nil.
+	HasSameBody func(key, value, otherValue []byte) bool
 	// MemoryBytes bounds the memtables, the row cache and the block cache together.
 	MemoryBytes int
 	// ScrubDeadline is the longest time for which a row or a body goes unverified.

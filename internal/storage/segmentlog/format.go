@@ -92,13 +92,14 @@ func parseSegmentHeader(id uint32, header []byte) (salt uint32, err error) {
 	return binary.LittleEndian.Uint32(header[16:]), nil
 }
 
+// hasRecordType reports whether encoded has the length of a record header, and a valid type.
+func hasRecordType(encoded []byte) bool {
+	return len(encoded) >= recordHeaderSize && recordEntry <= recordType(encoded[17]) && recordType(encoded[17]) <= recordEnd
+}
+
 // parseRecordHeader decodes the record header at offset, if it is complete and valid.
 func parseRecordHeader(encoded []byte, salt, offset uint32) (recordHeader, bool) {
-	if len(encoded) < recordHeaderSize {
-		return recordHeader{}, false
-	}
-	if recordType := recordType(encoded[17]); recordType < recordEntry || recordType > recordEnd ||
-		binary.LittleEndian.Uint32(encoded) != crc32.Update(salt+offset, castagnoliTable, encoded[4:recordHeaderSize]) {
+	if !hasRecordType(encoded) || binary.LittleEndian.Uint32(encoded) != crc32.Update(salt+offset, castagnoliTable, encoded[4:recordHeaderSize]) {
 		return recordHeader{}, false
 	}
 	return recordHeader{

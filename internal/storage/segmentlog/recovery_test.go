@@ -66,14 +66,30 @@ func TestUnreadablePageCostsOnlyItsRecords(t *testing.T) {
 		disk := &faultinject.Disk{FS: original.CrashClone(vfs.CrashCloneCfg{}), Faults: new(faultinject.DiskFaults)}
 		disk.Faults.FailReads(log.segments.getPath(1), int64(offset))
 		expected := removeEntriesIn(appended, 1, offset, offset+pageSize)
-		if offset == 0 {
-			expected = nil // The salt is lost.
-		}
 		for range 2 {
 			if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || !slices.EqualFunc(entries, expected, isSameEntry) {
 				t.Errorf("offset %d: replayed %d entries with error %v, expected %d and ErrCorrupt", offset, len(entries), err, len(expected))
 			}
 		}
+	}
+}
+
+func TestRecordsInAPayloadAreNotReplayedAfterTheSaltIsLost(t *testing.T) {
+	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	log := openLog(t, makeOptions(t, disk))
+	for range 50 {
+		appendRandomEntry(log, random, 1000)
+	}
+	require.NoError(t, log.WaitDurable())
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	data := getSegmentBytes(t, disk, 1)
+	clear(data[:pageSize])
+	for index := range 3 {
+		offset := index * recordHeaderSize
+		recordHeader{recordType: recordEntry}.encode((*[recordHeaderSize]byte)(data[pageSize+offset:]), 7, uint32(offset))
+	}
+	if entries, err := openAndReplay(t, disk); !errors.Is(err, ErrCorrupt) || len(entries) > 0 {
+		t.Errorf("replayed %d entries with error %v, expected none and ErrCorrupt", len(entries), err)
 	}
 }
 

@@ -52,18 +52,54 @@ func (s *segmentSet) scanSegment(segment Segment, scan func(*segmentScanner) err
 	return errors.Join(err, file.Close())
 }
 
-// loadSalt takes the salt from the segment's header. If that is damaged, it derives the salt
-// from the first record's checksum, and verifies it with the second's.
+// loadSalt takes the salt from the segment's header. If that is damaged, it derives the salt from a record's checksum.
 func (s *segmentScanner) loadSalt() (err error) {
 	s.salt, err = parseSegmentHeader(s.id, s.read(0, segmentHeaderSize))
-	if encoded := s.read(segmentHeaderSize, recordHeaderSize); errors.Is(err, errInvalidSegmentHeader) && encoded != nil {
-		s.salt = deriveSalt(encoded, segmentHeaderSize)
-		first, isFirstValid := s.parseHeader(segmentHeaderSize)
-		if _, isValid := s.parseHeader(segmentHeaderSize + first.getRecordSize()); isFirstValid && isValid {
-			return nil
-		}
+	if !errors.Is(err, errInvalidSegmentHeader) {
+		return err
+	}
+	if first, isValid := s.deriveSaltAt(segmentHeaderSize); isValid && s.hasSuccessor(segmentHeaderSize, first) || s.searchForSalt() {
+		return nil
 	}
 	return err
+}
+
+// deriveSaltAt sets the salt with which the bytes at offset are a record header, and parses that header.
+func (s *segmentScanner) deriveSaltAt(offset int) (recordHeader, bool) {
+	encoded := s.read(offset, recordHeaderSize)
+	if !hasRecordType(encoded) {
+		return recordHeader{}, false
+	}
+	s.salt = deriveSalt(encoded, uint32(offset))
+	return s.parseHeader(offset)
+}
+
+// hasSuccessor reports whether a valid header follows the record at offset, which verifies a derived salt.
+func (s *segmentScanner) hasSuccessor(offset int, header recordHeader) bool {
+	_, isValid := s.parseHeader(offset + header.getRecordSize())
+	return isValid
+}
+
+// searchForSalt derives the salt from any two consecutive records. A payload whose header is lost
+// can imitate records with a salt of its own, so the search fails unless the segment has only one.
+func (s *segmentScanner) searchForSalt() (found bool) {
+	var salt uint32
+	for offset := segmentHeaderSize; offset < s.size; offset++ {
+		header, isValid := s.deriveSaltAt(offset)
+		isKnown := found && s.salt == salt
+		if !isValid || !isKnown && !s.hasSuccessor(offset, header) {
+			continue
+		}
+		if found && !isKnown {
+			return false
+		}
+		salt, found = s.salt, true
+		if _, isIntact := s.parsePayload(offset, header); isIntact {
+			offset += header.getRecordSize() - 1
+		}
+	}
+	s.salt = salt
+	return found
 }
 
 // read returns length bytes at offset, which are valid until the next call, or nil if the file ends before.

@@ -137,6 +137,11 @@ func TestRestoreFreesTheSpaceThatItNeeds(t *testing.T) {
 		"every fragment is an orphan": func(f packingFixture, m *machine, _ bool) {
 			require.NoError(f.t, m.disk.RemoveAll(m.getPath("replicas")))
 		},
+		"every pack is unreadable": func(_ packingFixture, m *machine, isSurvivor bool) {
+			if !isSurvivor {
+				m.disk = vfs.NewCrashableMem()
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

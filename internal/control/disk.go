@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -107,12 +108,31 @@ func (r RetireDisk) apply(c *Configuration, _ time.Time) error {
 	}
 	retired.State = DiskRetiring
 	nodes := slices.DeleteFunc(c.ListStayingNodes(r.ID.GetNode().GetSite()), func(node topology.Node) bool {
-		return !slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node.ID && d.State == DiskActive })
+		return !c.hasActiveDisk(node.ID)
 	})
 	if err := placement.CheckDomains(nodes); err != nil {
 		return newInvalidError("without disk %s, too few nodes have a pack disk: %v; add a disk first", r.ID, err)
 	}
 	return nil
+}
+
+// checkPackDomains refuses a removal from cluster that leaves too few failure domains with a pack disk.
+// A node without any listed disk counts, because a new one registers its disks only as a member.
+func (n ChangeNodes) checkPackDomains(c *Configuration, cluster topology.Site) error {
+	if c.ClusterVersion < release.VersionKeyUnits || !slices.ContainsFunc(n.Remove, func(id topology.NodeID) bool { return id.GetSite() == cluster }) {
+		return nil
+	}
+	nodes := slices.DeleteFunc(c.ListStayingNodes(cluster), func(node topology.Node) bool {
+		return !c.hasActiveDisk(node.ID) && slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node.ID })
+	})
+	if err := placement.CheckDomains(nodes); err != nil {
+		return newInvalidError("after the change, too few nodes of cluster %s have a pack disk: %v; add a disk first", cluster, err)
+	}
+	return nil
+}
+
+func (c *Configuration) hasActiveDisk(node topology.NodeID) bool {
+	return slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node && d.State == DiskActive })
 }
 
 // FinishDiskEvacuation states that no pack has a fragment on an evacuating disk, or that an operator has given up those that remain.

@@ -86,6 +86,9 @@ func (n ChangeNodes) apply(c *Configuration, _ time.Time) error {
 		if err := placement.CheckDomains(c.ListStayingNodes(cluster)); err != nil {
 			return newInvalidError("cluster %s after the change: %v", cluster, err)
 		}
+		if err := n.checkPackDomains(c, cluster); err != nil {
+			return err
+		}
 	}
 	if count := len(c.ListStayingNodes(topology.Witness)); count != 1 {
 		return newInvalidError("the change leaves %d witnesses, expected 1; replace the witness instead", count)

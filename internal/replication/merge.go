@@ -48,7 +48,7 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 	if len(merge.Offers) == 0 && merge.Epoch <= w.Shard.GetEpoch() {
 		return batch.outcomes, nil
 	}
-	if received.UsesPacks && slices.ContainsFunc(batch.bodies, func(body []byte) bool { return len(body) > 0 }) {
+	if received.UsesPacks && w.packs.isAvailable() && slices.ContainsFunc(batch.bodies, func(body []byte) bool { return len(body) > 0 }) {
 		// Without their pack the bodies are answered as needed, and deletes and edits still merge.
 		if release, err := w.packs.storeBodies(ctx, batch.moveBodies); err != nil {
 			w.LogFailure("pack received bodies", err)

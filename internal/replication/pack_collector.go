@@ -2,13 +2,16 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/storage/pack"
+	"github.com/epochstore/epochstore/internal/storage/pack/packstore"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	// minPackedBacklogBytes is the sender's backlog from which bodies bypass the receiver's log.
 	// A smaller one would wait for maxPackAge and then make a small pack.
 	minPackedBacklogBytes = packSize / 2
+	// packRetryDelay is how long bodies go through the log after a pack found too few disks.
+	packRetryDelay = 10 * time.Second
 )
 
 // packBuffer has room for the request that completes a pack, and for the manifest.
@@ -32,6 +37,8 @@ type packCollector struct {
 	writer     *packwriter.Writer
 	isUrgent   func() bool
 	goroutines *sync.WaitGroup
+	// unavailableAt is when a pack last failed with packstore.ErrUnavailable.
+	unavailableAt atomic.Pointer[time.Time]
 
 	lock    chan struct{} // A semaphore that guards the rest, and the pack of filling.
 	filling *sharedPack
@@ -47,6 +54,12 @@ type sharedPack struct {
 	committed chan struct{} // Closed when err is set.
 	err       error
 	requests  sync.WaitGroup // Those that may still make a row refer to the pack.
+}
+
+// isAvailable reports false while too many pack disks appear to be down. The shard may still have a quorum.
+func (c *packCollector) isAvailable() bool {
+	unavailableAt := c.unavailableAt.Load()
+	return unavailableAt == nil || time.Since(*unavailableAt) >= packRetryDelay
 }
 
 // storeBodies calls add with a pack, and returns once that pack is durable and committed. Unless it
@@ -123,6 +136,9 @@ func (c *packCollector) commitPack(ctx context.Context, shared *sharedPack, buff
 		<-c.lock
 	}
 	shared.err = shared.Commit(scheduler.WithClass(ctx, shared.class), pack.QuorumStrength)
+	if errors.Is(shared.err, packstore.ErrUnavailable) {
+		c.unavailableAt.Store(new(time.Now()))
+	}
 	packBuffers.Put(buffer)
 	close(shared.committed)
 	shared.requests.Wait()

@@ -101,7 +101,7 @@ func (w *worker) stageChunk(ctx context.Context, received *header, payload []byt
 		return nil, fmt.Errorf("chunk %d of blob %x does not match its checksum", chunk.Index, chunk.Blob)
 	case w.Group.GetShortage() != segmentlog.ShortageNone:
 		return nil, errDiskFull
-	case !received.UsesPacks:
+	case !received.UsesPacks || !w.packs.isAvailable():
 		_, err = w.Propose(ctx, payload)
 		return nil, err
 	}

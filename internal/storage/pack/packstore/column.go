@@ -31,7 +31,6 @@ type columnRead struct {
 	results      chan cellResult
 	pendingCount int
 	isDecoding   bool // Fragments other than the targets may be requested.
-	acceptsSlow  bool // The read waits for a slow node, because decoding would multiply the traffic of the others.
 	hasLostRange bool // A fragment has failed with errRangeLost.
 	failures     map[topology.NodeID]error
 }

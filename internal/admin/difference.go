@@ -64,10 +64,12 @@ func (p recordPair) classifyDifference(bounds map[topology.Site]versionBounds, e
 		higher := p[newer].Versions[index]
 		issuer := bounds[topology.GetOwner(higher.Epoch)]
 		isLostByIssuer := topology.GetOwner(higher.Epoch) != topology.Clusters[newer] && !higher.After(earlier[newer].Versions[index])
+		stable := object.MinVersion(bounds[topology.ClusterA].shipped, bounds[topology.ClusterB].shipped)
+		isFinal := !(p[0].Derived | p[1].Derived).Has(1<<index) || !higher.After(stable)
 		switch {
-		case higher == p[1-newer].Versions[index]:
+		case isFinal && higher == p[1-newer].Versions[index]:
 			result.kind = DifferenceConflicting
-		case !higher.After(issuer.shipped) || isLostByIssuer:
+		case isFinal && (!higher.After(issuer.shipped) || isLostByIssuer):
 			result.isNewer[newer] = true
 			if result.kind != DifferenceConflicting {
 				result.kind = DifferenceDiverged

@@ -53,6 +53,7 @@ type recordSummary struct {
 	Key       object.Key
 	IsVisible bool
 	Bound     object.Registers // Those that hold a bound edit.
+	Derived   object.Registers // Those that can differ until another record of the key has shipped.
 	Versions  [object.RegisterCount]object.Version
 	Hashes    [object.RegisterCount]uint64 // Of each register's version and value.
 }
@@ -120,17 +121,22 @@ func listRange(ctx context.Context, source recordScanner, request listRequest) (
 type recordHasher struct{ buffer []byte }
 
 func (h *recordHasher) summarizeRecord(key object.Key, record *object.Record) recordSummary {
-	return recordSummary{Key: key, IsVisible: record.IsVisible(), Bound: record.GetBoundRegisters(), Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record)}
+	return recordSummary{
+		Key: key, IsVisible: record.IsVisible(), Bound: record.GetBoundRegisters(), Derived: record.GetDerivedRegisters(),
+		Versions: record.GetVersions(), Hashes: h.hashRegisters(key, record),
+	}
 }
 
 // hashRegisters hashes each register, as a read shows it, together with the key and the register's index.
 func (h *recordHasher) hashRegisters(key object.Key, record *object.Record) (hashes [object.RegisterCount]uint64) {
 	h.buffer = binary.BigEndian.AppendUint64(h.buffer[:0], uint64(key.Bucket))
 	h.buffer = append(h.buffer, key.Name...)
-	seed := xxh3.Hash(h.buffer)
-	for index, register := range [...]msgp.Marshaler{&record.Content, &record.Headers, &record.Tags, &record.ACL} {
+	seed, acl := xxh3.Hash(h.buffer), object.ACL{Version: record.ACL.Version, Grants: record.ACL.Grants}
+	h.buffer = record.Content.AppendEarliestEncoding(h.buffer[:0])
+	hashes[0] = xxh3.HashSeed(h.buffer, seed)
+	for index, register := range [...]msgp.Marshaler{&record.Headers, &record.Tags, &acl} {
 		h.buffer = codec.Append(h.buffer[:0], register)
-		hashes[index] = xxh3.HashSeed(h.buffer, seed+uint64(index))
+		hashes[1+index] = xxh3.HashSeed(h.buffer, seed+uint64(1+index))
 	}
 	return hashes
 }

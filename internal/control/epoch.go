@@ -52,6 +52,16 @@ type EpochRecord struct {
 // HasUndrainedEpoch reports whether an epoch before Epoch is still undrained.
 func (c *Configuration) HasUndrainedEpoch() bool { return c.DrainedThrough+1 < c.Epoch }
 
+// HasUndrainedSkippedEpoch reports whether a forced failover has skipped epochs whose changes may still be unknown.
+func (c *Configuration) HasUndrainedSkippedEpoch() bool {
+	for index := len(c.Epochs) - 1; index >= 0 && c.Epochs[index].Epoch > c.DrainedThrough; index-- {
+		if c.Epochs[index].Reason == ReasonSkipped {
+			return true
+		}
+	}
+	return false
+}
+
 // ListEpochs returns the activated epochs that are in the given state, in order.
 func (c *Configuration) ListEpochs(state EpochState) []object.Epoch {
 	epochs := []object.Epoch{}

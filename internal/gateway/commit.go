@@ -46,7 +46,7 @@ func (g *Gateway) findWritableCluster(ctx context.Context) (topology.Site, error
 
 // commitWrite applies write at most once, and checks the lease before and after.
 // body holds the bytes of a put or a part, and is otherwise nil.
-func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.Write, body *storedBody) (WriteResult, error) {
+func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (WriteResult, error) {
 	if body != nil && body.size > object.MaxSmallBodySize {
 		defer g.control.AdmitUpload(ctx)()
 	}
@@ -63,7 +63,7 @@ func (g *Gateway) commitWrite(ctx context.Context, bucket Bucket, write *shard.W
 
 // sendLargeBody sends an inline body through the shard's log, which costs least. While that log
 // is congested, as by a hot key, the body goes into a pack and the log gets only its location.
-func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (result WriteResult, err error) {
+func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (result WriteResult, err error) {
 	g.admission.exemptCount.Add(1)
 	defer g.admission.exemptCount.Add(-1)
 	defer g.admission.uploads.Charge(body.size)()
@@ -83,7 +83,7 @@ func (g *Gateway) sendLargeBody(ctx context.Context, bucket Bucket, id topology.
 }
 
 // sendUntilFinal repeats write after each failure that a fresh configuration can remove.
-func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := g.sendWrite(ctx, bucket, id, write, body)
 		switch {
@@ -111,7 +111,7 @@ func (g *Gateway) sendUntilFinal(ctx context.Context, bucket Bucket, id topology
 }
 
 // sendWrite sends write to shard id under one lease and one request ID.
-func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *shard.Write, body *storedBody) (WriteResult, error) {
+func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.ShardID, write *pendingWrite, body *storedBody) (WriteResult, error) {
 	start := time.Now()
 	epoch, err := g.control.AcquireWrite(ctx)
 	if err != nil {
@@ -144,25 +144,26 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	}
 	write.Time = g.control.CorrectWriteTime(ctx, g.now()).UnixMilli()
 	address := shardrpc.Address{Cluster: topology.GetOwner(epoch), Shard: id}
-	setVersioning(write, current.Versioning)
+	write.setVersioning(configuration, current.Versioning)
+	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
+	if err := write.setEditRules(lease); err != nil {
+		return WriteResult{}, err
+	}
 	var inline []byte
 	if body != nil {
 		if body.stagedIn != 0 && body.stagedIn != address.Cluster {
 			return WriteResult{}, errStagedElsewhere
 		}
 		// A pack's manifest names the row of each body, and the row of a new version is unknown until it commits.
-		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site && write.Versioning != shard.VersioningEnabled {
+		if inline, write.Packed = body.inline, nil; body.packed != nil && address.Cluster == g.site && write.Versioning != shard.VersioningEnabled && write.Record.Content.Source == nil {
 			inline, write.Packed = nil, body.packed
 		}
 	}
 
-	lease := Lease{Epoch: epoch, Undrained: configuration.HasUndrainedEpoch()}
-	setAbsentKeyRule(write, lease)
 	sequencer := &g.sequencers[address.Shard]
 	write.Request, write.Epoch, write.Revision = sequencer.beginRequest(), epoch, configuration.CatalogRevision
-	write.ClusterVersion = configuration.ClusterVersion
 	sentAt := time.Now()
-	reply, err := g.router.Write(ctx, address, write, inline)
+	reply, err := g.router.Write(ctx, address, &write.Write, inline)
 	sequencer.endRequest(write.Request)
 	bucket.recordPull(reply.Pull)
 	shardTime := time.Since(sentAt)

@@ -139,7 +139,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if condition, err = combineConditions(condition, completion.Condition); err != nil {
 		return WriteResult{}, err
 	}
-	result, err := g.putRecord(ctx, bucket, name, &record, condition, nil)
+	result, err := g.commitPut(ctx, bucket, g.newPut(bucket, name, &record, condition), nil)
 	result.Lease.Undrained = result.Lease.Undrained || hasUndrainedSource
 	return result, err
 }

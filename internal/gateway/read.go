@@ -186,6 +186,7 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 		address = g.findAddress(cluster, key)
 		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
 		bucket.recordPull(reply.Pull)
+		bucket.recordPending(key, reply.Pending)
 		return reply.Revision, err
 	})
 	if err != nil {

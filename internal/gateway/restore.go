@@ -63,7 +63,7 @@ func (g *Gateway) readRestorationSource(ctx context.Context, bucket Bucket, requ
 			return nil, err
 		}
 	}
-	retained, retainedError := g.readRetained(ctx, bucket.makeVersionKey(request.Key, id), request.Epoch)
+	retained, retainedError := g.readRetained(ctx, bucket.makeKey(request.Key).MakeVersionKey(id), request.Epoch)
 	if !bucket.IsVersioned() || retainedError != nil && !errors.Is(retainedError, errNotRetained) {
 		return retained, retainedError
 	}

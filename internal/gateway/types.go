@@ -71,6 +71,10 @@ type Edit struct {
 	// commits, and not to newer content that drains in.
 	IsBound   bool
 	VersionID object.VersionID
+	// Authority names the registers of Condition.Observed without which the user could not have set Grants.
+	Authority object.Registers
+	// Restricted names those of Registers that the user may not write in every object. They reach no content that drains in.
+	Restricted object.Registers
 }
 
 // Lease describes the lease under which a write was decided.

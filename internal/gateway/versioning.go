@@ -67,10 +67,16 @@ func (b Bucket) newMissingError(name string, id object.VersionID, found object.V
 	return ErrNoSuchKey
 }
 
+// MayHaveVersions reports whether bucket is versioned, or a forced failover may have missed that it is.
+func (g *Gateway) MayHaveVersions(bucket Bucket) bool {
+	return bucket.IsVersioned() || g.control.GetConfiguration().HasUndrainedSkippedEpoch()
+}
+
 // commitToVersion commits a delete or an edit of version id.
-func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *shard.Write, id object.VersionID) (WriteResult, error) {
+func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *pendingWrite, id object.VersionID) (WriteResult, error) {
 	name := write.Key.Name
-	if id != object.CurrentVersionID && !bucket.isOnlyVersion(id) {
+	write.hasVersionID = id != object.CurrentVersionID
+	if write.hasVersionID && (!bucket.isOnlyVersion(id) || write.Operation == shard.OperationDelete && g.MayHaveVersions(bucket)) {
 		write.Key, write.Versioning = write.Key.MakeVersionKey(id), shard.VersioningExact
 	}
 	bucket.namesNullVersion = id == object.NullVersionID
@@ -79,15 +85,4 @@ func (g *Gateway) commitToVersion(ctx context.Context, bucket Bucket, write *sha
 		err = bucket.newMissingError(name, id, *result.Target, 0)
 	}
 	return result, err
-}
-
-// setVersioning makes write follow the state that its bucket has when it is sent.
-func setVersioning(write *shard.Write, status control.VersioningStatus) {
-	switch {
-	case write.Versioning == shard.VersioningExact:
-	case status == control.VersioningEnabled:
-		write.Versioning = shard.VersioningEnabled
-	case status == control.VersioningSuspended:
-		write.Versioning = shard.VersioningSuspended
-	}
 }

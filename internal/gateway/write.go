@@ -12,31 +12,54 @@ import (
 
 // PutObject stores an object. It holds at most a few chunks of body in memory.
 func (g *Gateway) PutObject(ctx context.Context, bucket Bucket, name string, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
-	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, true)
+	return g.putBody(ctx, bucket, g.newPut(bucket, name, new(metadata.makeRecord()), condition), body)
+}
+
+// SelfCopy describes a copy of the current version of a key onto that key.
+type SelfCopy struct {
+	Source *object.Record
+	// DrainedThrough is that of a configuration from before Source was read.
+	DrainedThrough object.Epoch
+	Edit           Edit // Its values are those of the copy's metadata.
+}
+
+// AddSelfCopy is PutObject for a body with the bytes of selfCopy.Source. If that may be stale, the copy lies directly
+// above it and is also an edit. It then fails with ErrRecordChanged if another upload has become current.
+func (g *Gateway) AddSelfCopy(ctx context.Context, bucket Bucket, name string, selfCopy SelfCopy, body Body, metadata Metadata, condition Condition) (WriteResult, error) {
+	write := g.newPut(bucket, name, new(metadata.makeRecord()), condition)
+	write.selfCopy = &selfCopy
+	return g.putBody(ctx, bucket, write, body)
+}
+
+func (g *Gateway) putBody(ctx context.Context, bucket Bucket, write *pendingWrite, body Body) (WriteResult, error) {
+	stored, err := g.storeBody(ctx, write.Key, body, true)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	defer g.releaseBody(&stored)
 
-	record := metadata.makeRecord()
-	content := &record.Content
+	content := &write.Record.Content
 	content.Size, content.MD5, content.Checksum = stored.size, stored.digests.MD5, stored.digests.Checksum
 	if stored.stagedIn == 0 {
 		content.InlineCRC = object.ComputeCRC(stored.inline)
 	} else {
 		content.Parts = []object.Part{{Blob: stored.blob, Size: stored.size}}
 	}
-	return g.putRecord(ctx, bucket, name, &record, condition, &stored)
+	return g.commitPut(ctx, bucket, write, &stored)
 }
 
-func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, record *object.Record, condition Condition, body *storedBody) (WriteResult, error) {
+func (g *Gateway) newPut(bucket Bucket, name string, record *object.Record, condition Condition) *pendingWrite {
 	write := g.newWrite(shard.OperationPut, bucket, name, condition)
 	record.Content.Owner = bucket.SelectOwner(record.Content.Owner, record.ACL.Grants)
 	write.Record = record
+	return write
+}
+
+func (g *Gateway) commitPut(ctx context.Context, bucket Bucket, write *pendingWrite, body *storedBody) (WriteResult, error) {
 	result, err := g.commitWrite(ctx, bucket, write, body)
 	g.discardBlob(ctx, write.Key, body, err)
 	if err == nil {
-		result.describeRecord(record)
+		result.describeRecord(write.Record)
 	}
 	return result, err
 }
@@ -46,24 +69,10 @@ func (g *Gateway) putRecord(ctx context.Context, bucket Bucket, name string, rec
 // could still arrive. An edit of the headers does not write an ACL whose grants it only restates.
 func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
 	write := g.newWrite(shard.OperationEdit, bucket, name, condition)
-	record := Metadata{Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
-	write.Record, write.Registers = &record, edit.Registers
-	if edit.Registers.Has(object.HeadersRegister) {
-		write.EditFlags |= shard.EditKeepsRestatedGrants
-	}
-	if edit.IsBound {
-		write.EditFlags |= shard.EditBound
-	}
+	record := Metadata{Owner: bucket.GetEffectiveOwner(""), Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
+	write.Record = &record
+	write.edit, write.found = edit, condition.Observed
 	return g.commitToVersion(ctx, bucket, write, edit.VersionID)
-}
-
-// setAbsentKeyRule decides whether write may edit an absent key, under the lease with which it is sent.
-func setAbsentKeyRule(write *shard.Write, lease Lease) {
-	write.EditFlags &^= shard.EditAllowsAbsentKey
-	if lease.Undrained && write.Operation == shard.OperationEdit && write.EditFlags&shard.EditBound == 0 &&
-		write.Condition == nil && !write.Registers.Has(object.HeadersRegister) {
-		write.EditFlags |= shard.EditAllowsAbsentKey
-	}
 }
 
 // DeleteObject writes a tombstone or a delete marker, whether or not the object exists.
@@ -74,7 +83,7 @@ func (g *Gateway) DeleteObject(ctx context.Context, bucket Bucket, name string, 
 // DeleteVersion is DeleteObject for object.CurrentVersionID. It removes any other version for good, even one that has yet to drain.
 func (g *Gateway) DeleteVersion(ctx context.Context, bucket Bucket, deletion Deletion) (WriteResult, error) {
 	write := g.newWrite(shard.OperationDelete, bucket, deletion.Name, deletion.Condition)
-	if bucket.IsVersioned() && deletion.VersionID == object.CurrentVersionID {
+	if g.MayHaveVersions(bucket) && deletion.VersionID == object.CurrentVersionID {
 		write.Record = new(Metadata{Owner: cmp.Or(deletion.Owner, bucket.Owner)}.makeRecord())
 	}
 	return g.commitToVersion(ctx, bucket, write, deletion.VersionID)
@@ -97,8 +106,8 @@ func (g *Gateway) DeleteObjects(ctx context.Context, bucket Bucket, deletions []
 	return results
 }
 
-func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *shard.Write {
-	write := &shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}
+func (g *Gateway) newWrite(operation shard.Operation, bucket Bucket, name string, condition Condition) *pendingWrite {
+	write := &pendingWrite{Write: shard.Write{Operation: operation, Key: bucket.makeKey(name), Time: g.now().UnixMilli()}}
 	if condition == (Condition{}) {
 		return write
 	}

@@ -20,7 +20,7 @@ type bucketScan struct {
 type scanPosition struct {
 	name          string
 	examinedCount int
-	lastVersion   object.Version
+	lastPosition  object.VersionID
 	lastModified  int64
 	loneMarker    []shard.Expiry // What to expire if the object has no further version.
 }
@@ -67,14 +67,14 @@ func (s *bucketScan) resumeCursor(cursor *shard.VersionCursor) (isValid bool) {
 	if !cursor.Seek(object.Key{Bucket: s.bucket.ID, Name: max(s.prefixes[0], position.name)}) {
 		return false
 	}
-	isExamined := position.examinedCount > 0 && cursor.Key.Name == position.name && !position.lastVersion.After(cursor.Record.Content.Version)
-	return !isExamined || cursor.SkipThrough(position.lastVersion)
+	isExamined := position.examinedCount > 0 && cursor.Key.Name == position.name && position.lastPosition.Compare(cursor.Record.GetPosition()) <= 0
+	return !isExamined || cursor.SkipThrough(position.lastPosition)
 }
 
 // examineVersion returns the expiry of the next version of an object if that is due.
 func (s *bucketScan) examineVersion(key object.Key, record *object.Record, now int64) []shard.Expiry {
 	rules, newer := s.bucket.Lifecycle, s.position
-	s.position = scanPosition{name: key.Name, examinedCount: newer.examinedCount + 1, lastVersion: record.Content.Version, lastModified: record.GetLastModified()}
+	s.position = scanPosition{name: key.Name, examinedCount: newer.examinedCount + 1, lastPosition: record.GetPosition(), lastModified: record.GetLastModified()}
 	makeRemoval := func(condition shard.Condition) []shard.Expiry {
 		condition.IfVersions = new(record.GetVersions())
 		return []shard.Expiry{{Key: key.MakeVersionKey(record.GetVersionID()), Versioning: shard.VersioningExact, Condition: condition}}

@@ -8,10 +8,12 @@ package object
 // BindEdit returns record with the metadata registers of edit bound to its
 // content. The other registers of edit must have the zero version.
 func BindEdit(record, edit Record) Record {
-	unbound := record.WithoutBoundEdits()
-	record.raiseRegisters(&edit)
-	record.setUnbound(&unbound)
-	return record
+	record.RemoveDerivedEdits()
+	edited, unbound := record, record.WithoutBoundEdits()
+	edited.raiseRegisters(&edit)
+	edited.setUnbound(&unbound)
+	edited.reviewDelegations(&record)
+	return edited
 }
 
 // GetBoundRegisters returns the registers that hold a bound edit.

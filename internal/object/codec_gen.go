@@ -12,119 +12,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ACL) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Version.Epoch))
-	o = msgp.AppendUint64(o, z.Version.Sequence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Grants)))
-	for za0001 := range z.Grants {
-		o, err = z.Grants[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Grants", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ACL) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		for zb0002 > 0 {
-			{
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Version", "Epoch")
-					return
-				}
-				z.Version.Epoch = Epoch(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Version.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grants")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Grants) >= int(zb0004) {
-			z.Grants = (z.Grants)[:zb0004]
-		} else {
-			z.Grants = make([]Grant, zb0004)
-		}
-		for za0001 := range z.Grants {
-			bts, err = z.Grants[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Grants", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ACL) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Grants {
-		s += z.Grants[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])
@@ -257,8 +144,8 @@ func (z *Checksum) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Content) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Version.Epoch))
@@ -287,6 +174,14 @@ func (z *Content) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (*z.Upload)[:])
 	}
 	o = msgp.AppendUint8(o, uint8(z.Flags))
+	if z.Source == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Source.Epoch))
+		o = msgp.AppendUint64(o, z.Source.Sequence)
+	}
 	return
 }
 
@@ -495,6 +390,55 @@ func (z *Content) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Source = nil
+		} else {
+			if z.Source == nil {
+				z.Source = new(Version)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+			for zb0009 > 0 {
+				{
+					var zb0010 uint32
+					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Source", "Epoch")
+						return
+					}
+					z.Source.Epoch = Epoch(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Source.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Source", "Sequence")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -520,6 +464,11 @@ func (z *Content) Msgsize() (s int) {
 		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	}
 	s += msgp.Uint8Size
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size
+	}
 	return
 }
 
@@ -548,6 +497,240 @@ func (z *ContentFlags) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ContentFlags) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ContentWithoutSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Version.Epoch))
+	o = msgp.AppendUint64(o, z.Version.Sequence)
+	o = msgp.AppendBool(o, z.Deleted)
+	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendBytes(o, (z.MD5)[:])
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Checksum.Algorithm)
+	o = msgp.AppendBool(o, z.Checksum.Composite)
+	o = msgp.AppendBytes(o, z.Checksum.Digest)
+	o = msgp.AppendString(o, string(z.Owner))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0002 := range z.Parts {
+		o, err = z.Parts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.InlineCRC)
+	if z.Upload == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBytes(o, (*z.Upload)[:])
+	}
+	o = msgp.AppendUint8(o, uint8(z.Flags))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentWithoutSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	for zb0002 > 0 {
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "Epoch")
+				return
+			}
+			z.Version.Epoch = Epoch(zb0003)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Version.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version", "Sequence")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	z.Deleted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Deleted")
+		return
+	}
+	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Size")
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "MD5")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checksum")
+		return
+	}
+	for zb0004 > 0 {
+		z.Checksum.Algorithm, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum", "Algorithm")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		z.Checksum.Composite, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum", "Composite")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum", "Digest")
+			return
+		}
+		if zb0005 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Checksum.Digest == nil || uint32(cap(z.Checksum.Digest)) < zb0005 {
+			z.Checksum.Digest = make([]byte, zb0005)
+		} else {
+			z.Checksum.Digest = z.Checksum.Digest[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Checksum.Digest, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		for ; zb0004 > 0; zb0004-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	{
+		var zb0006 string
+		zb0006, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Owner")
+			return
+		}
+		z.Owner = UserID(zb0006)
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parts")
+		return
+	}
+	if zb0007 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Parts) >= int(zb0007) {
+		z.Parts = (z.Parts)[:zb0007]
+	} else {
+		z.Parts = make([]Part, zb0007)
+	}
+	for za0002 := range z.Parts {
+		bts, err = z.Parts[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts", za0002)
+			return
+		}
+	}
+	z.InlineCRC, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "InlineCRC")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Upload = nil
+	} else {
+		if z.Upload == nil {
+			z.Upload = new(UploadID)
+		}
+		bts, err = msgp.ReadExactBytes(bts, (*z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+	}
+	{
+		var zb0008 uint8
+		zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Flags")
+			return
+		}
+		z.Flags = ContentFlags(zb0008)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContentWithoutSource) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 1 + msgp.StringPrefixSize + len(z.Checksum.Algorithm) + msgp.BoolSize + msgp.BytesPrefixSize + len(z.Checksum.Digest) + msgp.StringPrefixSize + len(string(z.Owner)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Parts {
+		s += z.Parts[za0002].Msgsize()
+	}
+	s += msgp.Uint32Size
+	if z.Upload == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	}
+	s += msgp.Uint8Size
 	return
 }
 
@@ -614,6 +797,274 @@ func (z *Date) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Date) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(RegisterCount))
+	for za0001 := range z.Authority {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Authority[za0001].Epoch))
+		o = msgp.AppendUint64(o, z.Authority[za0001].Sequence)
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Found.Epoch))
+	o = msgp.AppendUint64(o, z.Found.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Kept)))
+	for za0002 := range z.Kept {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.Kept[za0002].Grantee))
+		o = msgp.AppendUint8(o, uint8(z.Kept[za0002].Permission))
+	}
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.BaseContent.Epoch))
+	o = msgp.AppendUint64(o, z.BaseContent.Sequence)
+	o = msgp.AppendBool(o, z.IsCancelled)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delegation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Authority")
+			return
+		}
+		if zb0002 != uint32(RegisterCount) {
+			err = msgp.ArrayError{Wanted: uint32(RegisterCount), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Authority {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Authority", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint32
+					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Authority", za0001, "Epoch")
+						return
+					}
+					z.Authority[za0001].Epoch = Epoch(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Authority[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Authority", za0001, "Sequence")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Found")
+			return
+		}
+		for zb0005 > 0 {
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Found", "Epoch")
+					return
+				}
+				z.Found.Epoch = Epoch(zb0006)
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Found.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found", "Sequence")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kept")
+			return
+		}
+		if zb0007 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Kept) >= int(zb0007) {
+			z.Kept = (z.Kept)[:zb0007]
+		} else {
+			z.Kept = make(Grants, zb0007)
+		}
+		for za0002 := range z.Kept {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kept", za0002)
+				return
+			}
+			for zb0008 > 0 {
+				{
+					var zb0009 string
+					zb0009, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Kept", za0002, "Grantee")
+						return
+					}
+					z.Kept[za0002].Grantee = UserID(zb0009)
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				{
+					var zb0010 uint8
+					zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Kept", za0002, "Permission")
+						return
+					}
+					z.Kept[za0002].Permission = Permission(zb0010)
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseContent")
+			return
+		}
+		for zb0011 > 0 {
+			{
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BaseContent", "Epoch")
+					return
+				}
+				z.BaseContent.Epoch = Epoch(zb0012)
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.BaseContent.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BaseContent", "Sequence")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCancelled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCancelled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delegation) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (RegisterCount * (16 + msgp.Uint32Size + msgp.Uint64Size)) + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Kept {
+		s += 1 + msgp.StringPrefixSize + len(string(z.Kept[za0002].Grantee)) + msgp.Uint8Size
+	}
+	s += z.Base.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -888,6 +1339,90 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Grant) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.Grantee)) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Grants) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z[za0001].Grantee))
+		o = msgp.AppendUint8(o, uint8(z[za0001].Permission))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Grants) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Grants, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		for zb0003 > 0 {
+			{
+				var zb0004 string
+				zb0004, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Grantee")
+					return
+				}
+				(*z)[zb0001].Grantee = UserID(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			{
+				var zb0005 uint8
+				zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, zb0001, "Permission")
+					return
+				}
+				(*z)[zb0001].Permission = Permission(zb0005)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Grants) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0006 := range z {
+		s += 1 + msgp.StringPrefixSize + len(string(z[zb0006].Grantee)) + msgp.Uint8Size
+	}
 	return
 }
 
@@ -1430,6 +1965,87 @@ func (z *Tags) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Underived) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Fields.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fields")
+		return
+	}
+	if z.Unbound == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Unbound.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbound")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Underived) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Fields.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fields")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Unbound = nil
+		} else {
+			if z.Unbound == nil {
+				z.Unbound = new(Fields)
+			}
+			bts, err = z.Unbound.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unbound")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Underived) Msgsize() (s int) {
+	s = 1 + z.Fields.Msgsize()
+	if z.Unbound == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unbound.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *UploadID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, (z)[:])
@@ -1541,13 +2157,17 @@ func (z Version) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.Version.Epoch))
 	o = msgp.AppendUint64(o, z.Version.Sequence)
 	o = msgp.AppendUint8(o, uint8(z.Flags))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Source.Epoch))
+	o = msgp.AppendUint64(o, z.Source.Sequence)
 	return
 }
 
@@ -1610,6 +2230,44 @@ func (z *VersionInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		for zb0005 > 0 {
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Source", "Epoch")
+					return
+				}
+				z.Source.Epoch = Epoch(zb0006)
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Source.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source", "Sequence")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1624,7 +2282,7 @@ func (z *VersionInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionInfo) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

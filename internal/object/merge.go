@@ -61,15 +61,20 @@ func (r *Record) FindDifferentRegisters(other *Record) Registers {
 }
 
 // Merge returns the record that holds the higher version of each register,
-// counting a bound edit only if its content is the result's. It is commutative,
-// associative and idempotent. A tombstone keeps metadata that is newer than the
+// counting a bound edit only if its content is the result's, and cancelling a
+// Delegation whose authority was stale. It is commutative, associative and idempotent.
+// A tombstone keeps metadata that is newer than the
 // delete, because that metadata also governs any content between the two
 // versions that has yet to arrive.
 //
 // ExplicitDate is not a register: the result has that of local. See MergeDates.
 func Merge(local, remote Record) Record {
-	if local.Unbound != nil || remote.Unbound != nil {
-		return mergeBoundEdits(&local, &remote)
+	local.RemoveDerivedEdits()
+	remote.RemoveDerivedEdits()
+	if local.Unbound != nil || remote.Unbound != nil || local.ACL.Delegation != nil || remote.ACL.Delegation != nil {
+		merged := mergeBoundEdits(&local, &remote)
+		merged.reviewDelegations(&local, &remote)
+		return merged
 	}
 	local.raiseRegisters(&remote)
 	return local

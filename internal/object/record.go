@@ -6,7 +6,7 @@ import (
 )
 
 //msgp:ignore Record
-//msgp:vartuple Key Fields Content Part Checksum Headers Tags ACL Pair Grant
+//msgp:vartuple Key Fields Content Part Checksum Headers Tags Pair
 
 // BucketID identifies one incarnation of a bucket. IDs are never reused, so a
 // re-created bucket cannot show its predecessor's objects.
@@ -41,6 +41,8 @@ type Record struct {
 	// ExplicitDate is nil if the date is Headers.ModifiedAt, issued with the headers. See GetDate.
 	// It is immutable once a Record points to it.
 	ExplicitDate *Date
+	// Underived is nil unless the metadata shows key edits whose target is not yet final. A merge ignores those edits.
+	Underived *Underived
 }
 
 // Fields holds the metadata registers. It is immutable once a Record points to it.
@@ -64,6 +66,9 @@ type Content struct {
 	InlineCRC uint32    // ComputeCRC of an inline body.
 	Upload    *UploadID // The multipart upload that produced the body, if any.
 	Flags     ContentFlags
+	// Source is set in a self-copy of a version that may be stale. It is the origin of that
+	// version, and is immutable once a Content points to it. See GetOrigin.
+	Source *Version
 }
 
 // Part is one contiguous piece of a body that is not inline.
@@ -100,39 +105,6 @@ type Tags struct {
 type Pair struct {
 	Name, Value string
 }
-
-// ACL holds the grants beyond the owner's implicit full control.
-type ACL struct {
-	Version Version
-	Grants  []Grant
-}
-
-// Grant gives a permission to a user or a group.
-type Grant struct {
-	Grantee    UserID
-	Permission Permission
-}
-
-// Groups that a grant can name. No user ID contains a colon.
-const (
-	AllUsers           UserID = "group:AllUsers"
-	AuthenticatedUsers UserID = "group:AuthenticatedUsers"
-)
-
-// IsPublic reports whether the grantee is a group.
-func (g Grant) IsPublic() bool { return g.Grantee == AllUsers || g.Grantee == AuthenticatedUsers }
-
-// Permission is a set of S3 ACL permissions.
-type Permission uint8
-
-// The S3 ACL permissions.
-const (
-	PermissionRead Permission = 1 << iota
-	PermissionWrite
-	PermissionReadACL
-	PermissionWriteACL
-	PermissionFullControl = PermissionRead | PermissionWrite | PermissionReadACL | PermissionWriteACL
-)
 
 // NewTombstone returns the record that a delete at version writes.
 func NewTombstone(version Version) Record {

@@ -2,20 +2,24 @@ package object
 
 import "github.com/tinylib/msgp/msgp"
 
-// A Record is encoded as an array of its four registers. ExplicitDate and
-// Unbound follow only as far as they are set, so that a typical record pays
+// A Record is encoded as an array of its four registers. ExplicitDate, Unbound and
+// Underived follow only as far as they are set, so that a typical record pays
 // nothing for them. A generated codec would neither omit them nor reset them.
 const (
-	lengthWithDate    = RegisterCount + 1
-	lengthWithUnbound = RegisterCount + 2
+	lengthWithDate      = RegisterCount + 1
+	lengthWithUnbound   = RegisterCount + 2
+	lengthWithUnderived = RegisterCount + 3
 )
 
 // MarshalMsg implements msgp.Marshaler.
 func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(RegisterCount)
-	if r.Unbound != nil {
+	switch {
+	case r.Underived != nil:
+		length = lengthWithUnderived
+	case r.Unbound != nil:
 		length = lengthWithUnbound
-	} else if r.ExplicitDate != nil {
+	case r.ExplicitDate != nil:
 		length = lengthWithDate
 	}
 	data, err = r.Content.MarshalMsg(msgp.AppendArrayHeader(data, length))
@@ -34,15 +38,20 @@ func (r *Record) MarshalMsg(data []byte) (_ []byte, err error) {
 	}
 	if err == nil && r.Unbound != nil {
 		data, err = r.Unbound.MarshalMsg(data)
+	} else if length == lengthWithUnderived {
+		data = msgp.AppendNil(data)
+	}
+	if err == nil && r.Underived != nil {
+		data, err = r.Underived.MarshalMsg(data)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of the registers.
 func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
-	r.Unbound, r.ExplicitDate, r.Content.Flags = nil, nil, 0
+	r.Underived, r.Unbound, r.ExplicitDate, r.Content.Flags, r.Content.Source = nil, nil, nil, 0, nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && (length < RegisterCount || length > lengthWithUnbound) {
+	if err == nil && (length < RegisterCount || length > lengthWithUnderived) {
 		err = msgp.ArrayError{Wanted: RegisterCount, Got: length}
 	}
 	if err == nil {
@@ -62,9 +71,15 @@ func (r *Record) UnmarshalMsg(data []byte) ([]byte, error) {
 		data, err = date.UnmarshalMsg(data)
 		r.SetDate(date)
 	}
-	if err == nil && length == lengthWithUnbound {
+	if err == nil && length == lengthWithUnderived && msgp.IsNil(data) {
+		data, err = msgp.ReadNilBytes(data)
+	} else if err == nil && length >= lengthWithUnbound {
 		r.Unbound = new(Fields)
 		data, err = r.Unbound.UnmarshalMsg(data)
+	}
+	if err == nil && length == lengthWithUnderived {
+		r.Underived = new(Underived)
+		data, err = r.Underived.UnmarshalMsg(data)
 	}
 	return data, err
 }
@@ -74,6 +89,9 @@ func (r *Record) Msgsize() int {
 	size := 1 + r.Content.Msgsize() + r.Headers.Msgsize() + r.Tags.Msgsize() + r.ACL.Msgsize() + new(Date).Msgsize()
 	if r.Unbound != nil {
 		size += r.Unbound.Msgsize()
+	}
+	if r.Underived != nil {
+		size += 1 + r.Underived.Msgsize()
 	}
 	return size
 }

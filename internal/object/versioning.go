@@ -1,10 +1,12 @@
 package object
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math"
+	"strings"
 )
 
 //msgp:ignore VersionID
@@ -12,7 +14,7 @@ import (
 
 // In a versioned bucket each object version is a record of its own in NamespaceVersions, named by
 // the Version of the write that created it. The null version is the key's record in NamespaceObjects.
-// The current version is the visible record with the highest content version. No row stores which that is.
+// The current version is the visible record with the highest position. No row stores which that is.
 
 // ContentFlags describes content that a versioned bucket wrote.
 type ContentFlags uint8
@@ -21,18 +23,39 @@ type ContentFlags uint8
 const (
 	ContentHasVersionID ContentFlags = 1 << iota // It is not the null version.
 	ContentIsDeleteMarker
+	ContentMayCoverVersions // It is a null version that may lie above other versions.
+	// ContentIsImplicitMarker is set in the plain delete of a cluster that may have missed that
+	// versioning was enabled. That is a delete marker if a version lies beneath it, and otherwise a tombstone.
+	ContentIsImplicitMarker
 )
 
 // VersionInfo identifies one version of an object. Its zero value is a null version.
 type VersionInfo struct {
-	Version Version // Of the content. It orders the versions of a key.
+	Version Version // Of the content.
 	Flags   ContentFlags
+	Source  Version // Content.Source, or zero.
 }
 
 // GetVersionInfo returns the VersionInfo of c.
 func (c *Content) GetVersionInfo() VersionInfo {
-	return VersionInfo{Version: c.Version, Flags: c.Flags}
+	info := VersionInfo{Version: c.Version, Flags: c.Flags & (ContentHasVersionID | ContentIsDeleteMarker)}
+	if c.Source != nil {
+		info.Source = *c.Source
+	}
+	return info
 }
+
+// GetOrigin returns the version of the upload whose bytes c has.
+func (c *Content) GetOrigin() Version { return *cmp.Or(c.Source, &c.Version) }
+
+// GetPosition returns the ID that orders the version among those of its key. It differs from GetID only for a null version.
+func (i VersionInfo) GetPosition() VersionID { return VersionID{Version: i.Version, Source: i.Source} }
+
+// GetPosition returns the position of a visible record.
+func (r *Record) GetPosition() VersionID { return r.Content.GetVersionInfo().GetPosition() }
+
+// CompareVersions orders the visible records of one key. The current version is the highest.
+func CompareVersions(x, y *Record) int { return x.GetPosition().Compare(y.GetPosition()) }
 
 // HasContent reports whether the record is visible and not a delete marker.
 func (r *Record) HasContent() bool { return r.IsVisible() && !r.Content.Flags.IsDeleteMarker() }
@@ -43,31 +66,63 @@ func (r *Record) GetVersionID() VersionID { return r.Content.GetVersionInfo().Ge
 // IsDeleteMarker reports whether ContentIsDeleteMarker is set.
 func (f ContentFlags) IsDeleteMarker() bool { return f&ContentIsDeleteMarker != 0 }
 
+// MayCoverVersions reports whether ContentMayCoverVersions is set.
+func (f ContentFlags) MayCoverVersions() bool { return f&ContentMayCoverVersions != 0 }
+
 // GetID returns the ID of the version.
 func (i VersionInfo) GetID() VersionID {
 	if i.Flags&ContentHasVersionID == 0 {
 		return NullVersionID
 	}
-	return VersionID(i.Version)
+	return i.GetPosition()
 }
 
 // HighestVersion is above every write.
 var HighestVersion = Epoch(math.MaxUint32).GetEndVersion()
 
 // VersionID selects one version of an object.
-type VersionID Version
+type VersionID struct {
+	Version, Source Version // As in VersionInfo.
+}
+
+// Compare orders positions. A self-copy sorts directly above its source, so its bytes never rise above an upload that has yet to drain.
+func (id VersionID) Compare(other VersionID) int {
+	return cmp.Or(cmp.Or(id.Source, id.Version).Compare(cmp.Or(other.Source, other.Version)), id.Version.Compare(other.Version))
+}
+
+// appendInverted appends an encoding of id that sorts higher positions first.
+func (id VersionID) appendInverted(buffer []byte) []byte {
+	if id.Source != (Version{}) {
+		buffer = Version{Epoch: id.Source.Epoch, Sequence: id.Source.Sequence + 1}.appendInverted(buffer)
+	}
+	return id.Version.appendInverted(buffer)
+}
+
+func isPositionSize(size int) bool { return size == versionSize || size == 2*versionSize }
+
+// decodeVersionID reverses VersionID.appendInverted. isPositionSize must accept the length of encoded.
+func decodeVersionID(encoded []byte) VersionID {
+	id := VersionID{Version: decodeInverted(encoded[len(encoded)-versionSize:])}
+	if len(encoded) > versionSize {
+		id.Source = decodeInverted(encoded)
+		id.Source.Sequence--
+	}
+	return id
+}
 
 // No write has epoch zero, so these IDs name no other version.
 var (
 	CurrentVersionID = VersionID{}
-	NullVersionID    = VersionID{Sequence: 1}
-	foreignVersionID = VersionID{Sequence: 2} // Stands for the ID of another key.
+	NullVersionID    = VersionID{Version: Version{Sequence: 1}}
+	foreignVersionID = VersionID{Version: Version{Sequence: 2}} // Stands for the ID of another key.
 )
 
 const (
 	nullVersionText   = "null"
 	versionSize       = 4 + 8
-	versionIDSize     = versionSize + 4
+	crcSize           = 4
+	versionIDSize     = versionSize + crcSize
+	copyIDSize        = versionIDSize + versionSize
 	versionTextLength = 2 * versionSize
 )
 
@@ -88,7 +143,7 @@ func (k Key) FormatVersionID(id VersionID) string {
 	if id == NullVersionID {
 		return nullVersionText
 	}
-	return hex.EncodeToString(binary.BigEndian.AppendUint32(Version(id).appendInverted(nil), k.computeCRC()))
+	return hex.EncodeToString(binary.BigEndian.AppendUint32(id.appendInverted(nil), k.computeCRC()))
 }
 
 // ParseVersionID reverses FormatVersionID. The ID of another object selects a version that never exists.
@@ -97,11 +152,12 @@ func (k Key) ParseVersionID(text string) (VersionID, error) {
 		return NullVersionID, nil
 	}
 	encoded, err := hex.DecodeString(text)
-	if err != nil || len(encoded) != versionIDSize {
-		return VersionID{}, fmt.Errorf("version ID %q is neither %s nor %d hexadecimal digits", text, nullVersionText, 2*versionIDSize)
+	if err != nil || len(encoded) != versionIDSize && len(encoded) != copyIDSize {
+		return VersionID{}, fmt.Errorf("version ID %q is neither %s nor %d or %d hexadecimal digits", text, nullVersionText, 2*versionIDSize, 2*copyIDSize)
 	}
-	if version := decodeInverted(encoded); version.Epoch != 0 && binary.BigEndian.Uint32(encoded[versionSize:]) == k.computeCRC() {
-		return VersionID(version), nil
+	crcOffset := len(encoded) - crcSize
+	if id := decodeVersionID(encoded[:crcOffset]); id.Version.Epoch != 0 && binary.BigEndian.Uint32(encoded[crcOffset:]) == k.computeCRC() {
+		return id, nil
 	}
 	return foreignVersionID, nil
 }
@@ -115,14 +171,16 @@ func (k Key) MakeVersionKey(id VersionID) Key {
 	if id == NullVersionID {
 		return k
 	}
-	return k.makeVersionedKey(NamespaceVersions, Version(id))
+	return k.makeVersionedKey(NamespaceVersions, id)
 }
 
-// MakeKeyEditKey returns the key of the edits that apply to the versions of object k above base.
-func (k Key) MakeKeyEditKey(base Version) Key { return k.makeVersionedKey(NamespaceKeyEdits, base) }
+// MakeKeyEditKey returns the key of the edits of cluster version 2 that apply to the versions of object k above base.
+func (k Key) MakeKeyEditKey(base Version) Key {
+	return k.makeVersionedKey(NamespaceKeyEdits, VersionID{Version: base})
+}
 
-func (k Key) makeVersionedKey(namespace Namespace, version Version) Key {
-	return k.makeKey(namespace, escapeName(k.Name)+nameTerminator+hex.EncodeToString(version.appendInverted(make([]byte, 0, versionSize))))
+func (k Key) makeVersionedKey(namespace Namespace, id VersionID) Key {
+	return k.makeKey(namespace, escapeName(k.Name)+nameTerminator+hex.EncodeToString(id.appendInverted(make([]byte, 0, 2*versionSize))))
 }
 
 // GetVersion returns the version in a key of NamespaceVersions or NamespaceKeyEdits.
@@ -130,6 +188,16 @@ func (k Key) GetVersion() Version {
 	var encoded [versionSize]byte
 	_, _ = hex.Decode(encoded[:], []byte(k.Name[max(0, len(k.Name)-versionTextLength):])) // makeVersionedKey wrote the digits.
 	return decodeInverted(encoded[:])
+}
+
+// GetVersionID returns the ID in a key of NamespaceVersions.
+func (k Key) GetVersionID() VersionID {
+	_, digits, _ := strings.Cut(k.Name, nameTerminator)
+	encoded, err := hex.DecodeString(digits)
+	if err != nil || !isPositionSize(len(encoded)) {
+		return VersionID{}
+	}
+	return decodeVersionID(encoded)
 }
 
 // IsVersion reports whether k is in NamespaceVersions.
@@ -146,5 +214,5 @@ func (k Key) DescribeVersionID() string {
 	if !k.IsVersion() {
 		return ""
 	}
-	return k.GetObjectKey().FormatVersionID(VersionID(k.GetVersion()))
+	return k.GetObjectKey().FormatVersionID(k.GetVersionID())
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -22,7 +23,9 @@ const (
 	// aside for a retry while it ships others.
 	maxRetryingEntries = 8192
 	maxShipmentBackoff = 10 * time.Second
-	// maxQueuedPromotions bounds the pulled objects that wait for a slot. Further ones keep their position.
+	// maxWaitingBackoff bounds the time between two offers of a record that waits for another version.
+	maxWaitingBackoff = time.Second
+	// maxQueuedPromotions bounds the promoted objects that wait for a slot. Further ones keep their position.
 	maxQueuedPromotions = 1024
 	// settleDelay lets the entries of several shipments share one command.
 	settleDelay = 20 * time.Millisecond
@@ -63,24 +66,24 @@ func (w *worker) runContentPipeline(ctx context.Context, priority shard.Priority
 	}
 }
 
-// requestPromotion moves the content of key to the front. It does not block.
-func (w *worker) requestPromotion(key object.Key) {
+// requestPromotion moves the content of key to the front of priority. It does not block.
+func (w *worker) requestPromotion(key object.Key, priority shard.Priority) {
 	select {
-	case w.promotions <- key:
+	case w.promotions[priority] <- key:
 	default:
 	}
 }
 
 // runPromotions ships the objects of requestPromotion. Their entries are settled when the pipelines reach them.
-func (w *worker) runPromotions(ctx context.Context) {
+func (w *worker) runPromotions(ctx context.Context, priority shard.Priority) {
 	var shipments sync.WaitGroup
 	defer shipments.Wait()
 	for slots := make(chan struct{}, maxShipmentsInFlight); wait.AcquireSlot(ctx, slots) == nil; {
 		select {
 		case <-ctx.Done():
 			return
-		case key := <-w.promotions:
-			if w.shipments.promoteKey(key) {
+		case key := <-w.promotions[priority]:
+			if w.shipments.promoteKey(key, priority) {
 				shipments.Go(func() { w.shipKey(ctx, key, nil, slots) })
 			} else {
 				<-slots
@@ -147,6 +150,12 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 		if err == nil {
 			<-slots
 			return record, outcome, nil
+		}
+		if errors.Is(err, errWaiting) { // The other version has been promoted, so it needs none of slots.
+			if backoff = min(backoff, maxWaitingBackoff); wait.Sleep(ctx, backoff) != nil {
+				break
+			}
+			continue
 		}
 		w.counters.shippingFailures.Add(1)
 		if backoff == maxShipmentBackoff {

@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -75,7 +76,7 @@ func runHarness(t *testing.T, test func(*harness)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{t: t, clients: map[topology.Site]*shardrpc.Router{}, linkRate: rate.NewLimiter(rate.Inf, packetSize)}
-		configuration := &control.Configuration{Epoch: 1, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
+		configuration := &control.Configuration{Epoch: 1, ClusterVersion: release.MaxClusterVersion, ShardCount: 1, Catalog: control.NewCatalog(), Clusters: map[topology.Site]*control.Cluster{}}
 		var ids []topology.NodeID
 		for _, site := range topology.Clusters {
 			configuration.Clusters[site] = &control.Cluster{Placement: [][]topology.NodeID{listReplicas(site)}}

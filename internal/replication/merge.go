@@ -8,6 +8,7 @@ import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -24,15 +25,25 @@ type receivedBatch struct {
 
 // receiveOffers answers a batch of offers.
 func (w *worker) receiveOffers(ctx context.Context, received *header, payload []byte) ([]byte, error) {
-	merge, data, err := decodeCommand[*shard.Merge](payload)
+	merge, data, err := w.decodeMerge(payload)
 	if err != nil {
 		return nil, err
 	}
-	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
-	settle := w.trackOffers(received, merge.Offers)
+	settle := w.trackOffers(received, merge)
 	outcomes, err := w.mergeOffers(ctx, received, merge, data)
 	settle(outcomes)
 	return outcomes, err
+}
+
+// decodeMerge returns the peer's offers in payload, and their bodies.
+func (w *worker) decodeMerge(payload []byte) (*shard.Merge, []byte, error) {
+	merge, data, err := decodeCommand[*shard.Merge](payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	merge.Time = min(merge.Time, w.options.Server.ReadClock().Time) // One wrong clock must not date an object far ahead.
+	merge.HasUnits = merge.HasUnits || w.hasUnits()
+	return merge, data, merge.ValidateUnits()
 }
 
 // mergeOffers commits the offers of merge that change anything, and returns the outcomes of all. data holds their bodies.
@@ -57,7 +68,7 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 			defer release()
 		}
 	}
-	result, err := w.Propose(ctx, shard.EncodeCommand(merge, batch.bodies...))
+	result, err := w.proposeMerge(ctx, batch)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +76,21 @@ func (w *worker) mergeOffers(ctx context.Context, received *header, merge *shard
 		batch.outcomes[batch.indexes[index]] = byte(outcome)
 	}
 	return batch.outcomes, nil
+}
+
+// proposeMerge commits batch. Only one slow merge is in the log at a time, so that users' writes wait for no more than one.
+func (w *worker) proposeMerge(ctx context.Context, batch *receivedBatch) (any, error) {
+	isSlow, err := w.Shard.HasManyKeyEdits(batch.merge)
+	if err != nil {
+		return nil, err
+	}
+	if isSlow && !batch.merge.IsPull {
+		if err := wait.AcquireSlot(ctx, w.slowMergeLock); err != nil {
+			return nil, err
+		}
+		defer func() { <-w.slowMergeLock }()
+	}
+	return w.Propose(ctx, shard.EncodeCommand(batch.merge, batch.bodies...))
 }
 
 // floorObjectSize is the amount of a large body that counts as one object toward Settings.MinDrainRate.
@@ -81,17 +107,25 @@ func (w *worker) applyDrainFloor(ctx context.Context, offerCount, byteCount int)
 // filterOffers verifies the bodies in data, and answers from the index the offers that would
 // change nothing, which then cost no log write. It also loads the rows that the merge will read.
 func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
-	offers := batch.merge.Offers
+	offers, units := batch.merge.Offers, batch.merge.Units
 	bodies, err := splitBodies(offers, data)
 	if err != nil {
 		return err
 	}
 	batch.merge.Offers, batch.bodies, batch.indexes = offers[:0], bodies[:0], make([]int, 0, len(offers))
+	batch.merge.Units = nil
 	epoch, shortage := w.Shard.GetEpoch(), w.Group.GetShortage()
 	if len(offers) > 0 && !shortage.AdmitsDelete() {
 		return errDiskFull
 	}
-	for index := range offers {
+	for index := 0; index < len(offers); index++ {
+		if len(units) > 0 && units[0].Start == index {
+			if err := w.filterUnit(batch, offers, bodies, units[0], shortage); err != nil {
+				return err
+			}
+			index, units = units[0].End-1, units[1:]
+			continue
+		}
 		offer, body := &offers[index], bodies[index]
 		offer.HasBody = offer.HasBody && shortage == segmentlog.ShortageNone // The reserve is for deletes and edits.
 		// A complete offer from the current epoch almost always wins.
@@ -111,12 +145,55 @@ func (w *worker) filterOffers(batch *receivedBatch, data []byte) error {
 			}
 			offer.HasBody = offer.HasBody && effect.Changed.Has(object.ContentRegister)
 		}
-		if !offer.HasBody {
-			body = nil
-		}
-		batch.merge.Offers, batch.bodies, batch.indexes = append(batch.merge.Offers, *offer), append(batch.bodies, body), append(batch.indexes, index)
+		batch.keepOffer(index, offer, body)
 	}
 	return nil
+}
+
+// filterUnit is filterOffers for one unit of offers. The batch keeps all of them or none.
+func (w *worker) filterUnit(batch *receivedBatch, offers []shard.Offer, bodies [][]byte, unit shard.Unit, shortage segmentlog.Shortage) error {
+	for index := unit.Start; index < unit.End; index++ {
+		offers[index].HasBody = offers[index].HasBody && shortage == segmentlog.ShortageNone
+	}
+	received := *batch.merge
+	received.Offers = offers
+	effects, needsWrite, err := w.Shard.EvaluateUnit(&received, unit)
+	if err != nil {
+		return err
+	}
+	offers, outcomes, supersededCount := offers[unit.Start:], batch.outcomes[unit.Start:unit.End], uint64(0)
+	for index, effect := range effects {
+		if effect.Changed != 0 && !offers[index].Record.Content.Deleted && !admitsEdit(shortage, &offers[index]) {
+			copy(outcomes, slices.Repeat([]byte{byte(shard.OutcomeNeedContent)}, len(outcomes))) // The sender defers the unit.
+			if received.IsPull {
+				return errDiskFull
+			}
+			return nil
+		}
+		if outcomes[index] = byte(effect.Outcome); effect.Outcome.IsSettled() {
+			supersededCount++
+		}
+	}
+	if !needsWrite {
+		w.counters.offersSuperseded.Add(supersededCount)
+		return nil
+	}
+	start := len(batch.merge.Offers)
+	for index, effect := range effects {
+		offers[index].HasBody = offers[index].HasBody && effect.Changed.Has(object.ContentRegister)
+		batch.keepOffer(unit.Start+index, &offers[index], bodies[unit.Start+index])
+	}
+	unit.Start, unit.End = start, len(batch.merge.Offers)
+	batch.merge.Units = append(batch.merge.Units, unit)
+	return nil
+}
+
+// keepOffer adds the offer that was received at index to the command.
+func (b *receivedBatch) keepOffer(index int, offer *shard.Offer, body []byte) {
+	if !offer.HasBody {
+		body = nil
+	}
+	b.merge.Offers, b.bodies, b.indexes = append(b.merge.Offers, *offer), append(b.bodies, body), append(b.indexes, index)
 }
 
 func admitsEdit(shortage segmentlog.Shortage, offer *shard.Offer) bool {

@@ -40,7 +40,7 @@ type offerBatch struct {
 	merge     shard.Merge
 	bodies    [][]byte
 	byteCount int64               // On the link, approximately.
-	entries   []*shard.DirtyEntry // The entry of each offer.
+	entries   []*shard.DirtyEntry // The entry of each offer; nil for one that only completes a unit.
 	deferred  []shard.DeferredEntry
 	missing   []*shard.DirtyEntry // Entries whose records have been collected.
 
@@ -125,7 +125,7 @@ func (w *worker) sendBatches(ctx context.Context, from, to uint64, window *batch
 		}
 		tasks.Go(func() error {
 			reader.LoadBodies(ctx, objects)
-			w.addObjects(batch, objects)
+			w.addObjects(ctx, batch, objects)
 			return w.sendBatch(ctx, batch, loadSlots)
 		})
 	}
@@ -138,15 +138,12 @@ func isBodyAttached(entry *shard.DirtyEntry, record *object.Record) bool {
 }
 
 // addObjects fills batch. An object that could not be read is deferred, so that it blocks no other.
-func (w *worker) addObjects(batch *offerBatch, objects []shard.DirtyObject) {
+func (w *worker) addObjects(ctx context.Context, batch *offerBatch, objects []shard.DirtyObject) {
 	batch.entries = make([]*shard.DirtyEntry, 0, len(objects))
 	batch.merge.Offers = make([]shard.Offer, 0, len(objects))
+	var units unitGroups
 	for _, dirty := range objects {
 		entry, record, body := dirty.Entry, dirty.Record, dirty.Body
-		var current *object.Version
-		if dirty.Err == nil && record != nil {
-			current, dirty.Err = w.findCurrentVersion(entry.Key, record)
-		}
 		switch {
 		case dirty.Err != nil:
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
@@ -155,15 +152,22 @@ func (w *worker) addObjects(batch *offerBatch, objects []shard.DirtyObject) {
 		case body == nil && record.Content.Size > 0 && record.Content.Version.Epoch == batch.readEpoch && entry.FindChanges(record).Has(object.ContentRegister):
 			// Nothing supersedes content of the current epoch, so the answer is known.
 			batch.deferred = append(batch.deferred, deferEntry(entry, record))
+		case dirty.NeedsUnit:
+			units.addObject(dirty)
 		default:
 			batch.entries = append(batch.entries, entry)
-			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil, CurrentVersion: current})
-			if body != nil {
-				batch.bodies, batch.byteCount = append(batch.bodies, body), batch.byteCount+int64(len(body))
-			}
+			batch.merge.Offers = append(batch.merge.Offers, shard.Offer{Key: entry.Key, Record: *record, HasBody: body != nil})
+			batch.addBody(body)
 		}
 	}
+	w.addUnits(ctx, batch, units.groups)
 	batch.byteCount += int64(batch.merge.Msgsize())
+}
+
+func (b *offerBatch) addBody(body []byte) {
+	if body != nil {
+		b.bodies, b.byteCount = append(b.bodies, body), b.byteCount+int64(len(body))
+	}
 }
 
 // sendBatch offers batch to the peer. It holds one of loadSlots until the link admits it.
@@ -227,8 +231,11 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 		command.AddResult(entry, shard.EntryResult{})
 	}
 	for index, entry := range batch.entries {
+		if entry == nil {
+			continue
+		}
 		record := &batch.merge.Offers[index].Record
-		if outcome := batch.outcomes[index]; outcome == shard.OutcomeNeedContent {
+		if outcome := batch.outcomes[index]; !outcome.IsSettled() {
 			w.addDeferred(command, deferEntry(entry, record))
 		} else {
 			command.AddResult(entry, w.Shard.ComputeResult(entry, record, outcome))

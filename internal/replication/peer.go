@@ -78,6 +78,9 @@ func (w *worker) encodeMerge(merge *shard.Merge, bodies ...[]byte) []byte {
 	// Read after the records, the epoch and the revision cover all of them.
 	merge.Epoch, merge.Revision = w.Shard.GetEpoch(), w.Shard.GetRevision()
 	merge.SenderIncarnation = uint64(w.identity.SenderIncarnation)
+	if merge.HasUnits = w.hasUnits(); !merge.HasUnits {
+		merge.Units = nil
+	}
 	return shard.EncodeCommand(merge, bodies...)
 }
 
@@ -91,10 +94,7 @@ func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, 
 	if len(reply) != len(merge.Offers) {
 		return nil, fmt.Errorf("peer answered %d of %d offers", len(reply), len(merge.Offers))
 	}
-	outcomes := make([]shard.Outcome, len(reply))
-	for index, outcome := range reply {
-		outcomes[index] = shard.Outcome(outcome)
-	}
+	outcomes := decodeOutcomes(reply)
 	w.counters.offersSent.Add(uint64(len(outcomes)))
 	for _, body := range bodies {
 		w.counters.bodyBytesSent.Add(uint64(len(body)))
@@ -102,10 +102,11 @@ func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, 
 	return outcomes, nil
 }
 
-// getShippedVersion returns the shard's shipped version for this worker's peer.
+// getShippedVersion returns the shard's shipped version for this worker's peer. It is zero until a restored
+// shard is reconciled, so that the peer settles no key edit after it has copied the versions.
 func (w *worker) getShippedVersion() (object.Version, error) {
 	status, err := w.Shard.GetStatus()
-	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) {
+	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) || !w.isReconciled() {
 		return object.Version{}, err
 	}
 	return status.Shipped, nil
@@ -127,6 +128,9 @@ func (w *worker) sendHeartbeat(ctx context.Context) error {
 func (w *worker) setPeerDown(isDown bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.isPeerDown && !isDown {
+		w.backlogEnd = object.Version{}
+	}
 	w.isPeerDown = isDown
 }
 

@@ -46,6 +46,21 @@ func (m *peerMonitor) beginRound() {
 	m.round++
 }
 
+// forgetPeers ends the monitoring of a drain.
+func (m *peerMonitor) forgetPeers() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.nodes)
+	clear(m.leaderRounds)
+}
+
+// hasReturned reports whether shard id has had a leader at any time during the drain.
+func (m *peerMonitor) hasReturned(id topology.ShardID) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.leaderRounds[id] > 0
+}
+
 // recordReply returns the shards that node leads now and did not lead at its previous reply.
 func (m *peerMonitor) recordReply(node topology.NodeID, reply probeReply) (acquired []topology.ShardID) {
 	m.mutex.Lock()
@@ -77,6 +92,8 @@ func (s *Service) runPeerMonitor() {
 		s.peers.beginRound()
 		if configuration := s.options.GetConfiguration(); s.mayPull(configuration) {
 			s.sendProbes(configuration)
+		} else {
+			s.peers.forgetPeers()
 		}
 	}
 }

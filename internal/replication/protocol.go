@@ -28,7 +28,7 @@ const (
 	methodStageChunk
 	// methodGetFilter carries a pullRequest without a key. The reply is a Bloom filter of the receiver's backlog.
 	methodGetFilter
-	// methodPull carries a pullRequest. The reply is an encoded shard.Merge with at most one offer.
+	// methodPull carries a pullRequest. The reply is an encoded shard.Merge with one unit.
 	methodPull
 	// methodProbe goes to a node, not to a shard, and has no header. It carries a pullRequest without a key. The reply is a probeReply.
 	methodProbe
@@ -96,4 +96,13 @@ func splitBodies(offers []shard.Offer, data []byte) ([][]byte, error) {
 		bodies[index], data = data[:content.Size], data[content.Size:]
 	}
 	return bodies, nil
+}
+
+// decodeOutcomes decodes the reply to methodOffer.
+func decodeOutcomes(reply []byte) []shard.Outcome {
+	outcomes := make([]shard.Outcome, len(reply))
+	for index, outcome := range reply {
+		outcomes[index] = shard.Outcome(outcome)
+	}
+	return outcomes
 }

@@ -48,8 +48,8 @@ func (w *worker) serveFilter(ctx context.Context, _ *header, payload []byte) (re
 	addEntry := func(entry *shard.DirtyEntry) {
 		switch {
 		case entry.GetEpoch() == 0: // It stands for no change.
-		case entry.Key.IsObjectOrVersion():
-			hash := hashKey(getFilterKey(entry.Key))
+		case entry.Key.IsInUnit():
+			hash := hashKey(entry.Key)
 			filter.Add(hash[:])
 		case entry.Key.GetNamespace() == object.NamespacePrefixes:
 			prefixes = append(prefixes, entry.Key)
@@ -84,8 +84,8 @@ func (w *worker) offerPrefixTombstones(ctx context.Context, keys []object.Key) e
 	return err
 }
 
-// servePull returns the offer of one object, with its inline body if the peer needs that. It takes no credit of
-// the link. A needed body that it cannot attach moves to the front of the content pipeline.
+// servePull returns the unit of one object. The requested record comes first, with its inline body if the peer needs that. It takes
+// no credit of the link. A needed body that it cannot attach moves to the front of the content pipeline.
 func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]byte, error) {
 	query, err := w.acceptPullRequest(ctx, payload)
 	if err != nil {
@@ -95,7 +95,10 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 		version := record.Content.Version
 		return record.Content.Size > 0 && (version.After(query.ContentVersion) || query.Key.IsCurrentVersion() && version != query.ContentVersion)
 	}
-	var merge shard.Merge
+	unit, err := w.makeUnitQuery(maxUnitRows)
+	if err != nil {
+		return nil, err
+	}
 	record, body, err := w.Shard.ReadObject(ctx, query.Key, needsBody)
 	switch {
 	case record == nil && err != nil:
@@ -103,15 +106,21 @@ func (w *worker) servePull(ctx context.Context, _ *header, payload []byte) ([]by
 	case err != nil:
 		body = nil
 	}
+	if record != nil && query.Key.IsCurrentVersion() {
+		query.Key = query.Key.GetObjectKey().MakeVersionKey(record.GetVersionID())
+	}
 	if record != nil {
-		if query.Key.IsCurrentVersion() {
-			query.Key = query.Key.GetObjectKey().MakeVersionKey(record.GetVersionID())
-		}
-		merge.Offers = []shard.Offer{{Key: query.Key, Record: *record, HasBody: body != nil}}
+		unit.Offers = []shard.Offer{{Key: query.Key, Record: *record, HasBody: body != nil}}
 		if body == nil && needsBody(record) {
-			w.requestPromotion(query.Key)
+			w.requestPromotion(query.Key, shard.PriorityUrgent)
 		}
 	}
+	var merge shard.Merge
+	unit.Key, unit.BacklogEnd = query.Key.GetObjectKey(), object.Version{}
+	bodies, err := w.readUnit(&merge, unit, body)
+	if err != nil {
+		return nil, err
+	}
 	w.counters.bodyBytesSent.Add(uint64(len(body)))
-	return w.encodeMerge(&merge, body), nil
+	return w.encodeMerge(&merge, bodies...), nil
 }

@@ -32,7 +32,11 @@ func TestRequestsStopWaitingForPeerThatAnswersOnlyProbes(t *testing.T) {
 		var delayedCount atomic.Int64
 		for index := range readCount {
 			reads.Go(func() {
-				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Pull != shardrpc.PullNone && time.Duration(index)*interval > time.Second {
+				start := time.Now()
+				if reply := h.readObject(clusterB, names[index%len(names)]); reply.Record == nil && reply.Pull != shardrpc.PullIncomplete {
+					h.t.Errorf("read %d is stale with pull result %d, expected PullIncomplete", index, reply.Pull)
+				}
+				if time.Since(start) > interval && time.Duration(index)*interval > time.Second {
 					delayedCount.Add(1)
 				}
 			})

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	pullTimeout = 15 * time.Second
 	// maxPullsInFlight bounds the memory of one shard's replies. Further pulls wait.
 	maxPullsInFlight = 128
+	// maxPullRoundTrips lets a pull fetch a record, then the version for which that waits, then the record again.
+	maxPullRoundTrips = 3
 )
 
 // puller merges single objects from the peer's backlog while the shard's cluster is the primary and an
@@ -111,7 +114,7 @@ func (w *worker) isPeerAvailable() bool {
 
 // ShouldPull implements shardrpc.Puller.
 func (p *puller) ShouldPull(key object.Key) bool {
-	return p.keys.contains(key) && p.worker.isPeerAvailable()
+	return (p.keys.contains(key) || p.worker.Shard.MayHavePending()) && p.worker.peers.hasReturned(p.worker.ID)
 }
 
 // StartPull implements shardrpc.Puller.
@@ -120,11 +123,13 @@ func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc
 	if local != nil {
 		query.ContentVersion = local.Content.Version
 	}
-	if query.ContentVersion.Epoch >= p.epoch { // No register is older than the content.
-		if !key.IsCurrentVersion() { // A delete can make an older version current again.
-			p.keys.settleKey(hashKey(key))
-		}
+	// No register is older than the content. The tombstone of the null version says nothing about the others.
+	isFresh := local != nil && local.Content.GetOrigin().Epoch >= p.epoch && (local.IsVisible() || !key.IsCurrentVersion())
+	if isFresh || !p.needsPull(key) {
 		return nil
+	}
+	if !p.worker.isPeerAvailable() {
+		return reportIncomplete
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -132,15 +137,26 @@ func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc
 	current, mustWait := p.inFlight[key], !p.isStalled || len(p.inFlight) == 0
 	if current == nil {
 		current = &pull{done: make(chan struct{})}
-		if !p.keys.contains(key) || !p.worker.startGoroutine(func() { p.runPull(current, query) }) {
-			return nil
+		if !p.worker.startGoroutine(func() { p.runPull(current, query) }) {
+			return reportIncomplete
 		}
 		p.inFlight[key] = current
 	}
 	if !mustWait {
-		return nil
+		return reportIncomplete
 	}
 	return func() shardrpc.PullResult { return p.waitForPull(current) }
+}
+
+func reportIncomplete() shardrpc.PullResult { return shardrpc.PullIncomplete }
+
+// needsPull reports whether the peer may have records of the object that the shard lacks, or the body for key.
+func (p *puller) needsPull(key object.Key) bool {
+	if p.keys.contains(key) {
+		return true
+	}
+	pending, _ := p.worker.Shard.FindPending(key) // The request's own lookup reports the error.
+	return pending != nil
 }
 
 // waitForPull waits while the peer's shard is available, for at most maxPullWait.
@@ -184,7 +200,7 @@ func (p *puller) runPull(started *pull, query *pullRequest) {
 	close(started.done)
 }
 
-// pullObject settles the key unless it fails. If the body is too large, the peer ships it next.
+// pullObject reports whether query.Key shows every change of the peer. If the body is too large, the peer ships it next.
 func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 	ctx, cancel := context.WithTimeout(p.worker.context, maxPullWait)
 	defer cancel()
@@ -193,48 +209,101 @@ func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 	}
 	defer func() { <-p.slots }()
 	p.worker.counters.pulls.Add(1)
-	offered, isMerged, err := p.mergePeerRecord(query)
-	if isMerged && query.Key.IsCurrentVersion() {
-		isMerged, err = p.confirmCurrentVersion(query.Key, offered)
+	next := query
+	for range maxPullRoundTrips {
+		pulled, err := p.mergePeerUnit(next)
+		if err != nil {
+			return false, err
+		}
+		if len(pulled.units) == 0 {
+			return p.finishLegacyPull(query.Key, pulled), nil
+		}
+		if pulled.units[0].IsComplete() { // What has not merged is pending.
+			p.keys.settleKey(hashKey(query.Key))
+		}
+		pending, err := p.worker.Shard.FindPending(query.Key)
+		if pending == nil {
+			return err == nil && p.isConclusive(query.Key, pulled), err
+		}
+		key := query.Key
+		if first := slices.Index(pulled.outcomes, shard.OutcomeNeedContentFirst); first >= 0 && (key.IsCurrentVersion() || next == query && pulled.outcomes[0] == shard.OutcomeWaiting) {
+			key = pulled.keys[first]
+		}
+		if len(pulled.keys) == 0 || key == pulled.keys[0] {
+			break
+		}
+		next = &pullRequest{Epoch: p.epoch, Key: key}
 	}
-	if err == nil {
-		p.keys.settleKey(hashKey(query.Key))
-	}
-	return isMerged, err
+	return false, nil
 }
 
-// mergePeerRecord also returns the key of the peer's record, or zero unless that is visible.
-func (p *puller) mergePeerRecord(query *pullRequest) (offered object.Key, isMerged bool, err error) {
+// pulledUnit describes the merge of a pull's reply.
+type pulledUnit struct {
+	units    []shard.Unit
+	keys     []object.Key
+	outcomes []shard.Outcome
+}
+
+// isConclusive reports whether the records that the limits of the unit left out cannot change a read of key.
+func (p *puller) isConclusive(key object.Key, pulled pulledUnit) bool {
+	unit := pulled.units[0]
+	if unit.OmitsEdits || slices.Contains(pulled.outcomes, shard.OutcomeNeedLowerVersions) {
+		return false
+	}
+	if unit.IsComplete() || !key.IsCurrentVersion() {
+		return true
+	}
+	current, _ := p.worker.Shard.GetRecord(key)
+	return current != nil && current.IsVisible() && current.GetPosition().Compare(unit.Floor.GetVersionID()) >= 0
+}
+
+func (p *puller) mergePeerUnit(query *pullRequest) (pulled pulledUnit, err error) {
 	// A user waits, so neither the peer's read nor the merge queues behind the drain.
 	ctx, cancel := context.WithTimeout(scheduler.WithClass(p.worker.context, scheduler.ClassUser), pullTimeout)
 	defer cancel()
 	reply, err := p.worker.callPeer(ctx, request{method: methodPull, lane: pullLane, payload: [][]byte{codec.Encode(query)}})
 	if err != nil {
-		return offered, false, err
+		return pulled, err
 	}
-	command, _, _ := shard.DecodeCommand(reply) // receiveOffers reports a malformed reply.
-	if merge, ok := command.(*shard.Merge); ok && len(merge.Offers) > 0 && merge.Offers[0].Record.IsVisible() {
-		offered = merge.Offers[0].Key
+	merge, data, err := p.worker.decodeMerge(reply)
+	if err != nil {
+		return pulled, err
 	}
-	outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)
-	return offered, err == nil && (len(outcomes) == 0 || shard.Outcome(outcomes[0]) != shard.OutcomeNeedContent), err
+	merge.IsPull, pulled.units = len(merge.Units) > 0, merge.Units
+	for index := range merge.Offers {
+		pulled.keys = append(pulled.keys, merge.Offers[index].Key)
+	}
+	outcomes, err := p.worker.mergeOffers(ctx, &header{UsesPacks: false}, merge, data)
+	pulled.outcomes = decodeOutcomes(outcomes)
+	return pulled, err
 }
 
-// trackOffers returns a function that takes the outcomes of offers, and keeps their settled keys from being pulled.
+// trackOffers returns a function that takes the outcomes of merge, and keeps the objects that have merged whole from being pulled.
 // An offer counts only if it was read after the peer's epochs had ended, because no change can follow that one.
-func (w *worker) trackOffers(received *header, offers []shard.Offer) (settle func(outcomes []byte)) {
+func (w *worker) trackOffers(received *header, merge *shard.Merge) (settle func(outcomes []byte)) {
 	p := w.puller.Load()
-	if p == nil || received.ReadEpoch < p.epoch {
+	if p == nil || received.ReadEpoch < p.epoch || merge.RestoreMissing {
 		return func([]byte) {}
 	}
-	hashes := make([]keyHash, len(offers))
-	for index := range offers {
-		hashes[index] = hashKey(offers[index].Key)
+	type offeredObject struct {
+		hash       keyHash
+		start, end int
+	}
+	objects := make([]offeredObject, 0, len(merge.Offers))
+	for index, units := 0, merge.Units; index < len(merge.Offers); {
+		unit, key := shard.Unit{Start: index, End: index + 1}, merge.Offers[index].Key
+		isWhole := key.IsObject() && (merge.HasUnits || !w.isVersioned(key))
+		if len(units) > 0 && units[0].Start == index {
+			unit, units, isWhole = units[0], units[1:], units[0].IsComplete()
+		}
+		if index = unit.End; isWhole {
+			objects = append(objects, offeredObject{hashKey(key), unit.Start, unit.End})
+		}
 	}
 	return func(outcomes []byte) {
-		for index, outcome := range outcomes {
-			if shard.Outcome(outcome) != shard.OutcomeNeedContent {
-				p.keys.settleKey(hashes[index])
+		for _, offered := range objects {
+			if offered.end <= len(outcomes) && !slices.ContainsFunc(outcomes[offered.start:offered.end], func(outcome byte) bool { return !shard.Outcome(outcome).IsSettled() }) {
+				p.keys.settleKey(offered.hash)
 			}
 		}
 	}

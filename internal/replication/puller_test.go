@@ -29,6 +29,13 @@ func (h *harness) startSlowDrain(buildBacklog func()) {
 	h.waitUntilPulling(clusterB)
 }
 
+// startStalledDrain is startSlowDrain, but a only serves filters and pulls.
+func (h *harness) startStalledDrain(buildBacklog func()) {
+	h.getWorker(clusterA).peerProbe <- struct{}{}
+	time.Sleep(2 * roundInterval)
+	h.startSlowDrain(buildBacklog)
+}
+
 func (h *harness) waitUntilPulling(site topology.Site) {
 	h.t.Helper()
 	start := time.Now()
@@ -187,7 +194,7 @@ func TestPulledVideoMovesToTheFront(t *testing.T) {
 			name := names[index]
 			names = slices.Delete(names, index, index+1)
 			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
-			h.requireRead(name, object.Version{}, shardrpc.PullNone, 0)
+			h.requireRead(name, object.Version{}, shardrpc.PullIncomplete, maxTransferDuration)
 			h.waitUntil(name+" has shipped", func() bool { return h.hasVersion(clusterB, name, object.Version{}) })
 			time.Sleep(maxTransferDuration) // An offer that is in flight arrives.
 		}
@@ -212,8 +219,9 @@ func TestRequestsStopWaitingForUnreachablePeer(t *testing.T) {
 		h.cutLink()
 		time.Sleep(linkRoundTrip)
 		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 2*maxPullDuration+maxTransferDuration)
-		h.requireRead("first", object.Version{}, shardrpc.PullNone, 0)
-		h.requireRead("last", object.Version{}, shardrpc.PullNone, 0)
+		h.requireRead("first", object.Version{}, shardrpc.PullIncomplete, 0)
+		h.requireRead("last", object.Version{}, shardrpc.PullIncomplete, 0)
+		h.requireRead("absent", object.Version{}, shardrpc.PullNone, 0)
 		time.Sleep(time.Minute)
 		h.network.Heal()
 		time.Sleep(4 * time.Second)

@@ -10,7 +10,7 @@ import (
 // were shipped and overwritten long ago, which the peer would report as superseded and the shard
 // would retain. A peer that is being restored too needs the offers first.
 func (w *worker) mayOffer() bool {
-	return w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) || w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].IsRestoring(w.ID)
+	return w.isReconciled() || w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].IsRestoring(w.ID)
 }
 
 func (w *worker) waitUntilReconciled(ctx context.Context) error {
@@ -20,4 +20,8 @@ func (w *worker) waitUntilReconciled(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (w *worker) isReconciled() bool {
+	return w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation())
 }

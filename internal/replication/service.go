@@ -6,6 +6,9 @@
 // through the dirty list in order and settles every object that needs no large
 // body. It defers the others to the content pipeline. During a drain, the primary's
 // worker also pulls the objects that users ask for.
+//
+// Whichever of a key's records is due, the sender offers its unit: every version, delete
+// marker and key edit above the shipped version, and any unshipped purge of the key.
 package replication
 
 import (

@@ -23,6 +23,7 @@ const maxAnswerAge = time.Second
 
 var (
 	errContentRefused  = errors.New("the peer still needs the content after receiving it")
+	errWaiting         = errors.New("the peer needs another version of the object first")
 	errContentObsolete = errors.New("the peer no longer needs the content")
 )
 
@@ -46,31 +47,38 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 		return nil, 0, err
 	}
 	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
-	if err != nil || outcome != shard.OutcomeNeedContent {
-		return record, outcome, err
-	}
-
-	if record.Content.Deleted {
-		outcome, err = w.shipRemoval(ctx, s, record)
-	} else if record.Content.IsInline() {
+	switch {
+	case err != nil || !outcome.NeedsContent() || record.Content.Deleted:
+	case record.Content.IsInline():
 		record, outcome, err = w.shipInlineBody(ctx, s, record)
-	} else if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
-		record, outcome, err = w.offerLatestMetadata(ctx, s, record)
+	default:
+		if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
+			record, outcome, err = w.offerLatestMetadata(ctx, s, record)
+		}
 	}
-	if err == nil && outcome == shard.OutcomeNeedContent {
+	switch {
+	case err != nil || outcome.IsSettled():
+	case outcome == shard.OutcomeWaiting:
+		err = errWaiting
+	default:
 		err = errContentRefused
 	}
 	return record, outcome, err
 }
 
 func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record *object.Record, body []byte) (shard.Outcome, error) {
-	current, err := w.findCurrentVersion(s.key, record)
+	needsUnit, err := w.Shard.NeedsUnit(s.key)
 	if err != nil {
 		return 0, err
 	}
-	merge := &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{{Key: s.key, Record: *record, HasBody: body != nil, CurrentVersion: current}}}
 	r.readEpoch = s.readEpoch
-	outcomes, err := w.sendOffers(ctx, r, merge, [][]byte{body})
+	offer := shard.Offer{Key: s.key, Record: *record, HasBody: body != nil}
+	var outcomes []shard.Outcome
+	if needsUnit && !s.restoresMissing { // A repair must not restore the object's other records.
+		outcomes, err = w.offerUnit(ctx, r, s.priority, offer, body)
+	} else {
+		outcomes, err = w.sendOffers(ctx, r, &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{offer}}, [][]byte{body})
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -99,7 +107,7 @@ func (w *worker) beginContent(ctx context.Context, s *shipment, record *object.R
 
 func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
 	if time.Since(s.answeredAt) > maxAnswerAge {
-		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || outcome != shard.OutcomeNeedContent {
+		if _, outcome, err := w.offerLatestMetadata(ctx, s, record); err != nil || !outcome.NeedsContent() {
 			return nil, cmp.Or(err, errContentObsolete)
 		}
 	}

@@ -83,11 +83,11 @@ func (t *shipmentTable) admitEntry(deferred shard.DeferredEntry) bool {
 	return t.activateKeyLocked(deferred.Entry.Key, deferred.Priority, deferred)
 }
 
-// promoteKey makes the shipment of key urgent, and reports whether the caller must start it.
-func (t *shipmentTable) promoteKey(key object.Key) bool {
+// promoteKey raises the shipment of key to priority, and reports whether the caller must start it.
+func (t *shipmentTable) promoteKey(key object.Key, priority shard.Priority) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.activateKeyLocked(key, shard.PriorityUrgent)
+	return t.activateKeyLocked(key, priority)
 }
 
 // activateKeyLocked reports whether key had no shipment. Otherwise that one gets successors, and inherits priority.

@@ -107,7 +107,7 @@ func TestShipmentTableClearsNoChangeUnshipped(t *testing.T) {
 			case step == 20:
 				m.changeLeader()
 			case step == 19:
-				if key := drawKey(t); m.table.promoteKey(key) {
+				if key := drawKey(t); m.table.promoteKey(key, shard.PriorityUrgent) {
 					m.startShipment(key)
 				}
 			case step%3 == 0:

@@ -20,10 +20,11 @@ const (
 	maxSettledKeys = 1 << 20
 )
 
-// keyHash identifies a key in both clusters.
+// keyHash identifies an object in both clusters. All records of its unit have the same.
 type keyHash [8]byte
 
 func hashKey(key object.Key) (hash keyHash) {
+	key = key.GetObjectKey()
 	binary.BigEndian.PutUint64(hash[:], xxh3.HashStringSeed(key.Name, uint64(key.Bucket)))
 	return hash
 }
@@ -48,19 +49,13 @@ type staleKeySet struct {
 func (s *staleKeySet) contains(key object.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.filter != nil && !s.matchesFilter(key) {
+	hash := hashKey(key)
+	if s.filter != nil && !s.filter.Test(hash[:]) {
 		return false
 	}
-	hash := hashKey(key)
 	_, isSettled := s.settled[hash]
 	_, wasSettled := s.settledBeforeFilter[hash]
 	return !isSettled && !wasSettled
-}
-
-// matchesFilter counts a change to the null version as one to the current version.
-func (s *staleKeySet) matchesFilter(key object.Key) bool {
-	hash := hashKey(getFilterKey(key))
-	return s.filter.Test(hash[:]) || key.IsCurrentVersion() && s.matchesFilter(key.GetObjectKey())
 }
 
 func (s *staleKeySet) settleKey(hash keyHash) {

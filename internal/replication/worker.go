@@ -35,12 +35,16 @@ type worker struct {
 	packs            packCollector
 	shipments        *shipmentTable
 	progress         *progressMeter
-	peerProbe        chan struct{}                      // Held by the goroutine that probes an unreachable peer.
-	deferredWake     [shard.PriorityCount]chan struct{} // Signaled when entries may have been deferred.
-	promotions       chan object.Key                    // Objects that the peer has pulled without their bodies.
-	puller           atomic.Pointer[puller]             // Nil unless the peer has an undrained epoch.
+	peerProbe        chan struct{}                        // Held by the goroutine that probes an unreachable peer.
+	deferredWake     [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
+	promotions       [shard.PriorityCount]chan object.Key // Records whose bodies a pull or another record waits for.
+	puller           atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
+
+	unitReadLocks [unitReadLockCount]chan struct{}
+	slowMergeLock chan struct{}
 
 	mutex         sync.Mutex
+	backlogEnd    object.Version // See shard.UnitQuery. It moves once it has shipped, and when the peer returns.
 	isPeerDown    bool
 	peerShipped   object.Version       // The highest that the peer has reported.
 	settledBuffer []shard.SettledEntry // Shipped by the content pipeline, not yet proposed.
@@ -48,7 +52,7 @@ type worker struct {
 
 func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	identity := s.getIdentity(leader)
-	return &worker{
+	w := &worker{
 		Service:          s,
 		Leader:           leader,
 		identity:         identity,
@@ -58,10 +62,15 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		packs:            packCollector{writer: leader.NewPackWriter(s.options.Packs, identity.SenderIncarnation), isUrgent: s.options.IsShippingUrgent, goroutines: &s.goroutines, lock: make(chan struct{}, 1)},
 		peerProbe:        make(chan struct{}, 1),
 		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
-		promotions:       make(chan object.Key, maxQueuedPromotions),
+		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
+		slowMergeLock:    make(chan struct{}, 1),
 		shipments:        newShipmentTable(),
 		progress:         newProgressMeter(),
 	}
+	for index := range w.unitReadLocks {
+		w.unitReadLocks[index] = make(chan struct{}, 1)
+	}
+	return w
 }
 
 // Run runs the pipelines and the periodic tasks.
@@ -70,8 +79,8 @@ func (w *worker) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.runOfferPipeline(ctx) })
-	tasks.Go(func() { w.runPromotions(ctx) })
 	for priority := range shard.Priority(shard.PriorityCount) {
+		tasks.Go(func() { w.runPromotions(ctx, priority) })
 		tasks.Go(func() { w.runContentPipeline(ctx, priority) })
 	}
 	for _, task := range []maintenance.Task{

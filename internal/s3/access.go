@@ -32,9 +32,19 @@ type access struct {
 	isPrefix, isPreliminary bool
 }
 
-// isAllowed decides every access: a public access block or a Deny statement refuses it, and otherwise
-// it needs an Allow statement, ownership of the bucket or a grant. It is safe for concurrent use.
+// isAllowed decides every access. If a pull has left a record pending, that must permit it too. It is safe for concurrent use.
 func (r *request) isAllowed(bucket gateway.Bucket, needed access) bool {
+	if merged := needed; needed.record != nil {
+		if merged.record = r.pulls.FindPending(bucket, needed.key, needed.versionID); merged.record != nil && !r.isAllowedForRecord(bucket, merged) {
+			return false
+		}
+	}
+	return r.isAllowedForRecord(bucket, needed)
+}
+
+// isAllowedForRecord reports false if a public access block or a Deny statement refuses the access.
+// Otherwise that needs an Allow statement, ownership of the bucket or a grant.
+func (r *request) isAllowedForRecord(bucket gateway.Bucket, needed access) bool {
 	if !bucket.IsVersioned() { // The version ID null is only another name of the object.
 		needed.versionID = object.CurrentVersionID
 	} else if needed.versionID != object.CurrentVersionID {

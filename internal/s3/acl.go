@@ -64,7 +64,7 @@ func putObjectACL(r *request) error {
 	if err := r.authorizeGrants(needed, grants); err != nil {
 		return err
 	}
-	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants}, condition)
+	_, err = r.editObject(gateway.Edit{Registers: object.ACLRegister, Grants: grants, Authority: r.findAuthority(needed)}, condition)
 	return err
 }
 

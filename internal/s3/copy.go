@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/gateway"
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
@@ -72,12 +71,6 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	if err := checkExpectedOwner(r.Headers, "x-amz-source-expected-bucket-owner", r.bucket); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
-	edit.IsBound = source.hasVersionID || source.conditions.namesContent()
-	if options.replacesTags {
-		edit.Registers |= object.TagsRegister
-		edit.Tags = options.metadata.Tags
-	}
 	sourceAccess := access{action: policy.GetObject, key: r.key}
 	if r.bucket.Policy != nil || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
@@ -103,10 +96,11 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	if err := r.authorizeNewObject(r.Headers, options.metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	return r.editObject(edit, options.condition)
+	return r.editObject(r.makeSelfCopyEdit(source, options, options.condition.Observed), options.condition)
 }
 
 func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
+	drainedThrough := r.server.control.GetConfiguration().DrainedThrough
 	stored, canReadTags, err := r.readCopySource(source)
 	if err != nil {
 		return gateway.WriteResult{}, err
@@ -126,7 +120,12 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
-		result, err = r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition))
+		if source.bucketName == r.bucketName && source.key == r.key && !source.hasVersionID {
+			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
+			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))
+		} else {
+			result, err = r.reportWrite(r.server.gateway.PutObject(r.server.ctx, r.bucket, r.key, body, metadata, options.condition))
+		}
 		return err
 	})
 	return result, err

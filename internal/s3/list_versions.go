@@ -46,7 +46,7 @@ func (r *request) formatVersionMarker(page *gateway.ObjectPage) string {
 	case page.LastVersion == nil: // The page ends with a common prefix.
 		return ""
 	}
-	return r.bucket.FormatVersionID(page.LastName, object.VersionID(page.LastVersion.Version))
+	return r.bucket.FormatVersionID(page.LastName, page.LastVersion.GetPosition())
 }
 
 // resolveVersionMarker returns the position of a version of key. If that is a null
@@ -59,7 +59,7 @@ func (r *request) resolveVersionMarker(key, marker string) (*object.VersionInfo,
 	case key == "":
 		return nil, s3error.New(s3error.InvalidArgument, "version-id-marker needs a key-marker.")
 	case id != object.NullVersionID:
-		return &object.VersionInfo{Version: object.Version(id)}, nil
+		return &object.VersionInfo{Version: id.Version, Source: id.Source}, nil
 	}
 	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, key, id)
 	if marker, found := errors.AsType[*gateway.DeleteMarkerError](err); found {

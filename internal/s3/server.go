@@ -20,7 +20,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/accesslog"
 	"github.com/epochstore/epochstore/internal/s3/auth"
@@ -43,7 +42,7 @@ const (
 // Options configures a Server.
 type Options struct {
 	Gateway *gateway.Gateway
-	Control *controlrpc.Client
+	Control Control
 	Node    topology.NodeID
 	// Region is what GetBucketLocation reports. Signatures may name any region.
 	Region string
@@ -67,7 +66,7 @@ type Options struct {
 type Server struct {
 	options   Options
 	gateway   *gateway.Gateway
-	control   *controlrpc.Client
+	control   Control
 	verifier  *auth.Verifier
 	http      *fasthttp.Server
 	accessLog slog.Handler // Nil without Options.AccessLog.

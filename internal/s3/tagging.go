@@ -5,7 +5,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -52,20 +51,11 @@ func putObjectTagging(r *request) error {
 	}
 	needed := r.makeAccess()
 	needed.tags = tags
-	condition, err := r.authorizeEdit(needed)
-	if err != nil {
-		return err
-	}
-	_, err = r.editObject(gateway.Edit{Registers: object.TagsRegister, Tags: tags}, condition)
-	return err
+	return r.editTags(needed)
 }
 
 func deleteObjectTagging(r *request) error {
-	condition, err := r.authorizeEdit(r.makeAccess())
-	if err != nil {
-		return err
-	}
-	if _, err := r.editObject(gateway.Edit{Registers: object.TagsRegister}, condition); err != nil {
+	if err := r.editTags(r.makeAccess()); err != nil {
 		return err
 	}
 	return r.sendNoContent()

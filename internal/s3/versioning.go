@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
 )
@@ -111,8 +112,11 @@ func (r *request) describeDeleteMarker(err error) error {
 	return s3error.New(s3error.MethodNotAllowed, "Version %s is a delete marker, which can only be deleted.", marker.VersionID)
 }
 
-// copyVersionOntoItself adds a version, as in Amazon S3. It edits in place only if the copy would replace its own
-// source, or if the source may be stale: its bytes must not rise above an upload that has yet to drain.
+var errSelfCopyAwaitsUpgrade = s3error.New(s3error.ServiceUnavailable,
+	"Until the drain or the upgrade ends, this copy would edit an existing version, which needs s3:PutObjectAcl and s3:PutObjectTagging.")
+
+// copyVersionOntoItself adds a version, as in Amazon S3. It edits in place if the copy would replace its own
+// source. Before release.VersionKeyUnits it also does so if the source may be stale.
 func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions) (gateway.WriteResult, error) {
 	if !source.hasVersionID && !options.replacesHeaders {
 		return gateway.WriteResult{}, errSelfCopyChangesNothing
@@ -121,14 +125,17 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 		return gateway.WriteResult{}, err
 	}
 	configuration, isSuspended := r.server.control.GetConfiguration(), r.bucket.Versioning == control.VersioningSuspended
-	if isSuspended || !source.hasVersionID && configuration.HasUndrainedEpoch() {
+	editsStaleSource := configuration.ClusterVersion < release.VersionKeyUnits && !source.hasVersionID && configuration.HasUndrainedEpoch()
+	if isSuspended || editsStaleSource {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
 		if err != nil && !errors.Is(err, gateway.ErrNoSuchKey) {
 			return gateway.WriteResult{}, err
 		}
 		replacesSource := isSuspended && current.GetVersionID() == object.NullVersionID && (!source.hasVersionID || source.versionID == nullVersionID)
-		mayBeStale := !source.hasVersionID && configuration.HasUndrainedEpoch() && current.Content.Version.Epoch < configuration.Epoch
-		if err == nil && (replacesSource || mayBeStale) {
+		if err == nil && (replacesSource || editsStaleSource && current.Content.Version.Epoch < configuration.Epoch) {
+			if !replacesSource && r.findForbiddenRegisters(options) != 0 {
+				return gateway.WriteResult{}, errSelfCopyAwaitsUpgrade
+			}
 			return r.copyOntoItself(source, options)
 		}
 	}

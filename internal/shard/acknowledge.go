@@ -48,6 +48,9 @@ func (s *Shard) ComputeResult(entry *DirtyEntry, record *object.Record, outcome 
 	}
 	changed := entry.FindChanges(record)
 	applied := changed &^ outcome.GetSuperseded()
+	if entry.Key.GetNamespace() == object.NamespaceKeyEdits {
+		return EntryResult{Applied: applied, Superseded: changed &^ applied}
+	}
 	// The record no longer shows the changes that the peer's writes have replaced here.
 	if changed.Has(object.ContentRegister) || entry.Size > 0 {
 		changed = object.AllRegisters

@@ -2403,8 +2403,8 @@ func (z Erasure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, z.Time)
@@ -2417,6 +2417,7 @@ func (z *ExpireObjects) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
 	return
 }
 
@@ -2494,6 +2495,18 @@ func (z *ExpireObjects) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = release.ClusterVersion(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2512,6 +2525,7 @@ func (z *ExpireObjects) Msgsize() (s int) {
 	for za0001 := range z.Expiries {
 		s += z.Expiries[za0001].Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -3229,8 +3243,8 @@ func (z *MarkForCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
@@ -3245,6 +3259,16 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
 	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.HasUnits)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Units)))
+	for za0002 := range z.Units {
+		o, err = z.Units[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Units", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsPull)
 	return
 }
 
@@ -3334,6 +3358,47 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasUnits, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasUnits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Units")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Units) >= int(zb0004) {
+			z.Units = (z.Units)[:zb0004]
+		} else {
+			z.Units = make([]Unit, zb0004)
+		}
+		for za0002 := range z.Units {
+			bts, err = z.Units[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Units", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3352,7 +3417,11 @@ func (z *Merge) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size
+	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Units {
+		s += z.Units[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -5630,6 +5699,81 @@ func (z *SweepStep) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Unit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt(o, z.Start)
+	o = msgp.AppendInt(o, z.End)
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o = msgp.AppendBool(o, z.OmitsEdits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsEdits, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsEdits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Unit) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + z.Floor.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *UpdateManifests) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -5898,8 +6042,8 @@ func (z Versioning) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -5964,6 +6108,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Versioning))
 	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
+	o = msgp.AppendBool(o, z.MayMissVersioning)
+	o = msgp.AppendUint8(o, uint8(z.RestrictedRegisters))
 	return
 }
 
@@ -6183,6 +6329,26 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayMissVersioning, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayMissVersioning")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestrictedRegisters")
+				return
+			}
+			z.RestrictedRegisters = object.Registers(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6225,7 +6391,7 @@ func (z *Write) Msgsize() (s int) {
 	} else {
 		s += z.Packed.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -6897,6 +7063,87 @@ func (z *legacySupersededKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *legacySupersededKey) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.Key.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
+	for za0001 := range z.Offers {
+		o, err = z.Offers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.SenderIncarnation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offers")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Offers) >= int(zb0002) {
+			z.Offers = (z.Offers)[:zb0002]
+		} else {
+			z.Offers = make([]Offer, zb0002)
+		}
+		for za0001 := range z.Offers {
+			bts, err = z.Offers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SenderIncarnation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SenderIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *pendingUnit) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Offers {
+		s += z.Offers[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -7645,8 +7892,8 @@ func (z *sessionResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -7719,6 +7966,8 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Dates")
 		return
 	}
+	o = msgp.AppendUint64(o, z.SentinelsEnd)
+	o = msgp.AppendInt64(o, z.PendingCount)
 	return
 }
 
@@ -8033,6 +8282,22 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SentinelsEnd, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SentinelsEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PendingCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8055,7 +8320,7 @@ func (z *state) Msgsize() (s int) {
 	for za0002 := range z.Retention {
 		s += z.Retention[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize()
+	s += msgp.Uint32Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.UsageCountedBelow) + z.LatestKeyEdit.Msgsize() + 1 + msgp.Uint64Size + msgp.Int64Size + z.FirstDeferred.Msgsize() + z.Dates.Msgsize() + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

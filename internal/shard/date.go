@@ -111,7 +111,7 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted {
 		return last, nil
 	}
-	first, end := key.MakeVersionKey(object.VersionID(object.HighestVersion)), key.MakeVersionKey(object.CurrentVersionID)
+	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
 	err := scanValues(tx.batch, makeRecordKey(first), makeRecordKey(end), selectIfLater)
 	return last, err
 }
@@ -135,7 +135,9 @@ func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offer
 	case holdsEpoch:
 		merged.IssueDate(source.Version.Epoch, now, date.Conflict)
 		return true, true
-	case !holdsEpoch && offered.GetDate().Conflict != 0:
+	case offered.GetDate().Conflict != 0:
+		return true, true
+	case m.HasUnits && merged.Content.Version != local.Content.Version: // The offer may precede the sender's own merge.
 		return true, true
 	}
 	return date != local.GetDate(), false

@@ -26,7 +26,8 @@ type testDatedKey struct {
 	versions   []object.Key
 	given      map[testDate][]int64 // The true times at which each date was issued. A self-copy can issue it again.
 
-	untimedPercent int // Of the writes, which then lack the leader's clock.
+	untimedPercent int  // Of the writes, which then lack the leader's clock.
+	hasUnits       bool // See Merge.HasUnits.
 }
 
 type testDatedCluster struct {
@@ -36,9 +37,9 @@ type testDatedCluster struct {
 	confirmedAt   int64
 }
 
-func newTestDatedKey(t testingT, seed uint64, versioning Versioning) *testDatedKey {
+func newTestDatedKey(t testingT, seed uint64, versioning Versioning, hasUnits bool) *testDatedKey {
 	k := &testDatedKey{
-		testLink: newTestLink(t), random: rand.New(rand.NewPCG(seed, 0)), versioning: versioning, now: 1e9,
+		testLink: newTestLink(t), random: rand.New(rand.NewPCG(seed, 0)), versioning: versioning, hasUnits: hasUnits, now: 1e9,
 		current: &control.Configuration{Epoch: 1, Epochs: []control.EpochRecord{{Epoch: 1, State: control.EpochActive}}},
 		given:   map[testDate][]int64{},
 	}
@@ -86,7 +87,7 @@ func (k *testDatedKey) sendOffer(c *testDatedCluster) *testOffer {
 		key = selectRandom(k.random, backlog).Key
 	}
 	offer := c.readOffer(key)
-	offer.merge.Time = k.now + k.offsets[c.leader]
+	offer.merge.Time, offer.merge.HasUnits = k.now+k.offsets[c.leader], k.hasUnits
 	k.offers = append(k.offers, offer)
 	return offer
 }
@@ -235,11 +236,20 @@ func (k *testDatedKey) checkRevalidation() {
 	}
 }
 
+func runUnderEachMergeVersion(t *testing.T, test func(t *testing.T, hasUnits bool)) {
+	t.Run("cluster version 2", func(t *testing.T) { test(t, false) })
+	t.Run("cluster version 3", func(t *testing.T) { test(t, true) })
+}
+
 func TestDateOfOtherContentNeverValidates(t *testing.T) {
 	t.Parallel()
+	runUnderEachMergeVersion(t, checkDateOfOtherContentNeverValidates)
+}
+
+func checkDateOfOtherContentNeverValidates(t *testing.T, hasUnits bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		versioning := rapid.SampledFrom([]Versioning{VersioningOff, VersioningOff, VersioningEnabled, VersioningSuspended}).Draw(t, "versioning")
-		key := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), versioning)
+		key := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), versioning, hasUnits)
 		key.untimedPercent = rapid.SampledFrom([]int{0, 20}).Draw(t, "untimed percent")
 		for range 500 {
 			key.runRandomStep()
@@ -253,6 +263,10 @@ func TestDateOfOtherContentNeverValidates(t *testing.T) {
 
 // TestSlowClockDoesNotRepeatADate writes under the fastest clock, and again when the slowest one shows the same time.
 func TestSlowClockDoesNotRepeatADate(t *testing.T) {
+	runUnderEachMergeVersion(t, checkSlowClockDoesNotRepeatADate)
+}
+
+func checkSlowClockDoesNotRepeatADate(t *testing.T, hasUnits bool) {
 	for name, prepareOverwrite := range map[string]func(*testDatedKey){
 		"after a change of leader": func(*testDatedKey) {},
 		"after a failover":         (*testDatedKey).failOver,
@@ -265,7 +279,7 @@ func TestSlowClockDoesNotRepeatADate(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			k := newTestDatedKey(t, 0, VersioningOff)
+			k := newTestDatedKey(t, 0, VersioningOff, hasUnits)
 			start := k.now
 			k.getPrimary().leader = 1
 			k.sendWrite(Write{Operation: OperationPut})()
@@ -277,4 +291,24 @@ func TestSlowClockDoesNotRepeatADate(t *testing.T) {
 			k.checkRevalidation()
 		})
 	}
+}
+
+// TestDateConflictIsResolvedAfterTwoMergesOnAStandby delays an offer across a failover, so that neither cluster merges as the primary.
+func TestDateConflictIsResolvedAfterTwoMergesOnAStandby(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	a, b := k.clusters[0], k.clusters[1]
+	a.leader, b.leader = 0, 1 // The clock of b is ahead.
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.shipRecord(a)
+	k.now += 1000
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.failOver()
+	k.sendWrite(Write{Operation: OperationEdit, Registers: object.HeadersRegister})()
+	upload := k.sendOffer(a)
+	k.shipRecord(b)
+	k.failOver()
+	k.shipRecord(b)
+	upload.deliver()
+	upload.acknowledge()
+	k.checkRevalidation()
 }

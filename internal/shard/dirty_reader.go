@@ -41,16 +41,17 @@ type DirtyReader struct {
 
 type readAheadRow struct {
 	rowstore.Row
-	exists, isOversized bool
-	covering            object.Version // The result of findCoveringVersion.
+	exists, isOversized, needsUnit bool
+	covering                       object.Version // The result of findCoveringVersion.
 }
 
 // DirtyObject is a dirty entry with its object.
 type DirtyObject struct {
-	Entry  *DirtyEntry
-	Record *object.Record // Nil if the record has been collected.
-	Body   []byte         // The verified inline body, if it is needed. LoadBodies sets it.
-	Err    error          // Set if the body could not be read.
+	Entry     *DirtyEntry
+	Record    *object.Record // Nil if the record has been collected.
+	Body      []byte         // The verified inline body, if it is needed. LoadBodies sets it.
+	Err       error          // Set if the body could not be read.
+	NeedsUnit bool           // The result of Shard.NeedsUnit.
 
 	neededBody rowstore.Body
 }
@@ -85,7 +86,7 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
 			return nil, err
 		}
-		dirty.Record = &records[count].Record
+		dirty.Record, dirty.NeedsUnit = &records[count].Record, row.needsUnit
 		applyCoveringVersion(dirty.Record, row.covering)
 		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {
 			dirty.neededBody, bodyBytes = row.Body, bodyBytes+int(row.Body.GetLength())
@@ -140,7 +141,25 @@ func (r *DirtyReader) readAhead() error {
 		}
 	})
 	if err == nil {
+		err = r.markUnits(entries, rows)
+	}
+	if err == nil {
 		r.from, r.entries, r.rowKeys, r.rows = r.from+uint64(count), entries, rowKeys, rows
 	}
 	return err
+}
+
+// markUnits sets needsUnit of rows, which have been read.
+func (r *DirtyReader) markUnits(entries []DirtyEntry, rows []readAheadRow) (err error) {
+	needsUnit := map[object.BucketID]bool{} // The ID includes the namespace.
+	for index := range rows {
+		key := entries[index].Key
+		if _, isKnown := needsUnit[key.Bucket]; !isKnown {
+			if needsUnit[key.Bucket], err = r.shard.NeedsUnit(key); err != nil {
+				return err
+			}
+		}
+		rows[index].needsUnit = needsUnit[key.Bucket]
+	}
+	return nil
 }

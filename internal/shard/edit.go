@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -38,28 +40,38 @@ func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult)
 	if registers.Has(object.HeadersRegister) {
 		result.ETag = row.Record.Content.GetETag()
 	}
-	return StatusApplied, w.writeRegisters(tx, row, &row.Record, w.Record, registers, rowstore.Body{}, result)
+	if err := w.writeRegisters(tx, row, &row.Record, w.Record, registers, rowstore.Body{}, result); err != nil || row.Record.Underived == nil {
+		return StatusApplied, err
+	}
+	// The edit has removed the derived ones.
+	err := errors.Join(tx.settleKey(row.key.GetObjectKey()), row.load(tx.getView(), row.key))
+	result.Versions = new(row.Record.GetVersions())
+	return StatusApplied, err
 }
 
 // selectRegisters returns the registers of record that the edit writes.
 func (w *Write) selectRegisters(record *object.Record) object.Registers {
 	registers := w.Registers &^ object.ContentRegister
-	if w.EditFlags&EditKeepsRestatedGrants != 0 && restatesGrants(record, w.Record.ACL.Grants) {
+	if w.EditFlags&EditKeepsRestatedGrants != 0 && w.restatesGrants(record) {
 		registers &^= object.ACLRegister
 	}
 	return registers
 }
 
-// restatesGrants reports whether grants give anyone but the owner a permission, and equal the ACL of record.
-func restatesGrants(record *object.Record, grants []object.Grant) bool {
+// restatesGrants reports whether the grants of w give anyone but the owner a permission, and equal the ACL of record.
+func (w *Write) restatesGrants(record *object.Record) bool {
+	owner := record.Content.Owner
+	if w.hasKeyUnits() { // The bucket's ownership controls may override the stored owner, who is then a grantee.
+		owner = cmp.Or(w.Record.Content.Owner, owner)
+	}
 	collectPermissions := func(grants []object.Grant) map[object.UserID]object.Permission {
 		permissions := map[object.UserID]object.Permission{}
 		for _, grant := range grants {
 			permissions[grant.Grantee] |= grant.Permission
 		}
-		delete(permissions, record.Content.Owner)
+		delete(permissions, owner)
 		return permissions
 	}
-	requested := collectPermissions(grants)
+	requested := collectPermissions(w.Record.ACL.Grants)
 	return len(requested) > 0 && maps.Equal(requested, collectPermissions(record.ACL.Grants))
 }

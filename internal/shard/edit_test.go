@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -81,5 +82,18 @@ func TestDateOutlivesDeleteUntilTheClockHasPassedIt(t *testing.T) {
 		if record, _ := link.b.read(testKey); record.GetLastModified() < fastClock+1000 {
 			t.Errorf("%s: the new object has the date %d, expected a second after %d", name, record.GetLastModified(), fastClock)
 		}
+	}
+}
+
+func TestSelfCopyDoesNotGrantAgainToAnUploaderWhoIsNotTheOwner(t *testing.T) {
+	replica := newTestReplica(t, topology.ClusterA)
+	acl := object.ACL{Grants: object.Grants{{Grantee: "uploader", Permission: object.PermissionRead}}}
+	upload := replica.write(&Write{Operation: OperationPut, Record: &object.Record{Content: object.Content{Owner: "uploader"}, ACL: acl}})
+	replica.write(&Write{
+		Operation: OperationEdit, Registers: object.HeadersRegister | object.ACLRegister, EditFlags: EditKeepsRestatedGrants, ClusterVersion: release.VersionKeyUnits,
+		Record: &object.Record{Content: object.Content{Owner: "bucket owner"}, ACL: acl},
+	})
+	if record, _ := replica.read(testKey); record.ACL.Version != upload.Version {
+		t.Errorf("the ACL has version %v, expected that of the upload, %v", record.ACL.Version, upload.Version)
 	}
 }

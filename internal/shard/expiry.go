@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 //msgp:vartuple ExpireObjects Expiry
@@ -16,8 +17,9 @@ type ExpireObjects struct {
 	Revision uint64
 	Time     int64
 
-	MarkerOwner object.UserID
-	Expiries    []Expiry
+	MarkerOwner    object.UserID
+	Expiries       []Expiry
+	ClusterVersion release.ClusterVersion // As in Write.
 }
 
 // Expiry is a conditional delete, or the abort of UploadID if that is set. Its fields are as in Write.
@@ -31,7 +33,7 @@ type Expiry struct {
 func (e *ExpireObjects) makeWrite(expiry Expiry) *Write {
 	write := &Write{
 		Epoch: e.Epoch, Revision: e.Revision, Time: e.Time, Operation: OperationDelete, Record: &object.Record{Content: object.Content{Owner: e.MarkerOwner}},
-		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID,
+		Key: expiry.Key, Versioning: expiry.Versioning, Condition: &expiry.Condition, UploadID: expiry.UploadID, ClusterVersion: e.ClusterVersion,
 	}
 	if expiry.UploadID != nil {
 		write.Operation = OperationAbortUpload

@@ -1,119 +1,292 @@
 package shard
 
 import (
+	"math"
+	"slices"
+	"sort"
+
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-// An edit without a version ID changes the current version. While an older epoch is undrained, that may
-// be stale: a version that drains in above it would undo a "make private". So the edit is also stored as a
-// key edit, which applies to every version between its base, the version that it found, and itself.
-//
-// A key edit is a tombstone in object.NamespaceKeyEdits with the edited registers beside it, so it ships and is
-// collected like any other. Each cluster applies it when it has both the edit and the version.
+//msgp:ignore keyEdit keyEdits
 
-// editCurrentVersion runs an OperationEdit on the result of loadCurrentVersion.
-func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *WriteResult) (WriteStatus, error) {
-	var base object.Version
-	if row.Record.IsVisible() {
-		base = row.Record.Content.Version
+// An edit without a version ID changes the version that it finds. While an older epoch is undrained, that may differ
+// from its target: the version that a single store would have had as current. So the edit is also stored as a key edit.
+//
+// A key edit is a tombstone in object.NamespaceKeyEdits, so it ships like any other. The edited registers
+// have its own version. In that of a self-copy, a lower version marks a register that the copy inherits from its source.
+
+// keyEdit is a stored key edit, and what settleKey has derived for it.
+type keyEdit struct {
+	object.KeyEdit
+	record    object.Record
+	isPending bool // It has no row, and only restricts.
+
+	target object.VersionID // A position, or zero.
+	source object.Record    // Of a self-copy: the inherited registers, after the earlier key edits.
+}
+
+// keyEdits holds key edits of one object, oldest first.
+type keyEdits []*keyEdit
+
+// mayBeStale reports whether a write that has yet to drain can make another version than current the current one.
+func (w *Write) mayBeStale(tx *transaction, current *object.Record) bool {
+	if coversVersions := current.IsVisible() || current.Content.Flags.MayCoverVersions(); coversVersions && current.Content.GetOrigin().Epoch >= w.Epoch {
+		return false
 	}
-	mayBeStale := base.Epoch < w.Epoch && tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
-	registers := w.selectRegisters(&row.Record)
+	return w.MayMissVersioning || tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
+}
+
+// editCurrentVersion runs an OperationEdit on row, which holds the current version or else the null version.
+func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *WriteResult) (WriteStatus, error) {
+	if w.Versioning == VersioningOff {
+		row.assumeTombstone(tx.state.Stable)
+	}
+	found := &row.Record
+	needsKeyEdit := w.mayBeStale(tx, found) && w.EditFlags&EditBound == 0
+	edit, registers := w.describeKeyEdit(found), w.selectRegisters(found)
 	switch {
-	case row.Record.HasContent():
-		if status, err := w.editRecord(tx, row, result); err != nil || status != StatusApplied || !mayBeStale || w.EditFlags&EditBound != 0 {
+	case found.HasContent():
+		write := *w
+		if needsKeyEdit && w.hasKeyUnits() && row.key.IsObject() {
+			write.EditFlags |= EditBound // Another null version that drains in need not be the target.
+		}
+		if status, err := write.editRecord(tx, row, result); err != nil || status != StatusApplied || !needsKeyEdit {
 			return status, err
 		}
-	case mayBeStale && w.EditFlags&EditAllowsAbsentKey != 0:
-		tx.state.Version.Sequence++
-		result.Version, result.Target = tx.state.Version, nil
-	default:
+	case !needsKeyEdit || w.EditFlags&EditAllowsAbsentKey == 0, w.Versioning == VersioningOff && found.Content.Version.Epoch >= w.Epoch:
 		return StatusNoSuchKey, nil
-	}
-	return StatusApplied, w.writeKeyEdit(tx, base, registers)
-}
-
-// writeKeyEdit stores the given registers of w.Record at the last version issued.
-func (w *Write) writeKeyEdit(tx *transaction, base object.Version, registers object.Registers) error {
-	row, err := tx.loadRecord(w.Key.MakeKeyEditKey(base))
-	if err != nil {
-		return err
-	}
-	row.assumeTombstone(tx.state.Stable)
-	w.Record.SetVersions(object.AllRegisters, object.Version{})
-	w.Record.SetVersions(registers, tx.state.Version)
-	if err := tx.markDirty(row, w.Record, w.Time); err != nil {
-		return err
-	}
-	return tx.replaceRecord(row, new(object.Merge(row.Record, *w.Record)), rowstore.Body{})
-}
-
-// makeKeyEditSentinel returns the key of a tombstone that exists while the object has key edits. It
-// precedes them, is local to the cluster, and lets a merge rule them out without an iterator.
-func makeKeyEditSentinel(key object.Key) object.Key { return key.MakeKeyEditKey(object.HighestVersion) }
-
-// activateKeyEdit applies a key edit that has just been stored to the versions that the shard has.
-func (tx *transaction) activateKeyEdit(editKey object.Key, edit *object.Record) error {
-	key, base, latest := editKey.GetObjectKey(), editKey.GetVersion(), edit.GetLatestVersion()
-	tx.state.LatestKeyEdit = object.MaxVersion(tx.state.LatestKeyEdit, latest)
-	row, keys := new(recordRow), []object.Key{key}
-	if err := row.loadStored(tx.batch, makeKeyEditSentinel(key)); err != nil {
-		return err
-	}
-	if err := tx.replaceRecord(row, new(object.NewTombstone(tx.state.LatestKeyEdit)), rowstore.Body{}); err != nil {
-		return err
-	}
-	err := tx.scanNamedVersions(tx.getCursorSource(), key, func(record *object.Record) bool {
-		keys = append(keys, key.MakeVersionKey(object.VersionID(record.Content.Version)))
-		return record.Content.Version.After(base)
-	})
-	for index := 0; index < len(keys) && err == nil; index++ {
-		if err = row.load(tx.getView(), keys[index]); err == nil {
-			err = tx.storeEditedVersion(row, applyKeyEdit(row.Record, base, *edit))
+	default:
+		result.Version, result.Target = tx.issueVersion(), nil
+		if w.Versioning == VersioningOff {
+			found.SetVersions(registers, result.Version)
+			result.Versions = new(found.GetVersions())
 		}
 	}
-	return err
+	if !w.hasKeyUnits() {
+		return StatusApplied, w.writeLegacyKeyEdit(tx, edit.Found.Version, registers)
+	}
+	if err := w.writeKeyEdit(tx, edit, registers); err != nil || w.Versioning != VersioningOff {
+		return StatusApplied, err
+	}
+	// Versions can drain in before the bucket's setting is recovered, and then the target may be one of them.
+	if other, err := tx.findHighestOtherVersion(row); err != nil || other == (object.VersionID{}) {
+		return StatusApplied, err
+	}
+	return StatusApplied, tx.settleKey(w.Key)
 }
 
-func (tx *transaction) storeEditedVersion(row *recordRow, edited object.Record) error {
-	if edited.Unbound == nil && edited.GetVersions() == row.Record.GetVersions() {
-		return nil
+// describeKeyEdit returns the key edit of w, without its version.
+func (w *Write) describeKeyEdit(found *object.Record) *keyEdit {
+	edit := &keyEdit{record: object.Record{
+		Content: object.Content{Deleted: true}, Headers: object.Headers{Values: w.Record.Headers.Values},
+		Tags: object.Tags{Values: w.Record.Tags.Values}, ACL: object.ACL{Grants: w.Record.ACL.Grants},
+	}}
+	if found.IsVisible() {
+		if edit.Found = found.GetPosition(); found.GetVersionID() == object.NullVersionID {
+			edit.Flags |= object.KeyEditFoundNull
+		}
 	}
-	edited.SetDate(row.Record.GetDate())
-	if err := tx.retainOverwritten(row, &edited); err != nil {
-		return err
+	if w.Record.ACL.Delegation != nil {
+		edit.Flags |= object.KeyEditOnlyRestricts
 	}
-	return tx.replaceRecord(row, &edited, rowstore.Body{})
+	return edit
 }
 
-// applyKeyEdits applies the key edits of its object to a version that the peer offers.
-func (v view) applyKeyEdits(key object.Key, version *object.Record) error {
-	if !v.state.LatestKeyEdit.After(version.Content.Version) || !key.IsObjectOrVersion() {
-		return nil
-	}
-	key = key.GetObjectKey()
-	sentinel := makeRecordKey(makeKeyEditSentinel(key))
-	if _, found, err := v.rows.Get(sentinel); err != nil || !found {
+// writeKeyEdit stores edit, which writes the given registers, at the last version issued.
+func (w *Write) writeKeyEdit(tx *transaction, edit *keyEdit, registers object.Registers) error {
+	edit.Version = tx.state.Version
+	edit.record.SetVersions(object.ContentRegister|registers, edit.Version)
+	var row recordRow
+	if err := row.loadStored(tx.batch, edit.MakeKey(w.Key.GetObjectKey())); err != nil {
 		return err
 	}
-	edited := *version
-	err := scanValues(v.rows, sentinel, makeRecordKey(makeFollowingKey(key.MakeKeyEditKey(object.Version{}))), func(rowKey []byte, edit *storedRecord) bool {
-		edited = applyKeyEdit(edited, decodeRecordKey(rowKey).GetVersion(), edit.Record)
-		return true
+	if err := tx.markDirty(&row, &edit.record, w.Time); err != nil {
+		return err
+	}
+	return tx.replaceRecord(&row, &edit.record, rowstore.Body{})
+}
+
+// addSelfCopy adds w.Record directly above current, whose bytes it has. The next version is that of its key edit.
+func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *WriteResult) (WriteStatus, error) {
+	if !current.HasContent() || current.Content.GetOrigin() != *w.Record.Content.Source {
+		return StatusRecordChanged, nil
+	}
+	edit, registers, source := w.describeKeyEdit(&current), w.selectRegisters(&current), current
+	edit.Flags |= object.KeyEditIsCopy
+	source.RemoveDerivedEdits()
+	w.Record.ACL.Delegation = nil
+	if !registers.Has(object.TagsRegister) {
+		w.Record.Tags.Values, edit.record.Tags = slices.Clone(current.Tags.Values), source.Tags
+	}
+	if !registers.Has(object.ACLRegister) {
+		w.Record.ACL.Grants, edit.record.ACL = slices.Clone(current.ACL.Grants), source.ACL
+	}
+	propagated := registers &^ (w.RestrictedRegisters &^ object.ACLRegister)
+	if w.RestrictedRegisters.Has(object.ACLRegister) {
+		edit.Flags |= object.KeyEditOnlyRestricts
+	}
+	if w.EditFlags&EditBound != 0 {
+		propagated = 0
+	}
+	if status, err := w.addVersion(tx, current, result); err != nil || status != StatusApplied {
+		return status, err
+	}
+	tx.issueVersion()
+	return StatusApplied, w.writeKeyEdit(tx, edit, propagated)
+}
+
+// writeSnapshot precedes a write to row at the last version issued. It keeps unstable
+// writes of an earlier epoch, which a self-copy in one of the peer's epochs since then must inherit.
+func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
+	record := row.Record
+	record.RemoveDerivedEdits()
+	versions := record.GetVersions()
+	if !slices.ContainsFunc(versions[:], func(version object.Version) bool { return version.After(tx.state.Stable) && version.Epoch+1 < w.Epoch }) {
+		return nil
+	}
+	snapshot := &keyEdit{
+		KeyEdit: object.KeyEdit{Found: record.GetPosition(), Flags: object.KeyEditIsSnapshot},
+		record:  object.Record{Content: object.Content{Deleted: true}, Tags: record.Tags, ACL: record.ACL},
+	}
+	if row.key.IsObject() {
+		snapshot.Flags |= object.KeyEditFoundNull
+	}
+	return w.writeKeyEdit(tx, snapshot, 0)
+}
+
+// listKeyEdits returns the key edits of an object.
+func (v view) listKeyEdits(key object.Key) (keyEdits, error) {
+	return v.scanKeyEdits(key.MakeKeyEditPrefix(), math.MaxInt)
+}
+
+// scanKeyEdits returns up to limit key edits whose keys start with prefix.
+func (v view) scanKeyEdits(prefix object.Key, limit int) (edits keyEdits, err error) {
+	err = scanValues(v.rows, makeRecordKey(prefix), makeRecordKey(makePrefixEnd(prefix)), func(rowKey []byte, stored *storedRecord) bool {
+		edit, _ := decodeRecordKey(rowKey).ParseKeyEdit()
+		edits = append(edits, &keyEdit{KeyEdit: edit, record: stored.Record})
+		return len(edits) < limit
 	})
-	*version = edited
-	return err
+	slices.SortFunc(edits, func(x, y *keyEdit) int { return x.Version.Compare(y.Version) })
+	return edits, err
 }
 
-// applyKeyEdit returns version with the registers of edit, if it is above base.
-func applyKeyEdit(version object.Record, base object.Version, edit object.Record) object.Record {
-	// A null delete marker shares its record with the version that it replaces, which the peer may have edited already.
-	isNull := version.IsVisible() && version.GetVersionID() == object.NullVersionID
-	if !version.HasContent() && !isNull || !version.Content.Version.After(base) {
-		return version
+// countThrough returns the number of edits at or below version.
+func (edits keyEdits) countThrough(version object.Version) int {
+	return sort.Search(len(edits), func(index int) bool { return edits[index].Version.After(version) })
+}
+
+func (edits keyEdits) listSnapshotIndexes() (indexes []int) {
+	for index, edit := range edits {
+		if edit.Flags&object.KeyEditIsSnapshot != 0 {
+			indexes = append(indexes, index)
+		}
 	}
-	edited := edit.FindNewerRegisters(new(object.NewTombstone(edit.Content.Version)))
-	edit.SetVersions(object.AllRegisters&^edited, object.Version{})
-	return object.Merge(version, edit)
+	return indexes
+}
+
+// getEditedRegisters returns the registers that e writes.
+func (e *keyEdit) getEditedRegisters() (registers object.Registers) {
+	for index, version := range e.record.GetVersions() {
+		if version == e.Version {
+			registers |= 1 << index
+		}
+	}
+	return registers &^ object.ContentRegister
+}
+
+// isRevocation reports whether e writes an ACL that adds no grant to its target.
+func (e *keyEdit) isRevocation() bool {
+	return e.record.ACL.Version == e.Version && (len(e.record.ACL.Grants) == 0 || e.Flags&object.KeyEditOnlyRestricts != 0)
+}
+
+// getInheritedRegisters returns the registers that a self-copy takes from its source.
+func (e *keyEdit) getInheritedRegisters() object.Registers {
+	return e.record.FindNewerRegisters(&object.Record{}) &^ object.ContentRegister &^ e.getEditedRegisters()
+}
+
+// inheritRegisters copies into e.record the writes that preceded a self-copy, if version is its source or has replaced that. key is its row.
+func (e *keyEdit) inheritRegisters(key object.Key, version *object.Record) (isChanged bool) {
+	if e.Flags&object.KeyEditIsCopy == 0 || !version.IsVisible() && !key.IsObject() {
+		return false
+	}
+	return e.inheritFromPosition(version.GetPosition(), key.IsObject(), version)
+}
+
+func (e *keyEdit) inheritFromPosition(position object.VersionID, isNull bool, version *object.Record) (isChanged bool) {
+	if isNull && e.Flags&object.KeyEditFoundNull != 0 && position.Compare(e.Found) > 0 && e.Version.After(position.Version) {
+		return e.endInheritance()
+	}
+	return position == e.Found && e.raiseInheritedRegisters(version)
+}
+
+// endInheritance is for a self-copy whose source had been removed. The removal may have overwritten
+// a revocation, so the copy loses its restated grants. It keeps the tags that it found, since only one cluster may know later ones.
+func (e *keyEdit) endInheritance() (isChanged bool) {
+	return e.raiseInheritedRegisters(new(object.NewTombstone(e.Version.GetPrevious())))
+}
+
+func (e *keyEdit) raiseInheritedRegisters(version *object.Record) (isChanged bool) {
+	newer := version.FindNewerRegisters(&e.record)
+	if version.ACL.Version == e.record.ACL.Version && version.ACL.IsCancelled() && !e.record.ACL.IsCancelled() {
+		newer |= object.ACLRegister
+	}
+	newer &= e.getInheritedRegisters() & new(object.NewTombstone(e.Version)).FindNewerRegisters(version)
+	if newer.Has(object.TagsRegister) {
+		e.record.Tags = version.Tags
+	}
+	if newer.Has(object.ACLRegister) {
+		e.record.ACL = version.ACL
+	}
+	return newer != 0
+}
+
+// applyTo merges the effect of e into version, which is at position.
+func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
+	if change, registers := e.findChange(version, position); registers != 0 {
+		change.SetVersions(object.AllRegisters, object.Version{})
+		change.SetVersions(registers, e.Version)
+		change.ACL.Delegation = nil
+		date := version.GetDate()
+		*version = object.Merge(*version, change)
+		version.SetDate(date)
+	}
+}
+
+// findChange returns the registers that e writes in version, which is at position, and a record with their values.
+// editTree.mayChangeVersion must accept every version for which it returns any.
+func (e *keyEdit) findChange(version *object.Record, position object.VersionID) (change object.Record, registers object.Registers) {
+	if e.Flags&object.KeyEditIsCopy != 0 && position.Version == e.Version.GetPrevious() {
+		if registers = e.getInheritedRegisters() & findDifferentValues(version, &e.source); e.source.Tags.Version == position.Version {
+			registers &^= object.TagsRegister // See endInheritance.
+		}
+		return e.source, registers
+	}
+	isTarget := position == e.target
+	if delegation := version.ACL.Delegation; delegation != nil && version.ACL.Version.After(e.Version) {
+		version = &object.Record{ACL: delegation.Base} // e lies beneath the grantee's edit.
+	}
+	if position == e.Found || position.Version.After(e.Version) || !isTarget && (len(version.ACL.Grants) == 0 || position.Compare(e.Found) < 0) {
+		return change, 0
+	}
+	if change, registers = e.record, e.getEditedRegisters(); !isTarget {
+		registers &= object.ACLRegister
+	}
+	if !isTarget || e.Flags&object.KeyEditOnlyRestricts != 0 {
+		change.ACL.Grants = object.IntersectGrants(version.ACL.Grants, change.ACL.Grants)
+		registers &= findDifferentValues(version, &change) | ^object.ACLRegister
+	}
+	return change, registers
+}
+
+// findDifferentValues compares the tags and the grants of x and y.
+func findDifferentValues(x, y *object.Record) (different object.Registers) {
+	if !slices.Equal(x.Tags.Values, y.Tags.Values) {
+		different |= object.TagsRegister
+	}
+	if !slices.Equal(x.ACL.Grants, y.ACL.Grants) {
+		different |= object.ACLRegister
+	}
+	return different
 }

@@ -22,6 +22,7 @@ const (
 	prefixSuperseded       = 'k' // epoch, index -> legacySupersededKey
 	prefixPrefixSummary    = 'l' // -> prefixSummary
 	prefixLocalUpload      = 'm' // bucket, name, 0, upload -> Upload
+	prefixPending          = 'n' // bucket, name -> pendingUnit
 	prefixRecord           = 'o' // namespace and bucket, name -> storedRecord, with an inline body
 	prefixLocalPart        = 'p' // upload, part number -> UploadedPart
 	prefixRetained         = 'r' // bucket, name, 0, content version -> retainedContent, with an inline body
@@ -55,6 +56,10 @@ func makeRecordKey(key object.Key) []byte {
 
 func decodeRecordKey(rowKey []byte) object.Key {
 	return object.Key{Bucket: object.BucketID(decodePositionKey(rowKey)), Name: string(rowKey[objectKeyHeaderSize:])}
+}
+
+func makePendingKey(key object.Key) []byte {
+	return appendObjectKey(nil, prefixPending, key.GetObjectKey())
 }
 
 func makeSweepKey(prefix object.Key) []byte { return appendObjectKey(nil, prefixSweep, prefix) }

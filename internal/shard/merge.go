@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/pack"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
@@ -20,8 +22,19 @@ type Merge struct {
 	// at or below the stable version. Only an operator's repair sets it.
 	RestoreMissing bool
 	Offers         []Offer
-	IsLegacy       bool  // See commandDecoder.getTarget.
-	Time           int64 // The sender's wall clock in Unix milliseconds, read before Epoch, or the receiver's if that is earlier.
+	IsLegacy       bool   // See commandDecoder.getTarget.
+	Time           int64  // The sender's wall clock in Unix milliseconds, read before Epoch, or the receiver's if that is earlier.
+	HasUnits       bool   // The rules of release.VersionKeyUnits apply.
+	Units          []Unit // In ascending order. Any other offer is the only record of its object.
+	IsPull         bool   // The offers of Units that cannot merge yet are stored as pending.
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (m *Merge) GetClusterVersion() release.ClusterVersion {
+	if m.HasUnits || len(m.Units) > 0 {
+		return release.VersionKeyUnits
+	}
+	return release.VersionInitial
 }
 
 // Offer is the whole record of one object.
@@ -31,17 +44,26 @@ type Offer struct {
 	HasBody bool // The inline body follows the command, in the order of the offers.
 	// Packed, in place of HasBody, locates the inline body in a pack. It counts only while that pack is open.
 	Packed *pack.Extent
-	// CurrentVersion accompanies the tombstone of a version. It is the sender's current version of the object, or zero.
+	// CurrentVersion is the sender's current version of the object, for wouldRegress. It is nil if Merge.HasUnits is set.
 	CurrentVersion *object.Version
 }
 
-// Outcome is the answer to an offer: OutcomeNeedContent, or else the offer is
-// settled and the Outcome is the set of registers that later writes superseded.
+// Outcome is the answer to an offer. For a settled offer, it is the set of registers that later writes superseded.
 type Outcome uint8
 
-// OutcomeNeedContent means that the offered content wins but its bytes are
-// absent, or that a tombstone must wait for Offer.CurrentVersion. Nothing was merged.
-const OutcomeNeedContent Outcome = 1 << object.RegisterCount
+// The outcomes of an offer of which nothing was merged. All but the first occur only in a Unit.
+const (
+	OutcomeNeedContent       Outcome = (iota + 1) << object.RegisterCount // The content wins, but its bytes are absent.
+	OutcomeNeedContentFirst                                               // The same, for the highest such version of the unit.
+	OutcomeWaiting                                                        // The version with OutcomeNeedContentFirst must merge first.
+	OutcomeNeedLowerVersions                                              // The merged current version may be beneath Unit.Floor.
+)
+
+// IsSettled reports whether the receiver has merged the offer.
+func (o Outcome) IsSettled() bool { return o < OutcomeNeedContent }
+
+// NeedsContent reports whether the offer would merge with its body.
+func (o Outcome) NeedsContent() bool { return o == OutcomeNeedContent || o == OutcomeNeedContentFirst }
 
 // GetSuperseded returns the offered registers that the merged record does not show.
 func (o Outcome) GetSuperseded() object.Registers { return object.Registers(o) & object.AllRegisters }
@@ -50,13 +72,17 @@ func (o Outcome) GetSuperseded() object.Registers { return object.Registers(o) &
 //
 //msgp:ignore OfferEffect
 type OfferEffect struct {
-	Outcome      Outcome
-	Changed      object.Registers // If empty, the offer needs no log write.
-	mustShipDate bool
+	Outcome  Outcome
+	Changed  object.Registers // If empty, the offer needs no log write.
+	mustShip bool
+	shown    *object.Record // See evaluateHistory.
 }
 
 // evaluateOffer loads row, and decides the effect of offer. It also returns the merged record.
 func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offer *Offer) (effect OfferEffect, merged object.Record, err error) {
+	if edit, isKeyEdit := offer.Key.ParseKeyEdit(); isKeyEdit {
+		return evaluateKeyEdit(source, row, edit, offer)
+	}
 	if err := row.load(source, offer.Key); err != nil {
 		return effect, merged, err
 	}
@@ -64,20 +90,32 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 		row.assumeTombstone(source.state.Stable)
 	}
 	local := &row.Record
-	merged = object.Merge(*local, offer.Record)
-	if err := source.applyKeyEdits(offer.Key, &merged); err != nil {
+	if merged, err = m.mergeRecords(source, row, offer); err != nil {
 		return effect, merged, err
 	}
-	effect = OfferEffect{Outcome: Outcome(findSuperseded(&offer.Record, &merged)), Changed: merged.FindDifferentRegisters(local)}
+	changesHistory, shown, err := source.evaluateHistory(local, offer, &merged)
+	if err != nil {
+		return effect, merged, err
+	}
+	effect = OfferEffect{Outcome: Outcome(findSuperseded(&offer.Record, cmp.Or(shown, &merged))), Changed: merged.FindDifferentRegisters(local), shown: shown}
+	if changesHistory {
+		effect.Changed |= object.ACLRegister
+	}
 	if merged.Unbound != nil {
 		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
 	}
 	if !m.IsLegacy && offer.Key.IsObjectOrVersion() {
 		// Even superseded content can change the date, but only if the clocks are further apart than the writes.
 		var isChanged bool
-		if isChanged, effect.mustShipDate = m.mergeDates(source.state, holdsEpoch, row, &offer.Record, &merged); isChanged {
+		if isChanged, effect.mustShip = m.mergeDates(source.state, holdsEpoch, row, &offer.Record, &merged); isChanged {
 			effect.Changed |= object.HeadersRegister
 		}
+	}
+
+	if !merged.HasSameDelegations(local) {
+		// The write that cancelled an edit may have been overwritten before the peer had both.
+		effect.Changed |= object.ACLRegister
+		effect.mustShip = effect.mustShip || !merged.HasSameDelegations(&offer.Record)
 	}
 
 	if content := &offer.Record.Content; effect.Changed.Has(object.ContentRegister) && !content.Deleted {
@@ -95,7 +133,7 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 // findSuperseded returns the registers of offered that merged does not show. It omits those with a
 // later write of the same epoch: that write is the sender's own, and has merely overtaken the offer.
 func findSuperseded(offered, merged *object.Record) object.Registers {
-	superseded, offeredVersions := merged.FindDifferentRegisters(offered), offered.GetVersions()
+	superseded, offeredVersions := merged.FindDifferentRegisters(offered)|offered.FindCancelledRegisters(merged), offered.GetVersions()
 	for index, version := range merged.GetVersions() {
 		if version.Epoch == offeredVersions[index].Epoch && version.After(offeredVersions[index]) {
 			superseded &^= 1 << index
@@ -109,7 +147,7 @@ func findSuperseded(offered, merged *object.Record) object.Registers {
 // changed is settled for good, even on a replica that lags.
 func (s *Shard) EvaluateOffer(merge *Merge, offer *Offer) (OfferEffect, error) {
 	effect, _, err := merge.evaluateOffer(s.getView(), s.HoldsEpoch(), new(recordRow), offer)
-	return effect, err
+	return OfferEffect{Outcome: effect.Outcome, Changed: effect.Changed}, err
 }
 
 func (m *Merge) apply(tx *transaction) (any, error) {
@@ -120,9 +158,25 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 	}
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	outcomes := make([]Outcome, len(m.Offers))
-	for index := range m.Offers {
-		var err error
-		if outcomes[index], err = m.mergeOffer(tx, &m.Offers[index]); err != nil {
+	for index, units := 0, m.Units; index < len(m.Offers); {
+		if len(units) > 0 && units[0].Start == index {
+			unit := units[0]
+			if units = units[1:]; m.needsPlan(&tx.state, unit) {
+				if err := m.mergeUnit(tx, unit, outcomes[index:unit.End]); err != nil {
+					return nil, err
+				}
+				index = unit.End
+				continue
+			}
+		}
+		body, err := m.takeOfferedBody(tx, &m.Offers[index])
+		if err == nil {
+			outcomes[index], err = m.mergeOffer(tx, &m.Offers[index], body)
+		}
+		if err == nil {
+			err = tx.settleKey(m.Offers[index].Key.GetObjectKey())
+		}
+		if index++; err != nil {
 			return nil, err
 		}
 	}
@@ -143,16 +197,12 @@ func (m *Merge) takeOfferedBody(tx *transaction, offer *Offer) (body rowstore.Bo
 	return body, err
 }
 
-func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
+func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (Outcome, error) {
 	// The sender reads its epoch and its records at different times, so a record
 	// can be newer than Merge.Epoch. Versions issued here must exceed it.
 	tx.state.observeEpochAndRevision(offer.Record.GetLatestVersion().Epoch, 0)
 
 	content := &offer.Record.Content
-	body, err := m.takeOfferedBody(tx, offer)
-	if err != nil {
-		return 0, err
-	}
 	row := &tx.buffers.row
 	effect, merged, err := m.evaluateOffer(tx.getView(), tx.holdsEpoch(), row, offer)
 	if err != nil || effect.Changed == 0 {
@@ -173,12 +223,15 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer) (Outcome, error) {
 	} else {
 		body = rowstore.Body{} // The row's stored content may still change, to the tombstone that covers it.
 	}
+	if err := tx.recordHistory(&row.Record, offer); err != nil {
+		return 0, err
+	}
 	if !m.IsLegacy {
-		if err := tx.retainOverwritten(row, &merged); err != nil {
+		if err := tx.retainOverwritten(row, cmp.Or(effect.shown, &merged)); err != nil {
 			return 0, err
 		}
 	}
-	if effect.mustShipDate { // Like an entry of MarkForCopy, this one stands for no version.
+	if effect.mustShip { // Like an entry of MarkForCopy, this one stands for no version.
 		if err := tx.enqueueDirty(DirtyEntry{Key: offer.Key, OldestChange: ChangeStamp{Time: m.Time}}); err != nil {
 			return 0, err
 		}

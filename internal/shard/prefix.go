@@ -87,9 +87,23 @@ func (v view) findCoveringVersion(key object.Key) (object.Version, error) {
 }
 
 // findPrefixVersion returns the version of the highest prefix tombstone that covers key, or zero.
-func (v view) findPrefixVersion(key object.Key) (highest object.Version, err error) {
+func (v view) findPrefixVersion(key object.Key) (object.Version, error) {
+	_, highest, err := v.findPrefixTombstone(key)
+	return highest, err
+}
+
+// AppendPrefixTombstone adds to merge the highest prefix tombstone that covers key, if it is above shipped.
+func (s *Shard) AppendPrefixTombstone(merge *Merge, key object.Key, shipped object.Version) error {
+	prefix, highest, err := s.getView().findPrefixTombstone(key)
+	if highest.After(shipped) {
+		merge.Offers = append(merge.Offers, Offer{Key: prefix, Record: object.NewTombstone(highest)})
+	}
+	return err
+}
+
+func (v view) findPrefixTombstone(key object.Key) (prefix object.Key, highest object.Version, err error) {
 	if len(v.state.prefixes.Lengths) == 0 || key.GetNamespace() == object.NamespacePrefixes {
-		return highest, nil
+		return prefix, highest, nil
 	}
 	key = key.GetObjectKey().MakePrefixKey()
 	rowKey := makeRecordKey(key)
@@ -104,17 +118,23 @@ func (v view) findPrefixVersion(key object.Key) (highest object.Version, err err
 		if found {
 			var stored storedRecord
 			err = decodeValue(rowKey, row, &stored)
-			highest = object.MaxVersion(highest, stored.Record.Content.Version)
+			if version := stored.Record.Content.Version; version.After(highest) {
+				prefix, highest = object.Key{Bucket: key.Bucket, Name: key.Name[:entry.Length]}, version
+			}
 		}
 		if err != nil {
-			return highest, err
+			return prefix, highest, err
 		}
 	}
-	return highest, nil
+	return prefix, highest, nil
 }
 
 // applyCoveringVersion merges a delete at version, which may be zero, into record.
+// A self-copy is deleted with its source, at the version of its key edit.
 func applyCoveringVersion(record *object.Record, version object.Version) {
+	if content := &record.Content; content.Source != nil && version.After(*content.Source) {
+		version = object.MaxVersion(version, object.Version{Epoch: content.Version.Epoch, Sequence: content.Version.Sequence + 1})
+	}
 	if version.After(record.Content.Version) {
 		covered, tombstone := *record, object.NewTombstone(version)
 		*record = object.Merge(covered, tombstone)

@@ -42,19 +42,25 @@ func (tx *transaction) recordCollectedPurge(prefix object.Key, version object.Ve
 	return err
 }
 
-// mayBePurged reports whether a collected prefix tombstone above since covers key. It is also true after an eviction above since.
-func mayBePurged(reader rowReader, key object.Key, since object.Version) (bool, error) {
+// findCollectedPurge returns the version of the highest collected prefix tombstone that covers key, and that of an evicted one that may.
+func findCollectedPurge(reader rowReader, key object.Key) (purge, evicted object.Version, err error) {
 	for length := range len(key.Name) + 1 {
 		var slot purgeSlot
 		hash := hashPrefix(object.Key{Bucket: key.Bucket, Name: key.Name[:length]}.MakePrefixKey())
 		if _, err := getValue(reader, makePurgeSlotKey(hash), &slot); err != nil {
-			return false, err
+			return purge, evicted, err
 		}
-		if slot.Hash == hash && slot.Version.After(since) || slot.Evicted.After(since) {
-			return true, nil
+		if evicted = object.MaxVersion(evicted, slot.Evicted); slot.Hash == hash {
+			purge = object.MaxVersion(purge, slot.Version)
 		}
 	}
-	return false, nil
+	return purge, evicted, nil
+}
+
+// mayBePurged reports whether a collected prefix tombstone above since covers key. It is also true after an eviction above since.
+func mayBePurged(reader rowReader, key object.Key, since object.Version) (bool, error) {
+	purge, evicted, err := findCollectedPurge(reader, key)
+	return purge.After(since) || evicted.After(since), err
 }
 
 // PurgedQuery asks the peer of a restored shard which of its retained rows were purged. The answer is a DeleteRetained.

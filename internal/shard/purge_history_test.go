@@ -8,12 +8,16 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-func TestPurgeHistoryRecognizesEvictedPrefix(t *testing.T) {
+func findCollidingPrefix(prefix string) (colliding string) {
 	getSlotKey := func(prefix string) []byte { return makePurgeSlotKey(hashPrefix(makeNamedKey(prefix).MakePrefixKey())) }
-	colliding := ""
-	for index := 0; !bytes.Equal(getSlotKey(colliding), getSlotKey("ann/")); index++ {
+	for index := 0; !bytes.Equal(getSlotKey(colliding), getSlotKey(prefix)); index++ {
 		colliding = fmt.Sprintf("user%d/", index)
 	}
+	return colliding
+}
+
+func TestPurgeHistoryRecognizesEvictedPrefix(t *testing.T) {
+	colliding := findCollidingPrefix("ann/")
 	link, versions := newTestLink(t), map[string]object.Version{}
 	for _, prefix := range []string{"ann/", colliding} {
 		versions[prefix] = link.a.purgePrefix(prefix).Version

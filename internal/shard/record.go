@@ -73,10 +73,14 @@ func (tx *transaction) loadRecord(key object.Key) (*recordRow, error) {
 	return &tx.buffers.row, tx.buffers.row.load(tx.getView(), key)
 }
 
+func (tx *transaction) issueVersion() object.Version {
+	tx.state.Version.Sequence++
+	return tx.state.Version
+}
+
 // writeRecord issues the next version to all registers of record, which has no inline body, and stores it in row.
 func (tx *transaction) writeRecord(row *recordRow, record object.Record, time int64) error {
-	tx.state.Version.Sequence++
-	record.SetVersions(object.AllRegisters, tx.state.Version)
+	record.SetVersions(object.AllRegisters, tx.issueVersion())
 	if err := tx.markDirty(row, &record, time); err != nil {
 		return err
 	}
@@ -99,8 +103,8 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 	tx.buffers.replacement = storedRecord{Record: *record, DirtyPosition: row.DirtyPosition, IsRetained: row.IsRetained}
 	tx.setRow(row.rowKey, &tx.buffers.replacement, row.body)
 	tx.setUsage(row, measureRecord(record))
-	if row.key.GetNamespace() == object.NamespaceKeyEdits && row.key != makeKeyEditSentinel(row.key.GetObjectKey()) {
-		if err := tx.activateKeyEdit(row.key, record); err != nil {
+	if row.key.GetNamespace() == object.NamespaceKeyEdits || record.Content.Flags&object.ContentIsImplicitMarker != 0 {
+		if err := tx.markUnsettled(row.key, record); err != nil {
 			return err
 		}
 	}

@@ -56,16 +56,32 @@ type ApplyCollectedDeletes struct {
 
 func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
 	for _, key := range a.Keys {
-		row, err := tx.loadRecord(key)
-		// A prefix tombstone is not visible. At a higher version, it would delete later objects.
-		if err == nil && row.Record.IsVisible() && a.Stable.After(row.Record.Content.Version) {
-			err = tx.replaceRecord(row, new(object.Merge(row.Record, object.NewTombstone(a.Stable))), rowstore.Body{})
-		}
-		if err != nil {
+		if err := a.applyToRecord(tx, key); err != nil {
 			return nil, err
 		}
 	}
+	for index, key := range a.Keys {
+		if key = key.GetObjectKey(); index == 0 || key != a.Keys[index-1].GetObjectKey() {
+			if err := tx.settleKey(key); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return nil, nil
+}
+
+func (a *ApplyCollectedDeletes) applyToRecord(tx *transaction, key object.Key) error {
+	// The peer's copy has brought the effect of such an edit. The tombstones that would show its target are gone.
+	if edit, isKeyEdit := key.ParseKeyEdit(); isKeyEdit && !edit.Version.After(a.Stable) {
+		tx.batch.Delete(makeRecordKey(key))
+		return nil
+	}
+	row, err := tx.loadRecord(key)
+	// A prefix tombstone is not visible. At a higher version, it would delete later objects.
+	if err != nil || !row.Record.IsVisible() || !a.Stable.After(row.Record.Content.Version) {
+		return err
+	}
+	return tx.replaceRecord(row, new(object.Merge(row.Record, object.NewTombstone(a.Stable))), rowstore.Body{})
 }
 
 // FinishRestore lets an incarnation of the shard serve. It has no result.

@@ -58,7 +58,7 @@ func (r *retainedContent) findCopy(epoch object.Epoch) *retainedCopy {
 // isPurged reports whether a prefix tombstone covers the content, which belongs to key.
 func (r *retainedContent) isPurged(source view, key object.Key) (bool, error) {
 	covering, err := source.findPrefixVersion(key)
-	return len(r.Copies) > 0 && covering.After(r.Copies[0].Record.Content.Version), err
+	return len(r.Copies) > 0 && covering.After(r.Copies[0].Record.Content.GetOrigin()), err
 }
 
 // loadRetained returns a row without copies if there is none at rowKey.
@@ -72,14 +72,14 @@ func (tx *transaction) loadRetained(rowKey []byte) (*retainedRow, error) {
 }
 
 // retainOverwritten retains the record in row if merged, which is about to replace it,
-// overwrites an unshipped change of this cluster or cancels one of its bound edits.
+// overwrites an unshipped change of this cluster or cancels one of its edits.
 func (tx *transaction) retainOverwritten(row *recordRow, merged *object.Record) error {
 	if row.DirtyPosition == 0 || !row.Record.HasContent() || !row.key.IsObjectOrVersion() {
 		return nil
 	}
 	var superseded object.Registers
-	overwritten := row.Record.FindDifferentRegisters(merged)
-	cancelled := row.Record.FindNewerRegisters(merged) // Only a bound edit gives way to a lower version.
+	cancelled := row.Record.FindCancelledRegisters(merged)
+	overwritten := row.Record.FindDifferentRegisters(merged) | cancelled
 	for index, version := range row.Record.GetVersions() {
 		if !overwritten.Has(1<<index) || topology.GetOwner(version.Epoch) != tx.cluster {
 			continue
@@ -138,9 +138,10 @@ func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Reg
 	if err != nil || !row.Record.HasContent() {
 		return err
 	}
-	wasRetained := row.IsRetained
+	wasRetained, stored := row.IsRetained, row.Record
+	row.Record.RemoveDerivedEdits()
 	err = tx.retainRecord(row, superseded&findRegistersOfEpoch(&row.Record, entry.GetEpoch()))
-	if row.IsRetained && !wasRetained {
+	if row.Record = stored; row.IsRetained && !wasRetained {
 		tx.setRow(row.rowKey, &row.storedRecord, row.body)
 	}
 	return err
@@ -184,6 +185,25 @@ func (tx *transaction) retainRecord(row *recordRow, superseded object.Registers)
 			existing.Superseded |= 1 << index
 		}
 	}
+	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
+	row.IsRetained = true
+	return nil
+}
+
+// retainAsVersion retains the object in row, which a write of this epoch is about to replace,
+// as the version that it would remain if versioning were enabled. It sets row.IsRetained.
+func (tx *transaction) retainAsVersion(row *recordRow) error {
+	epoch, record := tx.state.Version.Epoch, row.Record
+	retained, err := tx.loadRetained(makeRetainedKey(row.key, record.Content.Version))
+	if err != nil {
+		return err
+	}
+	if retention := tx.extendRetention(epoch); retained.findCopy(epoch) == nil {
+		retained.Copies = append(retained.Copies, retainedCopy{Epoch: epoch})
+		retention.CopyCount++
+	}
+	record.Content.Flags = object.ContentHasVersionID
+	*retained.findCopy(epoch) = retainedCopy{Epoch: epoch, Superseded: object.AllRegisters, Record: record}
 	tx.setRow(retained.rowKey, &retained.retainedContent, retained.body)
 	row.IsRetained = true
 	return nil

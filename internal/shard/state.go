@@ -43,6 +43,9 @@ type state struct {
 
 	Dates dateState
 
+	SentinelsEnd uint64 // Once Tombstones.Head has reached it, no object needs settleKey.
+	PendingCount int64  // The number of objects with pending offers.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

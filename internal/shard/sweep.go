@@ -81,11 +81,22 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	switch {
 	case err != nil || !row.exists || row.storedVersion == row.Record.Content.Version:
 		return err
+	case row.isSelfCopy():
+		// A self-copy can be above the purge, so its offer may arrive after the peer has collected that. Its tombstone must follow.
+		row.DirtyPosition = tx.state.Dirty.Tail
+		if err := tx.enqueueDirty(DirtyEntry{Key: row.key, OldestChange: ChangeStamp{Time: now}}); err != nil {
+			return err
+		}
+		fallthrough
 	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().IsAhead(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
 	tx.state.Dates.recordCollection(&row.Record, now)
 	return tx.removeRecord(row)
+}
+
+func (r *recordRow) isSelfCopy() bool {
+	return r.key.IsVersion() && r.key.GetVersionID().Source != object.Version{}
 }
 
 // advanceSweep stores the position after step, unless a newer tombstone has restarted the

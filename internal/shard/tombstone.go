@@ -42,6 +42,9 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := tx.settleStableEdits(entries); err != nil {
+		return nil, err
+	}
 	for _, entry := range entries {
 		if entry.Version.After(state.Stable) {
 			break
@@ -50,13 +53,16 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if err := row.loadStored(tx.batch, entry.Key); err != nil {
 			return nil, err
 		}
-		if c.mustWaitFor(&entry, &row.Record) {
+		if c.mustWaitFor(state, &entry, row) {
 			break
 		}
 		if !c.isDateAhead(&row.Record) {
 			if err := tx.collectTombstone(row, c.Time); err != nil {
 				return nil, err
 			}
+		}
+		if err := tx.collectPending(entry.Key); err != nil {
+			return nil, err
 		}
 		head++
 	}
@@ -65,8 +71,9 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 }
 
 // mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
-func (c *CollectTombstones) mustWaitFor(entry *tombstoneEntry, record *object.Record) bool {
-	return c.isDateAhead(record) && !record.GetLatestVersion().After(entry.Version)
+func (c *CollectTombstones) mustWaitFor(current *state, entry *tombstoneEntry, row *recordRow) bool {
+	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() // See sweepRow.
+	return isUnshipped || c.isDateAhead(&row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
 }
 
 func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
@@ -106,18 +113,18 @@ func (s *Shard) GetTombstoneRange() (head, tail uint64) {
 
 // HasCollectableTombstones reports whether command would make progress.
 func (s *Shard) HasCollectableTombstones(command *CollectTombstones) (bool, error) {
-	entry, record, err := s.findStableTombstone(command.Stable)
-	return entry != nil && !command.mustWaitFor(entry, record), err
+	entry, row, err := s.findStableTombstone(command.Stable)
+	return entry != nil && !command.mustWaitFor(s.published.Load(), entry, row), err
 }
 
 // IsCollectionAwaitingClock reports whether the next tombstone must stay because its date is ahead of now, in Unix milliseconds.
 func (s *Shard) IsCollectionAwaitingClock(now int64) (bool, error) {
-	entry, record, err := s.findStableTombstone(s.GetEpoch().GetEndVersion())
-	return entry != nil && (&CollectTombstones{Time: now}).mustWaitFor(entry, record), err
+	entry, row, err := s.findStableTombstone(s.GetEpoch().GetEndVersion())
+	return entry != nil && (&CollectTombstones{Time: now}).mustWaitFor(s.published.Load(), entry, row), err
 }
 
-// findStableTombstone returns the next entry and its record, or nil if the entry is above both stable and the stored stable version.
-func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *object.Record, error) {
+// findStableTombstone returns the next entry and its row, or nil if the entry is above both stable and the stored stable version.
+func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *recordRow, error) {
 	state := s.published.Load()
 	if state.Tombstones.isEmpty() {
 		return nil, nil, nil
@@ -133,5 +140,5 @@ func (s *Shard) findStableTombstone(stable object.Version) (*tombstoneEntry, *ob
 	if err := row.loadStored(s.table.Load(), entries[0].Key); err != nil {
 		return nil, nil, err
 	}
-	return &entries[0], &row.Record, nil
+	return &entries[0], &row, nil
 }

@@ -31,6 +31,7 @@ type buffers struct {
 	commands    commandDecoder
 	row         recordRow
 	replacement storedRecord
+	comparison  []byte
 	usage       usageChanges
 	// The last pages of the queues.
 	dirtyPage, tombstonePage queuePage

@@ -77,6 +77,9 @@ func makeCompletion(row *recordRow, content *object.Content) *object.Record {
 
 func (w *Write) startUpload(tx *transaction) (WriteStatus, error) {
 	row, err := tx.loadRecord(w.Key)
+	if err == nil && w.hasKeyUnits() && w.Versioning != VersioningOff {
+		err = tx.loadCurrentVersion(tx.getCursorSource(), row, w.Key)
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -56,8 +56,22 @@ func (w *Write) validate(bodySize int64) error {
 		return fmt.Errorf("key %q is in namespace %d, expected an object", w.Key.Name, w.Key.GetNamespace())
 	case !isComplete:
 		return fmt.Errorf("operation %d lacks its Record, UploadID or Part", w.Operation)
+	case w.isSelfCopy() && w.Versioning == VersioningOff:
+		return fmt.Errorf("a self-copy cannot have versioning %d", w.Versioning)
 	case w.Operation == OperationPut && w.Packed == nil && w.Record.Content.IsInline():
 		return checkBodySize(&w.Record.Content, bodySize)
+	}
+	return nil
+}
+
+// ValidateUnits returns an error unless Units are disjoint ranges of Offers in ascending order.
+func (m *Merge) ValidateUnits() error {
+	previousEnd := 0
+	for _, unit := range m.Units {
+		if unit.Start < previousEnd || unit.End < unit.Start || unit.End > len(m.Offers) {
+			return fmt.Errorf("a unit has the offers from %d to %d, expected a range within %d to %d", unit.Start, unit.End, previousEnd, len(m.Offers))
+		}
+		previousEnd = unit.End
 	}
 	return nil
 }
@@ -71,7 +85,7 @@ func (m *Merge) validate(bodySize int64) error {
 			bodySize -= offer.Record.Content.Size
 		}
 	}
-	return nil
+	return m.ValidateUnits()
 }
 
 func checkBodySize(content *object.Content, remainingSize int64) error {

@@ -12,11 +12,12 @@ import (
 // several rows, and reading them at different moments could show one that was never current.
 func (s *Shard) openSnapshot() (source cursorSource, release func(), err error) {
 	source = cursorSource{creationCount: s.emptyRanges.getCommittedCount(), additionCount: s.emptyRanges.getAdditionCount()}
+	source.state = new(*s.published.Load())
 	snapshot, err := s.table.Load().NewSnapshot()
 	if err != nil {
 		return source, nil, err
 	}
-	source.view = view{rows: snapshot, state: new(*s.published.Load())}
+	source.rows = snapshot
 	source.state.prefixes = prefixSummary{}
 	if _, err := getValue(snapshot, prefixSummaryKey, &source.state.prefixes); err != nil {
 		snapshot.Close()
@@ -41,23 +42,34 @@ func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
 // loadCurrentVersion loads the current version of an object, which may be a delete marker.
 // If there is none, it loads the row of the null version.
 func (s *Shard) loadCurrentVersion(source cursorSource, row *recordRow, key object.Key) error {
-	var newest object.Version
-	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
-		newest = record.Content.Version
-		return false
-	})
-	if err == nil {
-		err = row.load(source.view, key)
-	}
-	if err != nil || newest == (object.Version{}) || row.Record.IsVisible() && row.Record.Content.Version.After(newest) {
+	if err := s.loadHighestNamedVersion(source, row, key); err != nil {
 		return err
 	}
-	return row.load(source.view, key.MakeVersionKey(object.VersionID(newest)))
+	var null recordRow
+	err := null.load(source.view, key)
+	if !isAbove(&row.Record, &null.Record) {
+		*row = null
+	}
+	return err
+}
+
+// loadHighestNamedVersion leaves row.Record invisible if the object has no visible version except the null version.
+func (s *Shard) loadHighestNamedVersion(source cursorSource, row *recordRow, key object.Key) error {
+	row.Record.Content.Version = object.Version{}
+	var highest object.VersionID
+	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
+		highest = record.GetPosition()
+		return false
+	})
+	if err != nil || highest == (object.VersionID{}) {
+		return err
+	}
+	return row.load(source.view, key.MakeVersionKey(highest))
 }
 
 // scanNamedVersions visits the versions of an object except the null version, newest first, until visit returns false.
 func (s *Shard) scanNamedVersions(source cursorSource, key object.Key, visit func(*object.Record) bool) error {
-	first := key.MakeVersionKey(object.VersionID(object.HighestVersion))
+	first := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion})
 	cursor, err := s.openCursor(source, first, key.MakeVersionKey(object.CurrentVersionID))
 	if err != nil {
 		return err
@@ -111,7 +123,7 @@ func (s *versionSource) precedes(other *versionSource) bool {
 	case s.Record == nil || other.Record == nil:
 		return s.Record == nil
 	}
-	return s.Record.Content.Version.After(other.Record.Content.Version)
+	return object.CompareVersions(s.Record, other.Record) > 0
 }
 
 // NewVersionCursor returns an unpositioned cursor over the objects of prefix.Bucket whose names start with prefix.Name.
@@ -155,12 +167,12 @@ func (c *VersionCursor) Next() bool {
 // NextKey moves past every version of Key.
 func (c *VersionCursor) NextKey() bool { return c.advanceTo(makeFollowingKey(c.Key)) }
 
-// SkipThrough moves past the versions of Key that are at or above version, which Record must be among.
-func (c *VersionCursor) SkipThrough(version object.Version) bool {
-	if null := &c.null; !null.hasEnded && null.Key == c.Key && !version.After(null.Record.Content.Version) {
+// SkipThrough moves past the versions of Key that are at or above position, which Record must be among.
+func (c *VersionCursor) SkipThrough(position object.VersionID) bool {
+	if null := &c.null; !null.hasEnded && null.Key == c.Key && position.Compare(null.Record.GetPosition()) <= 0 {
 		null.recordMove(null.Next())
 	}
-	c.named.advanceTo(makeFollowingKey(c.Key.MakeVersionKey(object.VersionID(version))))
+	c.named.advanceTo(makeFollowingKey(c.Key.MakeVersionKey(position)))
 	return c.selectRecord()
 }
 

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -66,6 +67,7 @@ func (h *testVersionHistory) runWrite(t *rapid.T, endpoint *testEndpoint) {
 		Versioning: rapid.SampledFrom([]Versioning{VersioningEnabled, VersioningEnabled, VersioningSuspended}).Draw(t, "versioning"),
 		Key:        makeNamedKey(target.name), Record: new(object.Record), Registers: object.TagsRegister, EditFlags: EditAllowsAbsentKey,
 	}
+	write.ClusterVersion = release.VersionKeyUnits - 1 // TestKeyEditsConvergeToASingleStore checks the later rules.
 	if write.Operation == OperationPut {
 		write.Record = makeInlineRecord(target.name)
 	} else if write.Operation != OperationDeletePrefix && len(h.added) > 0 && rapid.Bool().Draw(t, "has version ID") {

@@ -35,7 +35,8 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	}
 	result.Target = new(row.Record.Content.GetVersionInfo())
 	if w.Key.IsVersion() { // It may be missing, or have yet to drain.
-		result.Target.Version = w.Key.GetVersion()
+		id := w.Key.GetVersionID()
+		result.Target.Version, result.Target.Source = id.Version, id.Source
 		result.Target.Flags |= object.ContentHasVersionID
 	}
 	if w.Operation == OperationEdit {
@@ -43,6 +44,13 @@ func (w *Write) changeVersion(tx *transaction, result *WriteResult) (status Writ
 	}
 	if status := w.Condition.evaluate(&row.Record); status != StatusApplied {
 		return status, nil
+	}
+	if w.isSelfCopy() {
+		return w.addSelfCopy(tx, row.Record, result)
+	}
+	if w.hasKeyUnits() && w.Key.IsVersion() && (isRemoval(w.Key, &row.Record) || !row.exists && !w.Key.GetVersion().After(tx.state.Stable)) {
+		result.Version = tx.issueVersion()
+		return StatusApplied, nil // The earliest removal stays.
 	}
 	if w.Versioning == VersioningExact {
 		return w.replaceContent(tx, row, &row.Record, 0, result)
@@ -57,6 +65,9 @@ func (w *Write) addVersion(tx *transaction, current object.Record, result *Write
 	if w.Versioning == VersioningEnabled {
 		added.Flags |= object.ContentHasVersionID
 	}
+	if w.isSelfCopy() { // As the null version, it would replace one that has yet to drain.
+		added.Source, added.Flags = *w.Record.Content.Source, object.ContentHasVersionID
+	}
 	if w.Operation == OperationDelete {
 		added.Flags |= object.ContentIsDeleteMarker
 	}
@@ -66,6 +77,40 @@ func (w *Write) addVersion(tx *transaction, current object.Record, result *Write
 	}
 	*result.Target = added
 	return w.replaceContent(tx, row, &current, added.Flags, result)
+}
+
+// prepareNullVersion adds to the flags of content, which is about to replace the null version in row.
+func (w *Write) prepareNullVersion(tx *transaction, row *recordRow, content *object.Content) error {
+	if w.MayMissVersioning || w.hasKeyUnits() && w.Versioning == VersioningSuspended {
+		content.Flags |= object.ContentMayCoverVersions
+	}
+	if w.MayMissVersioning && content.Deleted {
+		if content.Flags |= object.ContentIsImplicitMarker; w.Record != nil {
+			content.Owner = w.Record.Content.Owner
+		}
+	}
+	if w.MayMissVersioning && row.Record.HasContent() {
+		return tx.retainAsVersion(row)
+	}
+	return nil
+}
+
+// finishNullVersion updates the history of the key after content has replaced its null version.
+func (w *Write) finishNullVersion(tx *transaction, replaced, content *object.Content) error {
+	// No key edit lies between two null versions of one epoch, and orderNullVersions ends the first.
+	hasSuccessor := content.Flags.MayCoverVersions() && content.Version.Epoch == replaced.Version.Epoch
+	if replaced.Flags.MayCoverVersions() && !hasSuccessor {
+		if err := tx.recordNullRemoval(w.Key, replaced, content.Version, w); err != nil {
+			return err
+		}
+	}
+	switch {
+	case content.Flags&object.ContentIsImplicitMarker != 0:
+		return tx.settleKey(w.Key)
+	case w.hasKeyUnits() && w.Versioning == VersioningExact && w.mayBeStale(tx, &object.Record{}):
+		return tx.recordNullRemoval(w.Key, content, content.Version, w) // It also ends a null version that has yet to drain.
+	}
+	return nil
 }
 
 // editVersion runs an OperationEdit on the version in row.
@@ -92,19 +137,19 @@ func (c *Condition) evaluateHistory(tx *transaction, row *recordRow) (WriteStatu
 		return StatusApplied, nil
 	}
 	highestOther, err := tx.findHighestOtherVersion(row)
-	if c.IfNoncurrent && !highestOther.After(row.Record.Content.Version) || c.IfOnlyVersion && highestOther != (object.Version{}) {
+	if c.IfNoncurrent && highestOther.Compare(row.Record.GetPosition()) <= 0 || c.IfOnlyVersion && highestOther != (object.VersionID{}) {
 		return StatusRecordChanged, err
 	}
 	return StatusApplied, err
 }
 
-// findHighestOtherVersion returns the version that would be current without the one in row, or zero.
-func (tx *transaction) findHighestOtherVersion(row *recordRow) (highestOther object.Version, err error) {
+// findHighestOtherVersion returns the position of the version that would be current without the one in row, or zero.
+func (tx *transaction) findHighestOtherVersion(row *recordRow) (highestOther object.VersionID, err error) {
 	var null recordRow
 	key, version := row.key.GetObjectKey(), row.Record.Content.Version
 	addOther := func(record *object.Record) (isSame bool) {
-		if isSame = record.Content.Version == version; !isSame && record.IsVisible() {
-			highestOther = object.MaxVersion(highestOther, record.Content.Version)
+		if isSame = record.Content.Version == version; !isSame && record.IsVisible() && record.GetPosition().Compare(highestOther) > 0 {
+			highestOther = record.GetPosition()
 		}
 		return isSame
 	}

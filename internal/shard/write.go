@@ -58,12 +58,18 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 
 // changeRecord runs a put, delete or edit.
 func (w *Write) changeRecord(tx *transaction, result *WriteResult) (WriteStatus, error) {
+	if status, err := w.evaluatePending(tx); err != nil || status != StatusApplied {
+		return status, err
+	}
 	if w.Versioning != VersioningOff {
 		return w.changeVersion(tx, result)
 	}
 	row, err := tx.loadRecord(w.Key)
 	if err != nil {
 		return 0, err
+	}
+	if w.Operation == OperationEdit && w.MayMissVersioning {
+		return w.editCurrentVersion(tx, row, result)
 	}
 	if w.Operation == OperationEdit {
 		return w.editRecord(tx, row, result)
@@ -90,17 +96,31 @@ func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object
 			return status, err
 		}
 	}
-	change.Content.Flags = flags
+	if change.Content.Flags = flags; row.key.IsObject() {
+		if err := w.prepareNullVersion(tx, row, &change.Content); err != nil {
+			return 0, err
+		}
+	}
+	replaced := row.Record.Content
 	if err := w.writeRegisters(tx, row, previous, &change, object.AllRegisters, body, result); err != nil {
 		return 0, err
+	}
+	if row.key.IsObject() {
+		if err := w.finishNullVersion(tx, &replaced, &change.Content); err != nil {
+			return 0, err
+		}
 	}
 	return StatusApplied, tx.endCompletedUpload(row.key, &change.Content, true, w.Time)
 }
 
 // writeRegisters issues the next version to the given registers of change, and merges them into row.
 func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
-	tx.state.Version.Sequence++
-	result.Version = tx.state.Version
+	result.Version = tx.issueVersion()
+	if w.hasKeyUnits() && (w.Versioning != VersioningOff || w.MayMissVersioning) {
+		if err := w.writeSnapshot(tx, row); err != nil {
+			return err
+		}
+	}
 	change.SetVersions(object.AllRegisters, object.Version{})
 	change.SetVersions(registers, tx.state.Version)
 	if !w.IsLegacy && row.Record.GetLatestVersion().Epoch < w.Epoch {
@@ -111,7 +131,7 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change
 	}
 
 	var record object.Record
-	if w.EditFlags&EditBound != 0 {
+	if w.EditFlags&EditBound != 0 && w.Operation == OperationEdit {
 		record = object.BindEdit(row.Record, *change)
 	} else {
 		record = object.Merge(row.Record, *change)

@@ -16,7 +16,8 @@ const (
 	// OperationPut sets all four registers from Record. An inline body follows
 	// the command; otherwise every blob of Record.Content.Parts must be staged.
 	// If Record.Content.Upload is set, it completes that upload, and each part
-	// must be the upload's current part of that number.
+	// must be the upload's current part of that number. If Record.Content.Source is
+	// set, it is a self-copy, which Registers and EditFlags describe as they do an edit.
 	OperationPut Operation = iota + 1
 	// OperationDelete writes a tombstone, whether or not the key has a record.
 	OperationDelete
@@ -55,8 +56,18 @@ type Write struct {
 	// ClusterVersion selects the rules by which the write is applied. It is that of the gateway's configuration,
 	// which every member supports, so a leader whose configuration lags need not refuse it. It is zero from an older release.
 	ClusterVersion release.ClusterVersion
+	// MayMissVersioning says that an epoch which a forced failover skipped may have enabled versioning. A request with a version ID does not set it.
+	MayMissVersioning bool
+	// RestrictedRegisters are those that a self-copy may not write in another version, except to remove grants.
+	RestrictedRegisters object.Registers
 
 	leaderClock object.ClockReading `msg:"-"` // See SetLeaderClock.
+}
+
+func (w *Write) hasKeyUnits() bool { return w.ClusterVersion >= release.VersionKeyUnits }
+
+func (w *Write) isSelfCopy() bool {
+	return w.Operation == OperationPut && w.Record.Content.Source != nil
 }
 
 // RequestID makes a Write take effect at most once: a repeated request returns

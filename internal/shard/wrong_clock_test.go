@@ -24,8 +24,8 @@ func TestWrongClockOfALeaderDatesNoWrite(t *testing.T) {
 }
 
 // newSupersededKey uploads on a, whose clocks are ahead by offset, and fails over to b before that has shipped.
-func newSupersededKey(t *testing.T, offset int64) *testDatedKey {
-	k := newTestDatedKey(t, 0, VersioningOff)
+func newSupersededKey(t *testing.T, offset int64, hasUnits bool) *testDatedKey {
+	k := newTestDatedKey(t, 0, VersioningOff, hasUnits)
 	k.offsets = []int64{offset, offset, offset, offset}
 	k.sendWrite(Write{Operation: OperationPut})()
 	clear(k.offsets)
@@ -35,8 +35,12 @@ func newSupersededKey(t *testing.T, offset int64) *testDatedKey {
 }
 
 func TestLateDrainKeepsTheAgeOfTheWinningContent(t *testing.T) {
+	runUnderEachMergeVersion(t, checkLateDrainKeepsTheAgeOfTheWinningContent)
+}
+
+func checkLateDrainKeepsTheAgeOfTheWinningContent(t *testing.T, hasUnits bool) {
 	const offset = 30_000
-	k := newSupersededKey(t, offset)
+	k := newSupersededKey(t, offset, hasUnits)
 	writtenAt := k.now
 	k.now += 72 * millisecondsPerHour
 	k.checkRevalidation()
@@ -46,8 +50,12 @@ func TestLateDrainKeepsTheAgeOfTheWinningContent(t *testing.T) {
 }
 
 func TestDateFarAheadDoesNotProlongTheDrain(t *testing.T) {
+	runUnderEachMergeVersion(t, checkDateFarAheadDoesNotProlongTheDrain)
+}
+
+func checkDateFarAheadDoesNotProlongTheDrain(t *testing.T, hasUnits bool) {
 	for _, offset := range []int64{millisecondsPerHour, millisecondsPerYear} {
-		k := newSupersededKey(t, offset)
+		k := newSupersededKey(t, offset, hasUnits)
 		k.drainBacklogs()
 		k.now += 1000
 		k.sendWrite(Write{Operation: OperationPut})()

@@ -37,8 +37,8 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"late-commit"}},
 		"no tombstone for an unknown key": {patch{
 			"internal/shard/write.go",
-			"result.Version = tx.state.Version\n",
-			"result.Version = tx.state.Version\nif w.Operation == OperationDelete && !row.exists { return nil }\n",
+			"result.Version = tx.issueVersion()\n",
+			"result.Version = tx.issueVersion()\nif w.Operation == OperationDelete && !row.exists { return nil }\n",
 		}, []string{"failback"}},
 		"wall-clock ordering": {patch{
 			"internal/shard/merge.go",

@@ -37,7 +37,7 @@ func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 			"internal/object/last_modified.go", "case isReplaced &&", "case false &&",
 		}, histories, "has the date"},
 		"a new date is not shipped": {patch{
-			"internal/shard/merge.go", "if effect.mustShipDate {", "if false {",
+			"internal/shard/merge.go", "if effect.mustShip {", "if false {",
 		}, histories, "has the date"},
 		"two clocks share a date": {patch{
 			"internal/shard/date.go", "clock.ClockID != dates.ClockID ||", "",

@@ -7,8 +7,8 @@ import "testing"
 func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 	patch{
 		"internal/replication/puller.go",
-		"outcomes, err := p.worker.receiveOffers(ctx, &header{UsesPacks: false}, reply)",
-		"var outcomes []byte; go p.worker.receiveOffers(p.worker.context, &header{}, reply)",
+		"outcomes, err := p.worker.mergeOffers(ctx, &header{UsesPacks: false}, merge, data)",
+		"var outcomes []byte; go p.worker.mergeOffers(p.worker.context, &header{}, merge, data)",
 	}.requireTestFailure(t, "./internal/tools/simulation", "TestSeededPullsNeverRegress", "reads neither lag nor regress")
 }
 

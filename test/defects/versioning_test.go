@@ -5,7 +5,16 @@ package defects_test
 import "testing"
 
 var currentVersionIgnoresMarkers = patch{
-	"internal/shard/version_read.go", "newest = record.Content.Version\n", "if !record.HasContent() { return true }\nnewest = record.Content.Version\n",
+	"internal/shard/version_read.go", "var null recordRow\n", `row.Record = object.Record{}
+_ = s.scanNamedVersions(source, key, func(record *object.Record) bool {
+	return !record.HasContent() || row.load(source.view, key.MakeVersionKey(record.GetPosition())) != nil
+})
+var null recordRow
+`,
+}
+
+var grantReachesNoncurrentVersions = patch{
+	"internal/shard/key_edit.go", "isTarget := position == e.target", "isTarget := position == e.target || len(e.record.ACL.Grants) > 0 && position.Compare(e.Found) > 0",
 }
 
 func TestChaosCatchesReadThatIgnoresDeleteMarkers(t *testing.T) {
@@ -28,8 +37,12 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 			"internal/maintenance/lifecycle_scan.go", "case rules.FindCurrentExpiry(", "case true, rules.FindCurrentExpiry(",
 		}, "an expiry hides version"},
 		"an edit spares the versions that drain in": {patch{
-			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, base, registers)", "func(object.Registers) error { return nil }(registers)",
+			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "func(object.Registers) error { return nil }(registers)",
 		}, "has the tag"},
+		"a grant reaches the noncurrent versions that drain in": {grantReachesNoncurrentVersions, "has the ACL 1"},
+		"a revocation spares the versions that drain in": {patch{
+			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "w.writeKeyEdit(tx, edit, registers&^object.ACLRegister)",
+		}, "publishes the private version"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.requireTestFailure(t, "./internal/tools/simulation", "TestVersionsAcrossEpochs", test.expectedOutput)
@@ -46,14 +59,20 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 		"the sweep skips versions": {patch{
 			"internal/shard/sweep.go", "makeRecordKey(prefix.MakeVersionPrefix()), ", "",
 		}, "./internal/shard", "TestVersionsConvergeUnderDelayedAndRepeatedOffers", "ends with versions"},
+		"a grant reaches the noncurrent versions that drain in": {
+			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay", "violates privacy",
+		},
+		"an edit misses a target beneath the version that it found": {patch{
+			"internal/shard/key_history.go", "!h.wasFoundRemoved(edit, stable)", "true",
+		}, "./internal/tools/keysearch", "TestSearch", "violates convergence"},
 		"no fence after versioning is enabled": {patch{
 			"internal/gateway/versioning.go", "configuration.CatalogRevision-1", "0",
 		}, "./internal/gateway", "TestStaleNodeNeitherOverwritesNorHidesVersions", "expected"},
 		"the delete of a version overtakes its successor": {patch{
-			"internal/shard/version_removal.go", "offer.CurrentVersion == nil ||", "true ||",
+			"internal/shard/unit_merge.go", "case movesCurrent && isCurrentMissing,", "case false && isCurrentMissing,",
 		}, "./internal/replication", "TestDeleteOfAVersionWaitsForItsSuccessor", "the standby regressed"},
 		"a pull keeps a version that the peer has deleted": {patch{
-			"internal/replication/puller.go", "isMerged && query.Key.IsCurrentVersion()", "false",
+			"internal/shard/unit_read.go", "if !record.GetLatestVersion().After(r.Shipped) ||", "if record.Content.Deleted || !record.GetLatestVersion().After(r.Shipped) ||",
 		}, "./internal/replication", "TestReadPullsTheCurrentVersion", "expected"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 // This file lists the requests that release 1.0.0 received for the fixture, and their expected result.
 
 const (
-	fixturePath = "testdata/release-1.0.0.tar.zst"
 	// fixtureBasePort is part of the stored membership. It lies below the blocks that devcluster chooses from.
 	fixtureBasePort = 10112
 	manifestName    = "manifest.json"
+	secretsKeyName  = "secrets.key"
 
 	captionHeader = "X-Amz-Meta-Caption"
 	aclHeader     = "X-Amz-Acl"
@@ -27,9 +27,12 @@ const (
 
 // manifest holds the values that the release generated at random.
 type manifest struct {
-	Keys      map[string]accessKey `json:"keys"`       // By user name, or "revoked".
-	UploadIDs map[string]string    `json:"upload_ids"` // By BUCKET/KEY.
+	Keys       map[string]accessKey `json:"keys"`       // By user name, or "revoked".
+	UploadIDs  map[string]string    `json:"upload_ids"` // By BUCKET/KEY.
+	SecretsKey []byte               `json:"secrets_key"`
 }
+
+func getFixturePath(release string) string { return "testdata/release-" + release + ".tar.zst" }
 
 // makeBody returns size compressible bytes that differ by label and in every 4 KiB block.
 func makeBody(label string, size int) string {

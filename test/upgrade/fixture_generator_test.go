@@ -19,7 +19,7 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 )
 
-var releasedBinary = flag.String("released-binary", "", "`path` of the executable of release 1.0.0, with which TestGenerateFixture rewrites the fixture")
+var releasedBinary = flag.String("released-binary", "", "`path` of the executable of a release, with which its subtest of TestGenerateFixture rewrites its fixture")
 
 // checkpointInterval is the time between two checkpoints of a node of the release.
 const checkpointInterval = 30 * time.Second
@@ -31,14 +31,21 @@ type releasedCluster struct {
 	file      *config.File
 }
 
-// TestGenerateFixture writes fixturePath. The archive holds no certificate and no private key.
+// TestGenerateFixture must be run for one release, as in -run TestGenerateFixture/1.1.0.
 func TestGenerateFixture(t *testing.T) {
 	if *releasedBinary == "" {
 		t.Skip("-released-binary is not set")
 	}
+	t.Run("1.0.0", func(t *testing.T) { generateFixture(t, "1.0.0", (*releasedCluster).runScenario) })
+	t.Run("1.1.0", func(t *testing.T) { generateFixture(t, "1.1.0", (*releasedCluster).runVersionedScenario) })
+}
+
+// generateFixture writes the archive of release. It holds no certificate and no TLS key.
+func generateFixture(t *testing.T, release string, runScenario func(*releasedCluster, *manifest)) {
 	c := &releasedCluster{t: t, directory: t.TempDir()}
 	m := &manifest{Keys: map[string]accessKey{}, UploadIDs: map[string]string{}}
-	c.runScenario(m)
+	runScenario(c, m)
+	m.SecretsKey, _ = os.ReadFile(filepath.Join(c.file.GetCertificateDirectory(), secretsKeyName)) // Release 1.0.0 has none.
 
 	entries, err := os.ReadDir(c.directory)
 	require.NoError(t, err)
@@ -50,7 +57,7 @@ func TestGenerateFixture(t *testing.T) {
 	encoded, err := json.Marshal(m)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(c.directory, manifestName), encoded, 0o600))
-	writeArchive(t, fixturePath, c.directory)
+	writeArchive(t, getFixturePath(release), c.directory)
 }
 
 func (c *releasedCluster) runScenario(m *manifest) {
@@ -60,12 +67,8 @@ func (c *releasedCluster) runScenario(m *manifest) {
 			c.t.Fatalf("the scenario has run for %v, past the checkpoint at %v", elapsed, limit)
 		}
 	}
-	c.runCommand("dev", "up", "--dir", c.directory, "--nodes", "3", "--shards", "3", "--base-port", strconv.Itoa(fixtureBasePort), "--manual-failover", "--detach")
+	a, b := c.startClusters()
 	defer c.runCommand("dev", "down", "--dir", c.directory)
-	var err error
-	c.file, err = config.Load(filepath.Join(c.directory, config.FileName))
-	require.NoError(c.t, err)
-	a, b := newRootClient(c.t, c.file, clusterA), newRootClient(c.t, c.file, clusterB)
 
 	m.Keys["revoked"], m.Keys["ann"] = c.issueKey("create", "ann"), c.issueKey("rotate", "ann")
 	writeShippedChanges(a, m)
@@ -89,6 +92,14 @@ func (c *releasedCluster) runScenario(m *manifest) {
 	requireElapsedBelow(2 * checkpointInterval)
 	c.injectFault("stop-cluster", "b")
 	c.injectFault("stop-cluster", "witness")
+}
+
+func (c *releasedCluster) startClusters() (a, b client) {
+	c.runCommand("dev", "up", "--dir", c.directory, "--nodes", "3", "--shards", "3", "--base-port", strconv.Itoa(fixtureBasePort), "--manual-failover", "--detach")
+	var err error
+	c.file, err = config.Load(filepath.Join(c.directory, config.FileName))
+	require.NoError(c.t, err)
+	return newRootClient(c.t, c.file, clusterA), newRootClient(c.t, c.file, clusterB)
 }
 
 // sumMetric returns the sum of the named series over all nodes.

@@ -25,7 +25,7 @@ import (
 
 func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	t.Parallel()
-	directory, m := extractFixture(t)
+	directory, m := extractFixture(t, "1.0.0")
 	if output, err := exec.CommandContext(t.Context(), testcluster.GetBinary(t), "encrypt-secrets", "--config", filepath.Join(directory, config.FileName)).CombinedOutput(); err != nil {
 		t.Fatalf("encrypt-secrets: %v\n%s", err, output)
 	}
@@ -65,10 +65,7 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	if report := cluster.RunCommand("drain-report", "1"); !strings.Contains(report, "conflict/overwritten") {
 		t.Errorf("the drain report does not name the superseded key conflict/overwritten:\n%s", report)
 	}
-	// Replicas repair each other, which would hide a data directory that did not open.
-	if quarantined, err := filepath.Glob(filepath.Join(directory, "data", "*", "corrupt-*")); err != nil || len(quarantined) > 0 {
-		t.Errorf("the quarantined directories are %v (error: %v), expected none", quarantined, err)
-	}
+	checkNothingIsQuarantined(t, directory)
 
 	finishUpload(b, "photos/promoted/open-upload")
 	cluster.RunCommand("switchover", "--to", "a")
@@ -95,10 +92,10 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 }
 
 // extractFixture returns the directory of the released cluster, with new certificates.
-func extractFixture(t *testing.T) (directory string, m manifest) {
+func extractFixture(t *testing.T, release string) (directory string, m manifest) {
 	lockFixturePorts(t)
 	directory = t.TempDir()
-	extractArchive(t, fixturePath, directory)
+	extractArchive(t, getFixturePath(release), directory)
 	encoded, err := os.ReadFile(filepath.Join(directory, manifestName))
 	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &m)))
 
@@ -110,6 +107,9 @@ func extractFixture(t *testing.T) (directory string, m manifest) {
 	require.NoError(t, errors.Join(os.Mkdir(certificates, 0o700), authority.Save(certificates), authority.SaveIdentity(certificates, pki.Operator)))
 	for _, node := range file.Nodes {
 		require.NoError(t, authority.SaveIdentity(certificates, node.Name.String()))
+	}
+	if m.SecretsKey != nil {
+		require.NoError(t, os.WriteFile(filepath.Join(certificates, secretsKeyName), m.SecretsKey, 0o600))
 	}
 	return directory, m
 }

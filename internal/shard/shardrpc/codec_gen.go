@@ -446,8 +446,8 @@ func (z *ListQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -468,6 +468,15 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Pull))
+	if z.Pending == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Pending.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+	}
 	return
 }
 
@@ -538,6 +547,25 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Pending = nil
+		} else {
+			if z.Pending == nil {
+				z.Pending = new(object.Record)
+			}
+			bts, err = z.Pending.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pending")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -564,6 +592,11 @@ func (z *ObjectReply) Msgsize() (s int) {
 		s += z.Packed.Msgsize()
 	}
 	s += msgp.Uint8Size
+	if z.Pending == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Pending.Msgsize()
+	}
 	return
 }
 

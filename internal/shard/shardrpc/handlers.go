@@ -61,13 +61,17 @@ func (s *Server) handleReadObject(request Request) error {
 	if isWaiting, err := s.startPullForRead(request, input.Key); isWaiting || err != nil {
 		return err
 	}
+	pending, err := request.findPending(input.Key)
+	if err != nil {
+		return err
+	}
 	record, body, packed, err := request.Shard.LocateObject(input.Key, buffer[:], func(record *object.Record, isPacked bool) bool {
 		return record.Content.Size <= input.MaxBodySize || isPacked && input.MaxBodySize > 0
 	})
 	if err != nil {
 		return err
 	}
-	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull})
+	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull, Pending: pending})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}

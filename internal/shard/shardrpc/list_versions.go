@@ -29,8 +29,8 @@ func (c *versionCursor) seek(name string) *ListEntry {
 	case !isValid || versions.Record == nil || versions.Key.Name != after.Name:
 	case after.Version == nil:
 		isValid = versions.Seek(object.Key{Bucket: c.query.Bucket, Name: name + "\x00"})
-	case !after.Version.Version.After(versions.Record.Content.Version):
-		isValid = versions.SkipThrough(after.Version.Version)
+	case after.Version.GetPosition().Compare(versions.Record.GetPosition()) <= 0:
+		isValid = versions.SkipThrough(after.Version.GetPosition())
 	}
 	return c.makeEntry(isValid)
 }

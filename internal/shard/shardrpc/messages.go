@@ -45,7 +45,8 @@ type ObjectReply struct {
 	Record   *object.Record // May be a tombstone; nil if the key has no record.
 	Packed   *pack.Address  // Replaces Body if that is packed.
 	Pull     PullResult
-	Body     []byte `msg:"-"` // The inline body, which follows the message.
+	Pending  *object.Record // The result of shard.Shard.FindPending.
+	Body     []byte         `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`
 }
@@ -132,7 +133,7 @@ func (p ListPosition) Compare(other ListPosition) int {
 	case p.Upload != nil && other.Upload != nil:
 		return bytes.Compare(p.Upload[:], other.Upload[:])
 	case p.Version != nil && other.Version != nil:
-		return other.Version.Version.Compare(p.Version.Version)
+		return other.Version.GetPosition().Compare(p.Version.GetPosition())
 	}
 	return cmp.Compare(other.countIDs(), p.countIDs())
 }

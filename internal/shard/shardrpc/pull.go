@@ -16,12 +16,12 @@ type PullResult uint8
 const (
 	PullNone       PullResult = 0
 	PullMerged     PullResult = 1 << 0 // The object has every change of the other cluster.
-	PullIncomplete PullResult = 1 << 1 // The body is too large, or the reply is late.
+	PullIncomplete PullResult = 1 << 1 // The record is pending, or the reply is late, or the other cluster is unreachable.
 )
 
 // Puller merges single objects from the other cluster into one shard, ahead of the drain.
 type Puller interface {
-	// ShouldPull reports whether the other cluster is available and may have a change to key that the shard lacks. It does not block.
+	// ShouldPull reports whether the other cluster has returned and may have a change to key that the shard lacks. It does not block.
 	ShouldPull(key object.Key) bool
 	// StartPull returns a function that waits briefly for the pull of key, or nil if there is
 	// nothing to wait for. local is the shard's record, which may be nil. It does not block.
@@ -71,14 +71,27 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 func findDependency(write *shard.Write, method transport.Method) *writeDependency {
 	isConditional := write.Condition != nil || write.EditFlags&shard.EditBound != 0
 	// A copy onto itself fails without a source. Other unconditional edits succeed on an absent key.
-	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); !isConditional && !isSelfCopy {
-		return nil
+	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); isConditional || isSelfCopy {
+		return &writeDependency{Key: write.GetReadKey(), Method: method, IsOnExistence: !isConditional}
 	}
-	key := write.Key
-	if write.Versioning == shard.VersioningEnabled || write.Versioning == shard.VersioningSuspended {
-		key = key.MakeVersionKey(object.CurrentVersionID)
+	if write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact {
+		// A removal uncovers another version. It names one that never exists, because it needs no body.
+		return &writeDependency{Key: write.Key.GetObjectKey().MakeVersionKey(object.VersionID{Version: object.HighestVersion}), Method: method}
 	}
-	return &writeDependency{Key: key, Method: method, IsOnExistence: !isConditional}
+	return nil
+}
+
+// findPending returns the pending record of key, if the request is served by the primary, and then marks the request as
+// incomplete. A read must precede the lookup of the local record with it, or a merge between the two would hide both.
+func (r *Request) findPending(key object.Key) (*object.Record, error) {
+	if !r.Shard.HoldsEpoch() {
+		return nil, nil
+	}
+	pending, err := r.Shard.FindPending(key)
+	if pending != nil {
+		r.pull = PullIncomplete
+	}
+	return pending, err
 }
 
 // handleDependentWrite passes a write to the handler of its method, after a pull if its object needs one.
@@ -92,7 +105,7 @@ func (s *Server) handleDependentWrite(request Request) {
 		return
 	}
 	puller := s.findPuller(request.ID, dependency.Key)
-	if puller == nil {
+	if puller == nil && !request.Shard.MayHavePending() {
 		propose(request)
 		return
 	}
@@ -102,12 +115,14 @@ func (s *Server) handleDependentWrite(request Request) {
 			return err
 		}
 		var wait func() PullResult
-		if !dependency.IsOnExistence || local == nil || !local.IsVisible() {
+		if puller != nil && (!dependency.IsOnExistence || local == nil || !local.IsVisible()) {
 			wait = puller.StartPull(dependency.Key, local)
 		}
 		if wait == nil {
-			propose(request)
-			return nil
+			if _, err = request.findPending(dependency.Key); err == nil {
+				propose(request)
+			}
+			return err
 		}
 		go func() {
 			request.pull = wait()

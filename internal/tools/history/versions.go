@@ -21,13 +21,15 @@ var ErrExpiryUnshipped = errors.New("the standby shows a null version that has e
 type VersionedKey struct {
 	versions        []*acknowledgedVersion // Oldest first.
 	unknownVersions []ObjectVersion        // Without an ID until one is observed.
-	unknownTags     []Value
+	unknownValues   possibleValues         // Of the edits that can take effect at any time.
 	hasUnknownPurge bool
 	// mayLoseNullVersion is set by an expiry or a write of unknown outcome, either of which can take effect at any time.
 	mayLoseNullVersion bool
 	hasUnknownAddition bool
 	// expirableCount is the number of versions through the newest one that a lifecycle rule selects.
 	expirableCount int
+	// beneathNullMarkerCount is the number of versions that are older than the latest null delete marker.
+	beneathNullMarkerCount int
 }
 
 // ObjectVersion is a version as a client sees it.
@@ -42,7 +44,9 @@ type acknowledgedVersion struct {
 	// addedIn and removedIn hold the clusters that have acknowledged or shown that change.
 	addedIn, removedIn []topology.Site
 	mayBeRemoved       bool
-	tag                Value
+	values             possibleValues
+	// privateIn holds the clusters that must refuse an anonymous reader, however far they lag.
+	privateIn []topology.Site
 }
 
 func (k *VersionedKey) findIndex(id string) int {
@@ -60,8 +64,8 @@ func (k *VersionedKey) GetRecentID(age int) string {
 	return NullVersionID
 }
 
-// RecordAddition records the reply to a put, or to a delete without a version ID.
-func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion) {
+// RecordAddition records the reply to a put with acl, or to a delete without a version ID.
+func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion, acl Value) {
 	if reply.Outcome == Unknown {
 		k.unknownVersions = append(k.unknownVersions, ObjectVersion{ETag: added.ETag})
 		k.hasUnknownAddition, k.mayLoseNullVersion = true, true
@@ -72,15 +76,21 @@ func (k *VersionedKey) RecordAddition(reply *Operation, added ObjectVersion) {
 	if added = added.withUniqueID(); added.isNull() {
 		k.RecordRemoval(reply, NullVersionID)
 	}
-	if !added.isNullMarker() {
-		k.versions = append(k.versions, &acknowledgedVersion{ObjectVersion: added, addedIn: []topology.Site{reply.Cluster}})
+	if added.isNullMarker() {
+		k.beneathNullMarkerCount = len(k.versions)
+		return
 	}
+	version := &acknowledgedVersion{ObjectVersion: added, addedIn: []topology.Site{reply.Cluster}, values: possibleValues{TagsIndex: {0}, ACLIndex: {acl}}}
+	if acl == PrivateACL {
+		version.privateIn = []topology.Site{topology.ClusterA, topology.ClusterB}
+	}
+	k.versions = append(k.versions, version)
 }
 
 // RecordExpiringTag records that the latest addition had tag, for which a lifecycle rule adds a delete marker while the version is current.
 func (k *VersionedKey) RecordExpiringTag(reply *Operation, tag Value) {
 	if reply.Outcome == Unknown || reply.Outcome == Succeeded {
-		k.unknownVersions, k.unknownTags = append(k.unknownVersions, ObjectVersion{}), append(k.unknownTags, tag)
+		k.unknownVersions, k.unknownValues[TagsIndex] = append(k.unknownVersions, ObjectVersion{}), append(k.unknownValues[TagsIndex], tag)
 		k.expirableCount, k.mayLoseNullVersion = len(k.versions), true
 	}
 }
@@ -95,21 +105,6 @@ func (k *VersionedKey) RecordRemoval(reply *Operation, id string) {
 		}
 		if version.mayBeRemoved = true; reply.Outcome == Succeeded {
 			version.removedIn = append(version.removedIn, reply.Cluster)
-		}
-	}
-}
-
-// RecordTag records the reply to a tag edit, which changed version id, or no version if that is empty.
-// Unless the request named id, the edit also applies to the higher versions that had yet to drain.
-func (k *VersionedKey) RecordTag(reply *Operation, id string, isNamed bool, tag Value) {
-	first := k.findIndex(id)
-	if reply.Outcome == Unknown || reply.Outcome == Succeeded && first < 0 {
-		k.unknownTags = append(k.unknownTags, tag)
-		return
-	}
-	for index, version := range k.versions {
-		if reply.Outcome == Succeeded && (index == first || index > first && !isNamed) {
-			version.tag = tag
 		}
 	}
 }
@@ -158,9 +153,8 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 			return fmt.Errorf("cluster %s shows version %v, which no request wrote", reply.Cluster, version)
 		}
 	}
-	isCurrent := reply.IsFinal || reply.IsPrimary && (reply.IsDrained || reply.Pull == PullMerged)
 	mustReflect := func(clusters []topology.Site) bool {
-		return isCurrent && len(clusters) > 0 || slices.Contains(clusters, reply.Cluster)
+		return reply.isCurrent() && len(clusters) > 0 || slices.Contains(clusters, reply.Cluster)
 	}
 	for _, version := range covered {
 		switch isShown := slices.ContainsFunc(shown, func(other ObjectVersion) bool { return other.ID == version.ID }); {
@@ -171,13 +165,23 @@ func (k *VersionedKey) checkPresence(reply *Operation, shown []ObjectVersion, co
 		case isShown:
 			version.addedIn = append(version.addedIn, reply.Cluster)
 		case !mustReflect(version.addedIn):
-		case !version.mayBeRemoved && !k.hasUnknownPurge && (!k.mayLoseNullVersion || !version.isNull()):
+		case !k.mayLack(version):
 			return fmt.Errorf("cluster %s lacks the acknowledged version %s", reply.Cluster, version.ID)
 		default:
 			version.removedIn = append(version.removedIn, reply.Cluster)
 		}
 	}
 	return nil
+}
+
+// isCurrent reports whether the reply to a read must reflect every acknowledged write.
+func (o *Operation) isCurrent() bool {
+	return o.IsFinal || o.IsPrimary && (o.IsDrained || o.Pull == PullMerged)
+}
+
+// mayLack reports whether a request or a lifecycle rule may have removed version.
+func (k *VersionedKey) mayLack(version *acknowledgedVersion) bool {
+	return version.mayBeRemoved || k.hasUnknownPurge || k.mayLoseNullVersion && version.isNull()
 }
 
 // hasExpiredOnlyIn reports whether version is a null version that a rule selects and no request has removed, and only cluster has lacked it.
@@ -198,14 +202,6 @@ func (k *VersionedKey) identifyVersion(shown ObjectVersion) bool {
 		}
 	}
 	return false
-}
-
-// CheckFinalTag checks the tag that version id has after the last drain.
-func (k *VersionedKey) CheckFinalTag(id string, tag Value) error {
-	if index := k.findIndex(id); index >= 0 && k.versions[index].tag != tag && !slices.Contains(k.unknownTags, tag) {
-		return fmt.Errorf("version %s has the tag %d, expected %d", id, tag, k.versions[index].tag)
-	}
-	return nil
 }
 
 // AddVersionViolation records err, unless it is nil, as a violation of RuleVersions.

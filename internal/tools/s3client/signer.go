@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Credentials identifies the signer of requests.
+// Credentials identifies the signer of requests. With an empty AccessKeyID, requests are anonymous.
 type Credentials struct {
 	AccessKeyID     string
 	SecretAccessKey string
@@ -75,6 +75,9 @@ func (s *signer) appendSignedHeader(buffer []byte, request *Request, now time.Ti
 	}
 	if request.Method == http.MethodPut || request.Method == http.MethodPost {
 		buffer = append(strconv.AppendInt(append(buffer, "content-length: "...), contentLength, 10), "\r\n"...)
+	}
+	if s.credentials.AccessKeyID == "" {
+		return append(buffer, "\r\n"...)
 	}
 	buffer = appendStrings(buffer, "authorization: AWS4-HMAC-SHA256 Credential=", s.credentials.AccessKeyID, "/", s.scope, ", SignedHeaders=")
 	buffer = append(s.appendHeaderNames(buffer), ", Signature="...)

@@ -16,20 +16,23 @@ import (
 const expiryTimeout = 20 * time.Second
 
 // bucketFixture is a deployment of one shard with one bucket.
-type bucketFixture struct{ *deployment }
+type bucketFixture struct {
+	*deployment
+	client s3client.Options
+}
 
 func runBucketTest(t *testing.T, test func(bucketFixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
 		d.newDriver(drawBodySize)
-		test(bucketFixture{d})
+		test(bucketFixture{d, d.makeWorkloadOptions("", nil).Client})
 	})
 }
 
-func (f bucketFixture) requireStatus(site topology.Site, request s3client.Request, expected int, description string) {
+func (f bucketFixture) requireStatus(site topology.Site, request s3client.Request, expected int, description string) *s3client.Response {
 	f.t.Helper()
-	client, err := s3client.New(f.config.GetEndpoints(site)[0], f.makeWorkloadOptions("", nil).Client)
+	client, err := s3client.New(f.config.GetEndpoints(site)[0], f.client)
 	require.NoError(f.t, err)
 	defer client.CloseIdleConnections()
 	var response s3client.Response
@@ -37,6 +40,7 @@ func (f bucketFixture) requireStatus(site topology.Site, request s3client.Reques
 	if require.NoError(f.t, client.Do(&request, &response)); response.Header.StatusCode() != expected {
 		f.t.Fatalf("%s has status %d on cluster %s, expected %d: %s", description, response.Header.StatusCode(), site, expected, response.Body)
 	}
+	return &response
 }
 
 func (f bucketFixture) putResource(key, query, body string) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -24,9 +25,10 @@ const (
 )
 
 // VersionLoad adds, removes, edits, reads and lists versions in a versioned bucket of its own.
-// It suspends versioning at times, and a lifecycle rule expires some of its uploads.
+// Some reads are anonymous. It suspends versioning at times, and a lifecycle rule expires some of its uploads.
 type VersionLoad struct {
 	*Driver
+	anonymous      *Driver // Only its clients are used.
 	versionClients [versionClientCount]versionClient
 }
 
@@ -37,16 +39,38 @@ type versionClient struct {
 	keys   []*history.VersionedKey
 	report history.Report
 	log    bytes.Buffer
+	// anonymousClients maps each client of the driver to one for the same node that does not sign.
+	anonymousClients map[*s3client.Client]*s3client.Client
 }
 
 // NewVersionLoad returns a load with an empty history.
 func NewVersionLoad(options Options) (*VersionLoad, error) {
 	driver, err := NewDriver(options)
-	l := &VersionLoad{Driver: driver}
-	for index := range l.versionClients {
-		l.versionClients[index].driver, l.versionClients[index].index = driver, index
+	if err != nil {
+		return nil, err
 	}
-	return l, err
+	options.Client.Credentials = s3client.Credentials{}
+	anonymous, err := NewDriver(options)
+	if err != nil {
+		return nil, err
+	}
+	anonymousClients := map[*s3client.Client]*s3client.Client{}
+	for cluster, clients := range driver.clients {
+		for node, client := range clients {
+			anonymousClients[client] = anonymous.clients[cluster][node]
+		}
+	}
+	l := &VersionLoad{Driver: driver, anonymous: anonymous}
+	for index := range l.versionClients {
+		l.versionClients[index] = versionClient{exchange: exchange{driver: driver}, index: index, anonymousClients: anonymousClients}
+	}
+	return l, nil
+}
+
+// CloseIdleConnections is Driver.CloseIdleConnections that includes the anonymous clients.
+func (l *VersionLoad) CloseIdleConnections() {
+	l.Driver.CloseIdleConnections()
+	l.anonymous.CloseIdleConnections()
 }
 
 // CreateBucket is Driver.CreateBucket that also enables versioning and sets the lifecycle rule.
@@ -113,9 +137,10 @@ func (c *versionClient) sendRequest(cluster topology.Site, random *rand.Rand) (i
 	if random.IntN(2) == 0 {
 		id = c.keys[key].GetRecentID(random.IntN(3))
 	}
-	switch draw := random.IntN(60); {
+	acl := []history.Value{history.PrivateACL, history.PublicACL}[random.IntN(2)]
+	switch draw := random.IntN(78); {
 	case draw < 20:
-		return c.putVersion(key, draw < 2).IsPrimary
+		return c.putVersion(key, acl, draw < 2).IsPrimary
 	case draw < 30:
 		return c.deleteVersion(key, id).IsPrimary
 	case draw < 42:
@@ -125,6 +150,10 @@ func (c *versionClient) sendRequest(cluster topology.Site, random *rand.Rand) (i
 	case draw < 59:
 		reply, _ := c.listVersions(key, false)
 		return reply.IsPrimary
+	case draw < 69:
+		return c.setVersionACL(key, id, acl).IsPrimary
+	case draw < 77:
+		return c.readAnonymously(key, id).IsPrimary
 	}
 	return c.purgeKey(key).IsPrimary
 }
@@ -140,12 +169,17 @@ func (c *versionClient) beginVersionRequest(method string, key int, query, id st
 	c.beginRequest(method, c.getName(key), query)
 }
 
-// sendPrepared sends the prepared request. The outcome is NotFound for a missing version or a delete marker.
 func (c *versionClient) sendPrepared(key int) *history.Operation {
+	return c.sendWithClient(c.client, key)
+}
+
+// sendWithClient sends the prepared request. The outcome is NotFound for a missing
+// version, a delete marker, or a version that an anonymous client may not read.
+func (c *versionClient) sendWithClient(client *s3client.Client, key int) *history.Operation {
 	reply := &history.Operation{Kind: history.Put}
-	c.decodeResult(reply, c.client.Do(&c.request, &c.response))
+	c.decodeResult(reply, client.Do(&c.request, &c.response))
 	if c.report.OperationCount++; reply.Outcome == history.Unexpected {
-		if code := c.response.GetErrorCode(); code == "NoSuchVersion" || code == "MethodNotAllowed" {
+		if code := c.response.GetErrorCode(); code == "NoSuchVersion" || code == "MethodNotAllowed" || code == "AccessDenied" && client != c.client {
 			reply.Outcome = history.NotFound
 		} else {
 			c.addViolation(key, c.response.CheckStatus())
@@ -154,21 +188,22 @@ func (c *versionClient) sendPrepared(key int) *history.Operation {
 	if reply.Pull == history.PullMerged {
 		c.report.PulledCount++
 	}
-	fmt.Fprintf(&c.log, "%v %s %s/%s?%s: %v in %v, epoch %d, primary %t, drained %t, pull %v, version %s\n", c.driver.history.GetTime(), c.request.Method,
-		c.request.Bucket, c.getName(key), c.request.Query, reply.Outcome, reply.Cluster, reply.Epoch, reply.IsPrimary, reply.IsDrained, reply.Pull, c.getVersionID())
+	fmt.Fprintf(&c.log, "%v %s %s/%s?%s %v: %v in %v, epoch %d, primary %t, drained %t, pull %v, version %s\n", c.driver.history.GetTime(), c.request.Method,
+		c.request.Bucket, c.getName(key), c.request.Query, c.request.Headers, reply.Outcome, reply.Cluster, reply.Epoch, reply.IsPrimary, reply.IsDrained, reply.Pull, c.getVersionID())
 	return reply
 }
 
 func formatETag(body []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(body)) }
 
-func (c *versionClient) putVersion(key int, isExpiring bool) *history.Operation {
+func (c *versionClient) putVersion(key int, acl history.Value, isExpiring bool) *history.Operation {
 	c.beginVersionRequest(http.MethodPut, key, "", "")
 	c.setObjectBody(history.Value(c.driver.lastWrite.Add(1)))
+	c.addHeader("x-amz-acl", cannedACLs[acl])
 	if isExpiring {
 		c.addHeader("x-amz-tagging", "write="+formatValue(expiringTag))
 	}
 	reply := c.sendPrepared(key)
-	c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID(), ETag: formatETag(c.body)})
+	c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID(), ETag: formatETag(c.body)}, acl)
 	if isExpiring {
 		c.keys[key].RecordExpiringTag(reply, expiringTag)
 	}
@@ -179,7 +214,7 @@ func (c *versionClient) deleteVersion(key int, id string) *history.Operation {
 	c.beginVersionRequest(http.MethodDelete, key, "", id)
 	reply := c.sendPrepared(key)
 	if id == "" {
-		c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID()})
+		c.keys[key].RecordAddition(reply, history.ObjectVersion{ID: c.getVersionID()}, history.PrivateACL)
 	} else {
 		c.keys[key].RecordRemoval(reply, id)
 	}
@@ -193,15 +228,6 @@ func (c *versionClient) purgeKey(key int) *history.Operation {
 		reply.Cluster = topology.GetOwner(result.findVersion(c.getName(key)).GetEpoch()) // A switchover can divide the shards.
 	}
 	c.keys[key].RecordRemoval(reply, "")
-	return reply
-}
-
-func (c *versionClient) tagVersion(key int, id string) *history.Operation {
-	tag := history.Value(c.driver.lastWrite.Add(1))
-	c.beginVersionRequest(http.MethodPut, key, "tagging=", id)
-	c.setXMLBody("<Tagging><TagSet><Tag><Key>write</Key><Value>", fmt.Sprint(uint32(tag)), "</Value></Tag></TagSet></Tagging>")
-	reply := c.sendPrepared(key)
-	c.keys[key].RecordTag(reply, c.getVersionID(), id != "", tag)
 	return reply
 }
 
@@ -246,16 +272,9 @@ func (c *versionClient) listVersions(key int, isFinal bool) (reply *history.Oper
 func (c *versionClient) checkFinalKey(cluster topology.Site, key int) bool {
 	reply, listed := c.listVersions(key, true)
 	for _, version := range listed {
-		if version.ETag == "" {
-			continue
-		}
-		c.beginVersionRequest(http.MethodGet, key, "tagging=", version.ID)
-		if c.sendPrepared(key).Outcome != history.Succeeded {
+		if version.ETag != "" && !c.checkFinalValues(key, version) {
 			return false
 		}
-		read := history.Operation{Kind: history.GetTags}
-		c.decodeValues(&read)
-		c.addViolation(key, c.keys[key].CheckFinalTag(version.ID, read.Values[history.TagsIndex]))
 	}
 	return reply.Outcome == history.Succeeded && reply.Cluster == cluster
 }

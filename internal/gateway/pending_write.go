@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+// pendingWrite is a write, and what each attempt to commit it needs to set the fields that depend on the lease and the configuration.
+type pendingWrite struct {
+	shard.Write
+	hasVersionID bool // The request names a version.
+	edit         Edit
+	found        *object.Record // The record that authorized edit, or nil.
+	selfCopy     *SelfCopy
+}
+
+func (write *pendingWrite) hasKeyUnits() bool { return write.ClusterVersion >= release.VersionKeyUnits }
+
+// setVersioning makes write follow the state that its bucket has when it is sent.
+func (write *pendingWrite) setVersioning(configuration *control.Configuration, status control.VersioningStatus) {
+	write.ClusterVersion = configuration.ClusterVersion
+	write.MayMissVersioning = write.hasKeyUnits() && !write.hasVersionID && configuration.HasUndrainedSkippedEpoch()
+	switch {
+	case write.Versioning == shard.VersioningExact:
+	case status == control.VersioningEnabled:
+		write.Versioning = shard.VersioningEnabled
+	case status == control.VersioningSuspended:
+		write.Versioning = shard.VersioningSuspended
+	}
+}
+
+// setEditRules sets the fields that decide how an edit or a self-copy merges with the undrained epochs of lease.
+func (write *pendingWrite) setEditRules(lease Lease) error {
+	if selfCopy := write.selfCopy; selfCopy != nil {
+		origin := selfCopy.Source.Content.GetOrigin()
+		if origin.Epoch >= lease.Epoch || selfCopy.DrainedThrough+1 >= lease.Epoch {
+			return nil
+		}
+		if !write.hasKeyUnits() || write.Versioning == shard.VersioningOff { // The request must start again as an edit.
+			return ErrRecordChanged
+		}
+		write.Record.Content.Source, write.edit, write.found = &origin, selfCopy.Edit, selfCopy.Source
+		write.RestrictedRegisters = selfCopy.Edit.Restricted
+	} else if write.Operation != shard.OperationEdit {
+		return nil
+	}
+	edit, acl := &write.edit, &write.Record.ACL
+	mayBeStale := lease.Undrained && (write.found == nil || write.found.Content.GetOrigin().Epoch < lease.Epoch)
+	write.Registers, write.EditFlags, acl.Delegation = edit.Registers, 0, nil
+	if edit.IsBound || mayBeStale && edit.Restricted != 0 && write.selfCopy == nil && !write.hasVersionID {
+		write.EditFlags |= shard.EditBound
+	}
+	if edit.Registers.Has(object.HeadersRegister) {
+		write.EditFlags |= shard.EditKeepsRestatedGrants
+	} else if lease.Undrained && write.EditFlags == 0 && write.Condition == nil {
+		write.EditFlags |= shard.EditAllowsAbsentKey
+	}
+	if mayBeStale && write.hasKeyUnits() && edit.Authority != 0 {
+		acl.Delegation = object.NewDelegation(write.found, edit.Authority, lease.Epoch, acl.Grants)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package object
+
+import "github.com/tinylib/msgp/msgp"
+
+//msgp:ignore ACL
+//msgp:vartuple Grant
+
+// ACL holds the grants beyond the owner's implicit full control.
+type ACL struct {
+	Version Version
+	Grants  Grants
+	// Delegation is nil unless a write of an older epoch can cancel this one. It is immutable.
+	Delegation *Delegation
+}
+
+// Grants is the value of an ACL.
+type Grants []Grant
+
+// Grant gives a permission to a user or a group.
+type Grant struct {
+	Grantee    UserID
+	Permission Permission
+}
+
+// Groups that a grant can name. No user ID contains a colon.
+const (
+	AllUsers           UserID = "group:AllUsers"
+	AuthenticatedUsers UserID = "group:AuthenticatedUsers"
+)
+
+// IsPublic reports whether the grantee is a group.
+func (g Grant) IsPublic() bool { return g.Grantee == AllUsers || g.Grantee == AuthenticatedUsers }
+
+// Permission is a set of S3 ACL permissions.
+type Permission uint8
+
+// The S3 ACL permissions.
+const (
+	PermissionRead Permission = 1 << iota
+	PermissionWrite
+	PermissionReadACL
+	PermissionWriteACL
+	PermissionFullControl = PermissionRead | PermissionWrite | PermissionReadACL | PermissionWriteACL
+)
+
+// IntersectGrants returns the permissions of grants that limit gives to the same grantees.
+func IntersectGrants(grants, limit Grants) Grants {
+	var common Grants
+	for _, grant := range grants {
+		var allowed Permission
+		for _, other := range limit {
+			if other.Grantee == grant.Grantee {
+				allowed |= other.Permission
+			}
+		}
+		if grant.Permission&^allowed == 0 {
+			common = append(common, grant)
+			continue
+		}
+		// S3 has a name only for a single permission and for all four.
+		for permission := PermissionRead; permission <= PermissionWriteACL; permission <<= 1 {
+			if grant.Permission&allowed&permission != 0 {
+				common = append(common, Grant{Grantee: grant.Grantee, Permission: permission})
+			}
+		}
+	}
+	return common
+}
+
+// An ACL is encoded as an array of its fields, without a nil Delegation. A generated codec would neither omit it nor reset it.
+const (
+	plainACLLength     = 2
+	delegatedACLLength = 3
+)
+
+// MarshalMsg implements msgp.Marshaler.
+func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
+	length := uint32(plainACLLength)
+	if a.Delegation != nil {
+		length = delegatedACLLength
+	}
+	data, err = a.Version.MarshalMsg(msgp.AppendArrayHeader(data, length))
+	if err == nil {
+		data, err = a.Grants.MarshalMsg(data)
+	}
+	if err == nil && a.Delegation != nil {
+		data, err = a.Delegation.MarshalMsg(data)
+	}
+	return data, err
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Grants.
+func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
+	a.Delegation = nil
+	length, data, err := msgp.ReadArrayHeaderBytes(data)
+	if err == nil && length != plainACLLength && length != delegatedACLLength {
+		err = msgp.ArrayError{Wanted: plainACLLength, Got: length}
+	}
+	if err == nil {
+		data, err = a.Version.UnmarshalMsg(data)
+	}
+	if err == nil {
+		data, err = a.Grants.UnmarshalMsg(data)
+	}
+	if err == nil && length == delegatedACLLength {
+		a.Delegation = new(Delegation)
+		data, err = a.Delegation.UnmarshalMsg(data)
+	}
+	return data, err
+}
+
+// Msgsize implements msgp.Sizer.
+func (a *ACL) Msgsize() int {
+	size := 1 + a.Version.Msgsize() + a.Grants.Msgsize()
+	if a.Delegation != nil {
+		size += a.Delegation.Msgsize()
+	}
+	return size
+}

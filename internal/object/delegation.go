@@ -1,0 +1,157 @@
+package object
+
+//msgp:vartuple Delegation
+
+// Delegation accompanies an ACL edit that only the object's own owner, ACL or tags authorized, while
+// an older epoch was undrained. That epoch may already have replaced them. Its write then cancels the edit.
+//
+// A cancelled edit keeps its version. It adds no grant to the ACL beneath it, and restores none that it removed.
+// Consecutive such edits of one epoch form a chain, which has one Delegation and is cancelled whole.
+type Delegation struct {
+	// Authority has the version of each register that authorized the chain, and HighestVersion for the others.
+	Authority Versions
+	Found     Version // Of the ACL that the chain's first edit replaced.
+	Kept      Grants  // What every edit of the chain granted.
+	// Base is the highest known write of the ACL beneath the chain. If it is a bound edit, BaseContent is the version of its content.
+	Base        ACL
+	BaseContent Version
+	IsCancelled bool
+}
+
+// aclIndex is the index of the ACL in Versions.
+const aclIndex = RegisterCount - 1
+
+// NewDelegation returns the Delegation of an edit in epoch that sets grants, and that the given registers of found authorized.
+func NewDelegation(found *Record, authority Registers, epoch Epoch, grants Grants) *Delegation {
+	stored := *found
+	stored.RemoveDerivedEdits() // A key edit is the Base only while it reaches this version.
+	delegation := Delegation{
+		Authority: Versions{HighestVersion, HighestVersion, HighestVersion, HighestVersion},
+		Found:     found.ACL.Version, Kept: grants, Base: stored.ACL, BaseContent: stored.getBoundACLContent(),
+	}
+	if chain := found.ACL.Delegation; chain != nil && !chain.IsCancelled && found.ACL.Version.Epoch == epoch {
+		delegation = *chain
+		delegation.Kept = IntersectGrants(grants, chain.Kept)
+	}
+	for index, version := range found.GetVersions() {
+		if authority.Has(1 << index) {
+			delegation.Authority[index] = MinVersion(delegation.Authority[index], version)
+		}
+	}
+	return &delegation
+}
+
+// IsCancelled reports whether a is an edit whose authority was stale.
+func (a *ACL) IsCancelled() bool { return a.Delegation != nil && a.Delegation.IsCancelled }
+
+// CancelDelegation cancels the edit in r.ACL, which must have a Delegation.
+func (r *Record) CancelDelegation() {
+	r.ACL.Delegation = new(*r.ACL.Delegation)
+	r.ACL.Delegation.IsCancelled = true
+	r.reviewDelegations()
+}
+
+// FindCancelledRegisters returns the registers that hold an edit which merged, a later state of r, has cancelled.
+func (r *Record) FindCancelledRegisters(merged *Record) Registers {
+	cancelled := r.FindNewerRegisters(merged) // Only a bound edit gives way to a lower version.
+	if merged.ACL.Version == r.ACL.Version && merged.ACL.IsCancelled() && !r.ACL.IsCancelled() {
+		cancelled |= ACLRegister
+	}
+	return cancelled
+}
+
+// HasSameDelegations reports whether r and other agree on every Delegation. A merge can change one without raising a version.
+func (r *Record) HasSameDelegations(other *Record) bool {
+	return r.ACL.Delegation.isEqual(other.ACL.Delegation) && r.getUnboundACL().Delegation.isEqual(other.getUnboundACL().Delegation)
+}
+
+func (d *Delegation) isEqual(other *Delegation) bool {
+	if d == nil || other == nil {
+		return d == other
+	}
+	return d.IsCancelled == other.IsCancelled && d.Base.Version == other.Base.Version && d.Base.Delegation.isEqual(other.Base.Delegation)
+}
+
+func (r *Record) getUnboundACL() *ACL {
+	if r.Unbound != nil && r.Unbound.ACL.Version != (Version{}) {
+		return &r.Unbound.ACL
+	}
+	return &r.ACL
+}
+
+// getBoundACLContent returns the content version to which the ACL is bound, or zero.
+func (r *Record) getBoundACLContent() Version {
+	if r.getUnboundACL() != &r.ACL {
+		return r.Content.Version
+	}
+	return Version{}
+}
+
+// reviewDelegations updates the delegations of r, the merge of sources, with the writes that it has overwritten.
+func (r *Record) reviewDelegations(sources ...*Record) {
+	review := func(acl ACL) ACL {
+		for _, source := range sources {
+			acl = acl.raiseBase(source.ACL, source.getBoundACLContent()).raiseBase(*source.getUnboundACL(), Version{})
+		}
+		return acl.cancelIfStale(r.Content.Version, sources)
+	}
+	if r.ACL = review(r.ACL); r.Unbound != nil {
+		r.Unbound = &Fields{Headers: r.Unbound.Headers, Tags: r.Unbound.Tags, ACL: review(r.Unbound.ACL)}
+	}
+}
+
+// raiseBase returns a with the write other merged into its base. boundContent is as Delegation.BaseContent.
+func (a ACL) raiseBase(other ACL, boundContent Version) ACL {
+	if a.Delegation == nil || other.Version.After(a.Version) {
+		return a
+	}
+	delegation := *a.Delegation
+	a.Delegation = &delegation
+	if isInChain := other.Version.Epoch == a.Version.Epoch && other.Version.After(delegation.Found); isInChain {
+		if other.Delegation == nil {
+			return a
+		}
+		delegation.IsCancelled = delegation.IsCancelled || other.IsCancelled()
+		other, boundContent = other.Delegation.Base, other.Delegation.BaseContent
+	}
+	previous := delegation.Base
+	if other.Version.After(previous.Version) {
+		delegation.Base, delegation.BaseContent, other, boundContent = other, boundContent, previous, delegation.BaseContent
+	}
+	delegation.Base = delegation.Base.raiseBase(other, boundContent)
+	delegation.followCancelledBase(previous)
+	return a
+}
+
+// followCancelledBase cancels d if it relied on the grants of an edit, which a cancellation has changed from those of previous.
+func (d *Delegation) followCancelledBase(previous ACL) {
+	if d.Authority[aclIndex] != HighestVersion && d.Base.IsCancelled() && !d.Base.Delegation.isEqual(previous.Delegation) {
+		d.IsCancelled = true
+	}
+}
+
+// cancelIfStale returns a as it applies to content. It is cancelled if a source shows that an older epoch has replaced its authority.
+func (a ACL) cancelIfStale(content Version, sources []*Record) ACL {
+	if a.Delegation == nil {
+		return a
+	}
+	delegation := *a.Delegation
+	delegation.Base = delegation.Base.cancelIfStale(content, sources)
+	delegation.followCancelledBase(a.Delegation.Base)
+	for _, source := range sources {
+		versions := source.GetVersions()
+		versions[aclIndex] = delegation.Base.Version
+		for index, version := range versions {
+			if version.After(delegation.Authority[index]) && version.Epoch < a.Version.Epoch {
+				delegation.IsCancelled = true
+			}
+		}
+	}
+	if a.Delegation = &delegation; delegation.IsCancelled {
+		a.Grants = nil
+		if delegation.BaseContent == (Version{}) || delegation.BaseContent == content {
+			a.Grants = IntersectGrants(delegation.Kept, delegation.Base.Grants)
+		}
+	}
+	return a
+}

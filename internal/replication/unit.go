@@ -1,0 +1,217 @@
+package replication
+
+import (
+	"context"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
+)
+
+const (
+	// maxOfferedUnitRows is the shard.UnitQuery.RowLimit of an offer. It bounds the cost of a write to an object with many versions.
+	maxOfferedUnitRows = 32
+	// maxUnitRows replaces it in a pull, and once the peer has asked for lower versions.
+	maxUnitRows = 1024
+	// maxBatchUnitsSize is the encoded size after which a batch takes no further unit.
+	maxBatchUnitsSize = 2 << 20
+	// unitReadLockCount is the number of lock stripes of readUnitExclusively.
+	unitReadLockCount = 61
+)
+
+// hasUnits reports whether every node runs release.VersionKeyUnits.
+func (s *Service) hasUnits() bool {
+	return s.options.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
+}
+
+// makeUnitQuery returns a query without a key.
+func (w *worker) makeUnitQuery(rowLimit int) (shard.UnitQuery, error) {
+	query := shard.UnitQuery{RowLimit: rowLimit}
+	status, err := w.Shard.GetStatus()
+	if status.PeerIncarnation == uint64(w.identity.ReceiverIncarnation) {
+		query.Shipped = status.Shipped
+	}
+	if w.Shard.HoldsEpoch() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if !w.backlogEnd.After(query.Shipped) {
+			w.backlogEnd = status.Version
+		}
+		query.BacklogEnd = object.MaxVersion(w.backlogEnd, object.Version{Epoch: status.Version.Epoch})
+	}
+	return query, err
+}
+
+// appendUnit adds a unit to merge. dueBodies holds the body of each of query.Offers, or nil. It returns those that the unit carries.
+func (w *worker) appendUnit(source *shard.UnitSource, merge *shard.Merge, query shard.UnitQuery, dueBodies [][]byte) (bodies [][]byte, err error) {
+	extended := *merge
+	if err := source.AppendUnit(&extended, query); err != nil {
+		return nil, err
+	}
+	offers := extended.Offers[len(merge.Offers):]
+	if err := w.guardLegacyRemovals(query.Key, offers); err != nil {
+		return nil, err
+	}
+	// Without their purge, the tombstones of the unit would uncover the versions that only the peer has.
+	if err := w.Shard.AppendPrefixTombstone(&extended, query.Key, query.Shipped); err != nil {
+		return nil, err
+	}
+	for index, body := range dueBodies[:min(len(dueBodies), len(query.Offers))] {
+		if offers[index].HasBody {
+			bodies = append(bodies, body)
+		}
+	}
+	*merge = extended
+	return bodies, nil
+}
+
+// readUnit is appendUnit for a single unit. dueBody belongs to the first of query.Offers.
+func (w *worker) readUnit(merge *shard.Merge, query shard.UnitQuery, dueBody []byte) (bodies [][]byte, err error) {
+	source, release, err := w.Shard.OpenUnitSource()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return w.appendUnit(source, merge, query, [][]byte{dueBody})
+}
+
+// readUnitExclusively is readUnit for one caller per object at a time. Each deferred record of a hot key reads
+// its unit in milliseconds of CPU time, so concurrent reads would starve the goroutine that applies users' writes.
+func (w *worker) readUnitExclusively(ctx context.Context, merge *shard.Merge, query shard.UnitQuery, dueBody []byte) (bodies [][]byte, err error) {
+	lock := w.unitReadLocks[object.ComputeCRC([]byte(query.Key.Name))%unitReadLockCount]
+	if err := wait.AcquireSlot(ctx, lock); err != nil {
+		return nil, err
+	}
+	defer func() { <-lock }()
+	return w.readUnit(merge, query, dueBody)
+}
+
+// unitGroups groups the dirty records of a batch by object.
+type unitGroups struct {
+	groups  [][]shard.DirtyObject
+	indexes map[object.Key]int
+}
+
+func (u *unitGroups) addObject(dirty shard.DirtyObject) {
+	if u.indexes == nil {
+		u.indexes = map[object.Key]int{}
+	}
+	key := dirty.Entry.Key.GetObjectKey()
+	index, found := u.indexes[key]
+	if !found {
+		index, u.indexes[key] = len(u.groups), len(u.groups)
+		u.groups = append(u.groups, nil)
+	}
+	u.groups[index] = append(u.groups[index], dirty)
+}
+
+// addUnits adds the unit of each group to batch. A unit that cannot be read or exceeds maxBatchUnitsSize is deferred.
+func (w *worker) addUnits(ctx context.Context, batch *offerBatch, groups [][]shard.DirtyObject) {
+	if len(groups) == 0 {
+		return
+	}
+	query, err := w.makeUnitQuery(maxOfferedUnitRows)
+	source, release, openError := w.Shard.OpenUnitSource()
+	if openError == nil {
+		defer release()
+	}
+	size := 0
+	for _, group := range groups {
+		start := len(batch.merge.Offers)
+		if err != nil || openError != nil || size > maxBatchUnitsSize || w.addUnit(ctx, source, batch, query, group) != nil {
+			for _, dirty := range group {
+				batch.deferred = append(batch.deferred, deferEntry(dirty.Entry, dirty.Record))
+			}
+		}
+		for index := start; index < len(batch.merge.Offers); index++ {
+			size += batch.merge.Offers[index].Msgsize()
+		}
+	}
+}
+
+func (w *worker) addUnit(ctx context.Context, source *shard.UnitSource, batch *offerBatch, query shard.UnitQuery, group []shard.DirtyObject) error {
+	query.Key = group[0].Entry.Key.GetObjectKey()
+	var dueBodies [][]byte
+	for _, dirty := range group {
+		query.Offers = append(query.Offers, shard.Offer{Key: dirty.Entry.Key, Record: *dirty.Record, HasBody: dirty.Body != nil})
+		dueBodies = append(dueBodies, dirty.Body)
+	}
+	bodies, err := w.appendUnit(source, &batch.merge, query, dueBodies)
+	if err != nil {
+		return err
+	}
+	offers := batch.merge.Offers[len(batch.entries):]
+	for _, body := range append(bodies, w.attachHighestBody(ctx, offers, len(group))) {
+		batch.addBody(body)
+	}
+	for _, dirty := range group {
+		batch.entries = append(batch.entries, dirty.Entry)
+	}
+	batch.entries = append(batch.entries, make([]*shard.DirtyEntry, len(offers)-len(group))...)
+	return nil
+}
+
+// attachHighestBody attaches and returns the body of the highest version in offers, for which the others may
+// wait. It returns nil if that version is among the first dueCount, or if its body is large or cannot be read.
+func (w *worker) attachHighestBody(ctx context.Context, offers []shard.Offer, dueCount int) []byte {
+	index := findHighestVersion(offers)
+	if index < dueCount {
+		return nil
+	}
+	offer := &offers[index]
+	_, body, err := w.Shard.ReadObject(ctx, offer.Key, func(record *object.Record) bool {
+		return record.Content.Version == offer.Record.Content.Version && record.Content.Size <= maxAttachedBodySize
+	})
+	if offer.HasBody = err == nil && body != nil; !offer.HasBody {
+		return nil
+	}
+	return body
+}
+
+// findHighestVersion returns the index of the highest visible record, or -1.
+func findHighestVersion(offers []shard.Offer) int {
+	highest := -1
+	for index := range offers {
+		if record := &offers[index].Record; record.IsVisible() && (highest < 0 || object.CompareVersions(record, &offers[highest].Record) > 0) {
+			highest = index
+		}
+	}
+	return highest
+}
+
+// offerUnit offers the unit that begins with due, and returns its outcomes. It continues with lower versions until the peer
+// can name the merged current one. If due must wait for another version, it promotes that one to the front of priority.
+func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priority, due shard.Offer, body []byte) ([]shard.Outcome, error) {
+	query, err := w.makeUnitQuery(maxOfferedUnitRows)
+	if err != nil {
+		return nil, err
+	}
+	for query.Key, query.Offers = due.Key.GetObjectKey(), []shard.Offer{due}; ; r.transfer = nil {
+		var merge shard.Merge
+		bodies, err := w.readUnitExclusively(ctx, &merge, query, body)
+		if err != nil {
+			return nil, err
+		}
+		query.Below, query.RowLimit = merge.Units[0].Floor, maxUnitRows
+		outcomes, err := w.sendOffers(ctx, r, &merge, bodies)
+		if err == nil && !merge.HasUnits {
+			outcomes, err = w.resolveLegacyRemoval(ctx, &merge, outcomes)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if first := slices.Index(outcomes, shard.OutcomeNeedContentFirst); first >= 0 && outcomes[0] == shard.OutcomeWaiting {
+			w.requestPromotion(merge.Offers[first].Key, priority)
+		}
+		if outcomes[0] != shard.OutcomeNeedLowerVersions {
+			return outcomes, nil
+		}
+		for index := len(query.Offers); index < len(outcomes); index++ {
+			if outcomes[index] == shard.OutcomeNeedLowerVersions {
+				query.Offers = append(query.Offers, merge.Offers[index])
+			}
+		}
+	}
+}

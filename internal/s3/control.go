@@ -1,0 +1,37 @@
+package s3
+
+import (
+	"context"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
+)
+
+// Control is the part of *controlrpc.Client that a Server uses.
+type Control interface {
+	GetConfiguration() *control.Configuration
+	GetConfigurationAge() (age time.Duration, isKnown bool)
+	Refresh(ctx context.Context) (*control.Configuration, error)
+	WaitForCatalog(ctx context.Context) error
+	DecryptSecret(key *control.AccessKey) (string, error)
+
+	GetRole() controlrpc.RoleStatus
+	IsPrimary() bool
+	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
+	ConfirmRead(begun controlrpc.RoleStatus) controlrpc.RoleStatus
+	HoldForwarding() bool
+	ReleaseForwarding()
+
+	CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error
+	SetBucketCORS(ctx context.Context, bucket *control.Bucket, rules []control.CORSRule) error
+	SetBucketGrants(ctx context.Context, bucket *control.Bucket, grants []object.Grant) error
+	SetBucketLifecycle(ctx context.Context, bucket *control.Bucket, rules lifecycle.Rules) (*control.Configuration, error)
+	SetBucketPolicy(ctx context.Context, bucket *control.Bucket, replacement *policy.Policy) error
+	SetBucketVersioning(ctx context.Context, bucket *control.Bucket, status control.VersioningStatus) (*control.Configuration, error)
+	SetObjectOwnership(ctx context.Context, bucket *control.Bucket, ownership control.ObjectOwnership) error
+	SetPublicAccessBlock(ctx context.Context, bucket *control.Bucket, block control.PublicAccessBlock) error
+}

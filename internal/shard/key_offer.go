@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// A merge discards the losing record. These functions first keep what settleKey needs of it.
+
+// maxReportedKeyEdits bounds the key edits that an offer reads to report its superseded registers. They are the latest of the highest found version.
+const maxReportedKeyEdits = 16
+
+// evaluateKeyEdit is evaluateOffer for the offer of edit. No tombstone is assumed, which would replace the inherited registers.
+func evaluateKeyEdit(source view, row *recordRow, edit object.KeyEdit, offer *Offer) (effect OfferEffect, merged object.Record, err error) {
+	// An offer at another version is a prefix tombstone that covers the edit. A stable edit has been merged into the versions.
+	if err := row.loadStored(source.rows, offer.Key); err != nil || offer.Record.Content.Version != edit.Version || !edit.Version.After(source.state.Stable) {
+		return effect, merged, err
+	}
+	merged = offer.Record
+	if row.exists {
+		switch local, offered := (keyEdit{KeyEdit: edit, record: row.Record}), (keyEdit{KeyEdit: edit, record: offer.Record}); {
+		case offered.getEditedRegisters()&^local.getEditedRegisters() != 0: // See mergeInheritedRegisters.
+			offered.raiseInheritedRegisters(&local.record)
+			merged = offered.record
+		case local.raiseInheritedRegisters(&offer.Record):
+			merged = local.record
+		default:
+			return effect, merged, nil
+		}
+	}
+	return OfferEffect{Changed: object.AllRegisters}, merged, nil
+}
+
+// mergeRecords returns the merge of offer into row. It removes the derived edits from both.
+func (m *Merge) mergeRecords(source view, row *recordRow, offer *Offer) (merged object.Record, err error) {
+	row.Record.RemoveDerivedEdits()
+	offer.Record.RemoveDerivedEdits()
+	if earliest := selectEarliestRemoval(row, &offer.Record); earliest != nil && m.HasUnits {
+		return *earliest, nil
+	}
+	if merged = object.Merge(row.Record, offer.Record); merged.Content.Source != nil {
+		purge, err := source.findPrefixVersion(offer.Key)
+		// The offer of a self-copy can be delayed past the collection of a purge, and still be above the stable version.
+		collected, _, historyError := findCollectedPurge(source.rows, offer.Key.GetObjectKey())
+		if err := errors.Join(err, historyError); err != nil {
+			return merged, err
+		}
+		applyCoveringVersion(&merged, object.MaxVersion(purge, collected))
+	}
+	err = source.applyLegacyKeyEdits(offer.Key, &merged)
+	return merged, err
+}
+
+// selectEarliestRemoval returns the earlier one if the record in row and offered are different removals of one version, and otherwise nil.
+func selectEarliestRemoval(row *recordRow, offered *object.Record) *object.Record {
+	switch local := &row.Record; {
+	case !isRemoval(row.key, offered) || !isRemoval(row.key, local) || local.Content.Version == offered.Content.Version:
+		return nil
+	case !row.exists && offered.Content.Flags.MayCoverVersions(): // The null version had another row.
+		return nil
+	case row.exists && local.Content.Version.After(offered.Content.Version):
+		return offered
+	default:
+		return local
+	}
+}
+
+// findReplacedNullVersion returns the content that needs recordNullRemoval after a merge of local and offer, if any.
+func findReplacedNullVersion(stable object.Version, local *object.Record, offer *Offer) (replaced *object.Content, found bool) {
+	content := &local.Content
+	if order := content.Version.Compare(offer.Record.Content.Version); order > 0 && offer.Record.Content.Version.After(stable) {
+		content = &offer.Record.Content
+	} else if order >= 0 {
+		return nil, false
+	}
+	return content, content.Flags.MayCoverVersions() && offer.Key.IsObject()
+}
+
+// listSelfCopies returns key edits that include those of the self-copies whose source had the row of key.
+func (v view) listSelfCopies(key object.Key) (keyEdits, error) {
+	if isUnsettled, err := v.isUnsettled(key); err != nil || !isUnsettled || !key.IsObjectOrVersion() {
+		return nil, err
+	}
+	if key.IsObject() {
+		return v.scanKeyEdits(key.MakeSelfCopyPrefix(), math.MaxInt)
+	}
+	return v.scanKeyEdits(object.KeyEdit{Found: key.GetVersionID(), Flags: object.KeyEditIsCopy}.MakeFoundPrefix(key.GetObjectKey()), math.MaxInt)
+}
+
+// evaluateHistory reports whether recordHistory needs a log write for offer, even if that changes no register of local.
+// If the object has key edits, it also returns merged with the versions that they will give it, unless a higher version arrives.
+func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object.Record) (isChanged bool, shown *object.Record, err error) {
+	_, isChanged = findReplacedNullVersion(v.state.Stable, local, offer)
+	if isUnsettled, err := v.isUnsettled(offer.Key); err != nil || !isUnsettled {
+		return isChanged, nil, err
+	}
+	copies, err := v.listSelfCopies(offer.Key)
+	isChanged = isChanged || slices.ContainsFunc(copies, func(edit *keyEdit) bool { return edit.inheritRegisters(offer.Key, &offer.Record) })
+	if err != nil || !merged.HasContent() || !offer.Key.IsObjectOrVersion() {
+		return isChanged, nil, err
+	}
+	key, position := offer.Key.GetObjectKey(), merged.GetPosition()
+	edits, err := v.scanKeyEdits(key.MakeKeyEditPrefix(), maxReportedKeyEdits)
+	if err != nil || len(edits) == 0 {
+		return isChanged, nil, err
+	}
+	hiddenSince, err := v.findEarliestAbove(key, position, edits[0].Version, edits[len(edits)-1].Version)
+	shown = new(*merged)
+	for _, edit := range edits {
+		if position != edit.Found && hiddenSince.After(edit.Version) {
+			shown.SetVersions(edit.getEditedRegisters()&edit.record.FindNewerRegisters(shown), edit.Version)
+		}
+	}
+	return isChanged, shown, err
+}
+
+// findEarliestAbove returns the earliest creation of a visible version of key above position. It returns
+// the first one that it reads at or below from, and object.HighestVersion if there is none at or below through.
+func (v view) findEarliestAbove(key object.Key, position object.VersionID, from, through object.Version) (earliest object.Version, err error) {
+	earliest, first := object.HighestVersion, object.VersionID{Version: through}
+	if first.Compare(position) <= 0 {
+		return earliest, nil
+	}
+	rows, err := v.rows.NewIterator(makeRecordKey(key.MakeVersionKey(first)), makeRecordKey(key.MakeVersionKey(position)))
+	if err != nil {
+		return earliest, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	var higher storedRecord
+	for isValid := rows.First(); isValid && earliest.After(from); {
+		if id := decodeRecordKey(rows.Key()).GetVersionID(); id.Version.After(through) { // The self-copies of one source are ordered by creation.
+			isValid = rows.SeekGE(makeRecordKey(key.MakeVersionKey(object.VersionID{Version: through, Source: id.Source})))
+			continue
+		}
+		if err := decodeValue(rows.Key(), rows.Row(), &higher); err != nil {
+			return earliest, err
+		}
+		if higher.Record.IsVisible() {
+			earliest = object.MinVersion(earliest, higher.Record.Content.Version)
+		}
+		isValid = rows.Next()
+	}
+	return earliest, nil
+}
+
+// recordHistory precedes the merge of offer into local.
+func (tx *transaction) recordHistory(local *object.Record, offer *Offer) error {
+	if replaced, found := findReplacedNullVersion(tx.state.Stable, local, offer); found {
+		if err := tx.recordNullRemoval(offer.Key, replaced, object.MaxVersion(local.Content.Version, offer.Record.Content.Version), nil); err != nil {
+			return err
+		}
+	}
+	edits, err := tx.getView().listSelfCopies(offer.Key)
+	for index := 0; index < len(edits) && err == nil; index++ {
+		edit := edits[index]
+		if isChanged := edit.inheritRegisters(offer.Key, local); edit.inheritRegisters(offer.Key, &offer.Record) || isChanged {
+			err = tx.storeMetadata(edit.MakeKey(offer.Key.GetObjectKey()), &edit.record)
+		}
+	}
+	return err
+}

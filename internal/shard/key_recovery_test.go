@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/require"
+)
+
+func (e *testEndpoint) addKeyVersion() object.Key {
+	result := e.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationPut, Versioning: VersioningEnabled, Record: new(object.Record)})
+	return testKey.MakeVersionKey(result.Target.GetID())
+}
+
+func (e *testEndpoint) editKey(epoch object.Epoch, registers object.Registers) {
+	record := &object.Record{ACL: object.ACL{Grants: []object.Grant{{Grantee: object.AllUsers, Permission: object.PermissionRead}}}}
+	e.write(&Write{ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationEdit, Versioning: VersioningEnabled, Record: record, Registers: registers})
+}
+
+func TestPendingOffersEndWithTheIncarnationOfTheirSender(t *testing.T) {
+	link := newTestLink(t)
+	link.a.put(testKey, "body")
+	record, _ := link.a.read(testKey)
+	link.b.run(&Merge{Epoch: 2, HasUnits: true, IsPull: true, Offers: []Offer{{Key: testKey, Record: *record}}, Units: []Unit{{End: 1}}})
+	for incarnation, expected := range []WriteStatus{StatusPreconditionFailed, StatusApplied} {
+		link.b.run(&MarkForCopy{PeerIncarnation: uint64(incarnation)})
+		if status := link.b.write(&Write{Operation: OperationPut, Record: new(object.Record), Condition: &Condition{IfAbsent: true}}).Status; status != expected {
+			t.Errorf("with peer incarnation %d, the conditional upload has status %d, expected %d", incarnation, status, expected)
+		}
+	}
+}
+
+func TestDelayedSelfCopyIsDeletedAfterItsPurgeIsEvicted(t *testing.T) {
+	link := startSelfCopyTest(t, VersioningEnabled, func(a *testEndpoint, _ object.Key) {
+		for _, prefix := range []string{testKey.Name, findCollidingPrefix(testKey.Name)} {
+			a.purgePrefix(prefix)
+			a.sweepPrefixes()
+		}
+	})
+	delayed := link.b.readKeyUnit()
+	link.a.shipKeyUnit()
+	link.a.shipKey(object.Key{})
+	link.b.shipKey(object.Key{})
+	link.a.collectTombstones()
+	delayed.deliver()
+	delayed.acknowledge()
+	link.finishMaintenance()
+	link.finishMaintenance()
+	for _, endpoint := range link.listEndpoints() {
+		if keys := endpoint.listStoredKeys(); len(keys) != 0 {
+			t.Errorf("cluster %s holds %v, expected no rows", endpoint.cluster, keys)
+		}
+	}
+}
+
+func TestRestoredShardDropsTheKeyEditsThatItsPeerHasSettled(t *testing.T) {
+	// Both links run the same writes, so cluster b of outdated is an old replica of that of link.
+	link, outdated := newTestLink(t), newTestLink(t)
+	for _, each := range []*testLink{link, outdated} {
+		each.a.addKeyVersion()
+		each.finishMaintenance()
+		each.b.editKey(2, object.ACLRegister)
+	}
+	link.a.addKeyVersion()
+	target := link.a.addKeyVersion()
+	link.a.shipKeyUnit()
+	link.b.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationDelete, Versioning: VersioningExact, Key: target})
+	link.b.shipKeyUnit()
+	link.finishMaintenance()
+
+	restored := outdated.b
+	require.NoError(t, link.a.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
+		restored.run(&Merge{HasUnits: true, Offers: []Offer{{Key: key, Record: *record}}})
+		return true
+	}))
+	restored.run(new(require.Value(link.a.FindCollected(&CollectedQuery{Keys: restored.listStoredKeys()})).Deletes))
+	for _, moment := range []string{"restore", "collection"} {
+		if actual, expected := restored.listKeyVersions(), link.a.listKeyVersions(); !slices.Equal(actual, expected) {
+			t.Errorf("after the %s, the restored shard holds %v, expected %v", moment, actual, expected)
+		}
+		restored.run(&CollectTombstones{Stable: link.a.getStable()})
+	}
+}
+
+func TestMergeIsSlowOnlyWithManyKeyEdits(t *testing.T) {
+	link := newTestLink(t)
+	merge := &Merge{Offers: []Offer{{Key: link.a.addKeyVersion()}}, Units: []Unit{{End: 1}, {Start: 1, End: 1}}}
+	link.finishMaintenance()
+	for editCount := range manyKeyEdits + 2 {
+		if isSlow := require.Value(link.b.HasManyKeyEdits(merge)); isSlow != (editCount >= manyKeyEdits) {
+			t.Fatalf("HasManyKeyEdits returned %t for %d key edits", isSlow, editCount)
+		}
+		link.b.editKey(2, object.TagsRegister)
+	}
+}
+
+func TestUnitOmitsThePeersKeyEditsUnlessItIsACopy(t *testing.T) {
+	link := newTestLink(t)
+	link.a.addKeyVersion()
+	link.finishMaintenance()
+	link.b.editKey(2, object.TagsRegister)
+	link.b.editKey(2, object.TagsRegister)
+	link.b.shipKeyUnit()
+	link.a.editKey(3, object.TagsRegister)
+	link.b.editKey(4, object.TagsRegister)
+	link.b.shipKeyUnit()
+	source, release, err := link.a.OpenUnitSource()
+	require.NoError(t, err)
+	defer release()
+	for shipped, expected := range map[object.Version][]object.Epoch{{}: {4, 3, 2}, {Epoch: 1}: {3}} {
+		var merge Merge
+		require.NoError(t, source.AppendUnit(&merge, UnitQuery{Key: testKey, Shipped: shipped, RowLimit: 1}))
+		var epochs []object.Epoch
+		for _, offer := range merge.Offers {
+			if edit, isKeyEdit := offer.Key.ParseKeyEdit(); isKeyEdit {
+				epochs = append(epochs, edit.Version.Epoch)
+			}
+		}
+		if epochs = slices.Compact(epochs); !slices.Equal(epochs, expected) {
+			t.Errorf("with Shipped = %v, the unit has key edits of the epochs %v, expected %v", shipped, epochs, expected)
+		}
+	}
+}
+
+// BenchmarkSettleHotKey measures how long one offer for a key with 200 drained versions and 3,000 key edits delays the shard's writes.
+func BenchmarkSettleHotKey(b *testing.B) {
+	link := newTestLink(b)
+	link.a.addKeyVersion()
+	link.finishMaintenance()
+	for range 200 {
+		link.a.addKeyVersion()
+	}
+	for range 3000 {
+		link.b.editKey(2, object.TagsRegister)
+	}
+	offer := link.a.readKeyUnit()
+	offer.merge.Units = []Unit{{End: len(offer.merge.Offers)}}
+	offer.deliver()
+	offer.merge.Units, offer.merge.Offers = nil, offer.merge.Offers[:1]
+	for b.Loop() {
+		offer.deliver()
+	}
+}

@@ -1,0 +1,250 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+// The target of a key edit, and whether a plain delete is a delete marker, depend on all earlier writes to the key.
+// Each cluster derives both anew whenever it has merged some. The result is final once the edit or delete is stable.
+
+// makeKeyEditSentinel returns the key of a tombstone that exists while the object has key edits, or an implicit delete marker
+// that is not stable. It precedes the key edits, is local to the cluster, and lets a merge rule them out without an iterator.
+func makeKeyEditSentinel(key object.Key) object.Key { return key.MakeKeyEditKey(object.HighestVersion) }
+
+// markUnsettled keeps the sentinel of an object until record is stable. That is an implicit marker, or key is in object.NamespaceKeyEdits.
+func (tx *transaction) markUnsettled(key object.Key, record *object.Record) error {
+	if key == makeKeyEditSentinel(key.GetObjectKey()) {
+		return nil
+	}
+	if _, isKeyEdit := key.ParseKeyEdit(); !isKeyEdit && !key.IsObjectOrVersion() {
+		return tx.activateLegacyKeyEdit(key, record)
+	}
+	err := tx.writeSentinel(key.GetObjectKey(), record.Content.Version)
+	tx.state.SentinelsEnd = tx.state.Tombstones.Tail
+	return err
+}
+
+func (tx *transaction) writeSentinel(key object.Key, version object.Version) error {
+	tx.state.LatestKeyEdit = object.MaxVersion(tx.state.LatestKeyEdit, version)
+	return tx.storeMetadata(makeKeyEditSentinel(key), new(object.NewTombstone(tx.state.LatestKeyEdit)))
+}
+
+func (s *state) mayHaveSentinels() bool { return s.Tombstones.Head < s.SentinelsEnd }
+
+// isUnsettled reports whether the object of key has a sentinel. In normal operation it reads no row.
+func (v view) isUnsettled(key object.Key) (found bool, err error) {
+	if v.state.mayHaveSentinels() {
+		_, found, err = v.rows.Get(makeRecordKey(makeKeyEditSentinel(key.GetObjectKey())))
+	}
+	return found, err
+}
+
+// manyKeyEdits is the number of key edits for which settleKey takes about 0.1 ms.
+const manyKeyEdits = 64
+
+// HasManyKeyEdits reports whether merge is slow to apply, because an object of its units has at least manyKeyEdits.
+func (s *Shard) HasManyKeyEdits(merge *Merge) (bool, error) {
+	source := s.getView()
+	for _, unit := range merge.Units {
+		if unit.Start == unit.End {
+			continue
+		}
+		var edits keyEdits
+		key := merge.Offers[unit.Start].Key
+		isUnsettled, err := source.isUnsettled(key)
+		if isUnsettled {
+			edits, err = source.scanKeyEdits(key.GetObjectKey().MakeKeyEditPrefix(), manyKeyEdits)
+		}
+		if err != nil || len(edits) == manyKeyEdits {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// storeMetadata replaces the record of key by one with the same body, and does not mark it dirty.
+func (tx *transaction) storeMetadata(key object.Key, record *object.Record) error {
+	var row recordRow
+	if err := row.loadStored(tx.batch, key); err != nil {
+		return err
+	}
+	return tx.replaceRecord(&row, record, rowstore.Body{})
+}
+
+// storeIfChanged is storeMetadata unless record equals stored.
+func (tx *transaction) storeIfChanged(key object.Key, stored, record *object.Record) error {
+	encoded := codec.Append(tx.buffers.comparison[:0], stored)
+	tx.buffers.comparison = codec.Append(encoded, record)
+	if bytes.Equal(encoded, tx.buffers.comparison[len(encoded):]) {
+		return nil
+	}
+	return tx.storeMetadata(key, record)
+}
+
+// settleKey derives the effect of an object's key edits and implicit delete marker. It merges the stable edits into the versions, and removes them.
+func (tx *transaction) settleKey(key object.Key) error {
+	source := tx.getView()
+	if isUnsettled, err := source.isUnsettled(key); err != nil || !isUnsettled {
+		return err
+	}
+	edits, err := source.listKeyEdits(key)
+	if err == nil {
+		edits, err = source.addPendingRevocations(key, edits)
+	}
+	if err != nil {
+		return err
+	}
+	history, err := source.loadHistory(key, edits)
+	if err != nil {
+		return err
+	}
+	if err := tx.orderNullVersions(history); err != nil {
+		return err
+	}
+	if err := tx.settlePastMarkers(history); err != nil {
+		return err
+	}
+	if err := tx.settleImplicitMarker(history); err != nil {
+		return err
+	}
+	stableCount, _ := slices.BinarySearchFunc(edits, tx.state.Stable, func(edit *keyEdit, stable object.Version) int { return edit.Version.GetPrevious().Compare(stable) })
+	history.assignTargets(edits, tx.state.Stable)
+	tree, snapshotIndexes := buildEditTree(edits), edits.listSnapshotIndexes()
+	for index, edit := range edits {
+		if edit.Flags&object.KeyEditIsCopy != 0 {
+			if err := tx.settleCopySource(history, tree, snapshotIndexes, index, min(stableCount, index)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, past := range history.versions {
+		if err := tx.settleVersion(past, tree, stableCount); err != nil {
+			return err
+		}
+	}
+	for index := range stableCount {
+		tx.batch.Delete(makeRecordKey(edits[index].MakeKey(key)))
+	}
+	return nil
+}
+
+// settleStableEdits must precede the collection of entries, because an edit's target depends on the tombstones that are later than the edit.
+func (tx *transaction) settleStableEdits(entries []tombstoneEntry) error {
+	if !tx.state.mayHaveSentinels() {
+		return nil
+	}
+	isSettled := map[object.Key]bool{}
+	for _, entry := range entries {
+		if key := entry.Key.GetObjectKey(); !isSettled[key] && !entry.Version.After(tx.state.Stable) {
+			if err := tx.settleKey(key); err != nil {
+				return err
+			}
+			isSettled[key] = true
+		}
+	}
+	return nil
+}
+
+// settleVersion merges the first stableCount of edits into a version, and derives the others.
+func (tx *transaction) settleVersion(past *pastVersion, tree *editTree, stableCount int) error {
+	if !past.record.HasContent() {
+		return nil
+	}
+	record := past.record
+	record.RemoveDerivedEdits()
+	if tree.hasWithdrawnAuthority(&record, past.position) {
+		record.CancelDelegation()
+		// The peer may have settled the key edit before the grantee's edit arrived.
+		if err := tx.enqueueDirty(DirtyEntry{Key: past.key}); err != nil {
+			return err
+		}
+	}
+	tree.applyEdits(&record, past.position, 0, stableCount)
+	derived := record
+	tree.applyEdits(&derived, past.position, stableCount, len(tree.edits))
+	record.SetDerivedEdits(&derived)
+	return tx.storeIfChanged(past.key, &past.record, &record)
+}
+
+// hasWithdrawnAuthority reports whether a grantee's edit of version relied on one of t.edits, which has since found another target.
+func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object.VersionID) bool {
+	stored := version.ACL.Delegation
+	if stored == nil || stored.IsCancelled {
+		return false
+	}
+	authorities := t.edits[t.edits.countThrough(stored.Found.GetPrevious()):t.edits.countThrough(stored.Found)]
+	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending }) {
+		return false
+	}
+	edited := *version
+	t.applyEdits(&edited, position, 0, len(t.edits))
+	derived := edited.ACL.Delegation
+	return derived != nil && derived.Found.After(derived.Base.Version)
+}
+
+// settleCopySource sets the source of tree.edits[index]. The edit's row keeps what is final of it, because the source may be removed.
+func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snapshotIndexes []int, index, stableCount int) error {
+	edit, stored := tree.edits[index], tree.edits[index].record
+	for _, past := range history.listCopySources(edit.Found) {
+		record := past.record
+		record.RemoveDerivedEdits()
+		edit.inheritRegisters(past.key, &record)
+	}
+	for _, snapshotIndex := range snapshotIndexes {
+		if snapshot := tree.edits[snapshotIndex]; snapshotIndex > index {
+			edit.inheritFromPosition(snapshot.Found, snapshot.Flags&object.KeyEditFoundNull != 0, &snapshot.record)
+		}
+	}
+	// A later write to the null version does not show whether the source had lasted until then.
+	isOverwritten := edit.Flags&object.KeyEditFoundNull != 0 && history.nullRow.position.Version.After(edit.Version)
+	if !isOverwritten && history.wasFoundRemoved(edit, tx.state.Stable) {
+		edit.endInheritance()
+	}
+	source := object.Record{Content: object.Content{Version: edit.Found.Version}, Tags: edit.record.Tags, ACL: edit.record.ACL}
+	tree.applyEdits(&source, edit.Found, 0, stableCount)
+	edit.raiseInheritedRegisters(&source)
+	tree.applyEdits(&source, edit.Found, stableCount, index)
+	edit.source = source
+	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
+}
+
+// settlePastMarkers is settleImplicitMarker for the deletes that have been replaced. One that was no marker ends where it began.
+func (tx *transaction) settlePastMarkers(history keyHistory) error {
+	for _, past := range history.versions {
+		if past.key.IsObject() || past.record.Content.Flags&object.ContentIsImplicitMarker == 0 {
+			continue
+		}
+		if !history.hadNamedVersionAt(past.position.Version) {
+			past.record.SetVersions(object.AllRegisters, past.position.Version)
+		}
+		if !past.position.Version.After(tx.state.Stable) {
+			past.record.Content.Flags &^= object.ContentIsImplicitMarker
+			if err := tx.storeMetadata(past.key, &past.record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// settleImplicitMarker makes a delete with object.ContentIsImplicitMarker a delete marker exactly if a version existed beneath it.
+func (tx *transaction) settleImplicitMarker(history keyHistory) error {
+	null := history.nullRow
+	content, stored := &null.record.Content, null.record
+	if content.Flags&object.ContentIsImplicitMarker == 0 {
+		return nil
+	}
+	switch {
+	case history.hadNamedVersionAt(content.Version):
+		content.Deleted, content.Flags = false, content.Flags|object.ContentIsDeleteMarker
+	case !content.Version.After(tx.state.Stable): // The tombstone of the version beneath it may have been collected.
+	case slices.ContainsFunc(history.versions, func(past *pastVersion) bool { return !past.isNull() && content.Version.After(past.position.Version) }):
+		content.Deleted, content.Flags = true, content.Flags&^object.ContentIsDeleteMarker
+	}
+	return tx.storeIfChanged(null.key, &stored, &null.record)
+}

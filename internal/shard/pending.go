@@ -1,0 +1,242 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple pendingUnit
+
+// Offers that cannot merge for want of a body are stored as pending, if a pull brought them, or their unit removes a version or defers a key edit. Reads still return the
+// local record, but authorization and write conditions also see the merged one. A pending version can be the target of a key edit, and the
+// current version never falls beneath it. An offer counts only while it would change its record, and its row is collected with the tombstones.
+
+// pendingUnit holds the pending offers of one object.
+type pendingUnit struct {
+	Offers            []Offer
+	SenderIncarnation uint64
+	isStored          bool `msg:"-"`
+}
+
+func (v view) loadPending(key object.Key) (pending *pendingUnit, err error) {
+	pending = new(pendingUnit)
+	pending.isStored, err = getValue(v.rows, makePendingKey(key), pending)
+	if pending.SenderIncarnation < v.state.Copy.PeerIncarnation { // The sender was rebuilt or restored, so the bodies may be lost.
+		pending.Offers = nil
+	}
+	return pending, err
+}
+
+func (p *pendingUnit) getLatestContent() (latest object.Version) {
+	for index := range p.Offers {
+		latest = object.MaxVersion(latest, p.Offers[index].Record.Content.Version)
+	}
+	return latest
+}
+
+// planPending returns the pending offers of the object once unit has had effects, or nil if they do not change.
+func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pendingUnit, error) {
+	mustStore := m.IsPull
+	for index, effect := range effects {
+		offer := &m.Offers[unit.Start+index]
+		removesVersion := effect.Changed.Has(object.ContentRegister) && offer.mayRemoveVersion()
+		mustStore = mustStore || removesVersion || effect.Outcome == OutcomeWaiting && !offer.Key.IsObjectOrVersion()
+	}
+	isWaiting := slices.ContainsFunc(effects, func(effect OfferEffect) bool { return !effect.Outcome.IsSettled() })
+	if !isWaiting || !mustStore || slices.Contains(effects, OfferEffect{Outcome: OutcomeNeedLowerVersions}) {
+		return nil, nil
+	}
+	pending, err := source.loadPending(m.Offers[unit.Start].Key)
+	offers, latestIndexes := pending.Offers, make(map[object.Key]int, len(pending.Offers))
+	for index := range offers {
+		latestIndexes[offers[index].Key] = index
+	}
+	for index, offer := range m.Offers[unit.Start:unit.End] {
+		latest, isStored := latestIndexes[offer.Key]
+		if !effects[index].Outcome.IsSettled() && (!isStored || offer.Record.FindNewerRegisters(&offers[latest].Record) != 0) {
+			latestIndexes[offer.Key] = len(offers)
+			offers = append(offers, Offer{Key: offer.Key, Record: offer.Record})
+		}
+	}
+	if len(offers) == len(pending.Offers) || err != nil {
+		return nil, err
+	}
+	pending.Offers = offers[:0]
+	for index, offer := range offers {
+		if latestIndexes[offer.Key] == index {
+			pending.Offers = append(pending.Offers, offer)
+		}
+	}
+	return pending, nil
+}
+
+func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) error {
+	pending, err := m.planPending(tx.getView(), unit, effects)
+	if pending == nil {
+		return err
+	}
+	if !pending.isStored {
+		tx.state.PendingCount++
+	}
+	key := pending.Offers[0].Key.GetObjectKey()
+	pending.SenderIncarnation = m.SenderIncarnation
+	tx.setValue(makePendingKey(key), pending)
+	for index := range pending.Offers {
+		if offer := &pending.Offers[index]; !offer.Key.IsObjectOrVersion() {
+			if err := tx.markUnsettled(offer.Key, &offer.Record); err != nil {
+				return err
+			}
+		}
+	}
+	return tx.scheduleCollection(key, pending.getLatestContent())
+}
+
+// addPendingVersions adds to history the versions of key that await their bodies. They count as delete markers, which no edit changes.
+// history must begin with the row of the null version.
+func (v view) addPendingVersions(key object.Key, history []*pastVersion, purge object.Version) ([]*pastVersion, error) {
+	if v.state.PendingCount == 0 {
+		return history, nil
+	}
+	pending, err := v.loadPending(key)
+	if len(pending.Offers) == 0 {
+		return history, err
+	}
+	hasPosition := make(map[object.VersionID]bool, len(history))
+	for _, past := range history {
+		hasPosition[past.position] = true
+	}
+	for _, offer := range pending.Offers {
+		past := &pastVersion{key: key.MakeVersionKey(offer.Record.GetPosition()), position: offer.Record.GetPosition(), record: offer.Record}
+		isKnown := hasPosition[past.position] || offer.Key == key && history[0].position.Compare(past.position) > 0
+		if applyCoveringVersion(&past.record, purge); !isKnown && past.record.IsVisible() && past.position.Version.After(v.state.Stable) {
+			past.record.Content.Flags = object.ContentHasVersionID | object.ContentIsDeleteMarker
+			history, hasPosition[past.position] = append(history, past), true
+		}
+	}
+	return history, err
+}
+
+// addPendingRevocations adds to edits what the deferred key edits of key take away.
+func (v view) addPendingRevocations(key object.Key, edits keyEdits) (keyEdits, error) {
+	if v.state.PendingCount == 0 {
+		return edits, nil
+	}
+	pending, err := v.loadPending(key)
+	for _, offer := range pending.Offers {
+		deferred, isKeyEdit := offer.Key.ParseKeyEdit()
+		index, hasRow := slices.BinarySearchFunc(edits, deferred.Version, func(edit *keyEdit, version object.Version) int { return edit.Version.Compare(version) })
+		isMerged := hasRow && edits[index].getEditedRegisters() != 0 // See mergeInheritedRegisters.
+		if isKeyEdit && !isMerged && deferred.Version.After(v.state.Stable) {
+			deferred.Flags = deferred.Flags&object.KeyEditFoundNull | object.KeyEditOnlyRestricts
+			edits = slices.Insert(edits, index, &keyEdit{KeyEdit: deferred, record: object.Record{ACL: offer.Record.ACL}, isPending: true})
+		}
+	}
+	return edits, err
+}
+
+// fallsBeneathPending reports whether a removal would uncover a version beneath a pending one, which did not exist when the unit was read.
+func (p *unitPlan) fallsBeneathPending(s *Shard, source cursorSource) (bool, error) {
+	isUncovered := isAbove(&p.present.Record, &p.current) || slices.ContainsFunc(p.offers, func(offer Offer) bool { return isAbove(&offer.Record, &p.current) })
+	if source.state.PendingCount == 0 || !isUncovered {
+		return false, nil
+	}
+	key := p.present.key.GetObjectKey()
+	pending, err := s.findPending(source, key.MakeVersionKey(object.CurrentVersionID))
+	return pending != nil && isAbove(pending, &p.current) && !slices.ContainsFunc(p.offers, func(offer Offer) bool {
+		return offer.Key == key.MakeVersionKey(pending.GetVersionID()) && !pending.Content.Version.After(offer.Record.Content.Version)
+	}), err
+}
+
+// collectPending removes the pending offers of key once the stable version has passed them.
+func (tx *transaction) collectPending(key object.Key) error {
+	if tx.state.PendingCount == 0 || !key.IsObject() {
+		return nil
+	}
+	pending, err := tx.getView().loadPending(key)
+	if pending.isStored && !pending.getLatestContent().After(tx.state.Stable) {
+		tx.batch.Delete(makePendingKey(key))
+		tx.state.PendingCount--
+	}
+	return err
+}
+
+// MayHavePending reports whether any object may have pending offers.
+func (s *Shard) MayHavePending() bool { return s.published.Load().PendingCount > 0 }
+
+// FindPending returns the result that GetRecord will have for key once its pending offers have merged,
+// or nil if they do not change it. The record is not visible if they remove the content.
+func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
+	if !s.MayHavePending() {
+		return nil, nil
+	}
+	if _, found, err := s.table.Load().Get(makePendingKey(key)); !found { // Most keys need no snapshot.
+		return nil, err
+	}
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return s.findPending(source, key)
+}
+
+func (s *Shard) findPending(source cursorSource, key object.Key) (*object.Record, error) {
+	pending, err := source.loadPending(key)
+	if err != nil || len(pending.Offers) == 0 {
+		return nil, err
+	}
+	plan, err := (&Merge{HasUnits: true}).evaluateOffers(s, source.view, pending.Offers)
+	if err == nil {
+		err = plan.findCurrentVersions(s, source)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if present := &plan.present.Record; key.IsCurrentVersion() && (isAbove(present, &plan.current) || isAbove(&plan.current, present)) {
+		return &plan.current, nil
+	}
+	for index := range plan.offers {
+		// An offer from before the pull can bring the body without the later edits.
+		offered, changesMetadata := plan.offers[index].Key, plan.effects[index].Changed != 0
+		if offered == key && plan.changesContent(index) || changesMetadata && (offered == key || key.IsCurrentVersion() && offered == plan.present.key && plan.present.Record.IsVisible()) {
+			return &plan.merged[index], nil
+		}
+	}
+	row := &plan.present
+	if !key.IsCurrentVersion() {
+		err = row.load(source.view, key)
+	}
+	for index, offer := range plan.offers { // A deferred grant may target any version that precedes it, or the source of a self-copy.
+		if !offer.Key.IsObjectOrVersion() && plan.effects[index].Changed != 0 && row.Record.IsVisible() && offer.Record.Content.Version.After(row.Record.Content.GetOrigin()) {
+			return &row.Record, err
+		}
+	}
+	return nil, err
+}
+
+// GetReadKey returns the key of the record on which the write's condition is evaluated.
+func (w *Write) GetReadKey() object.Key {
+	if w.Versioning == VersioningEnabled || w.Versioning == VersioningSuspended {
+		return w.Key.MakeVersionKey(object.CurrentVersionID)
+	}
+	return w.Key
+}
+
+// evaluatePending evaluates the write's conditions on the content against the pending record, if there is one. They are then
+// removed from a put or a delete. An edit is bound to the local content, which must therefore satisfy them too.
+func (w *Write) evaluatePending(tx *transaction) (WriteStatus, error) {
+	if w.Condition == nil || tx.state.PendingCount == 0 {
+		return StatusApplied, nil
+	}
+	pending, err := tx.findPending(tx.getCursorSource(), w.GetReadKey())
+	if pending == nil || err != nil {
+		return StatusApplied, err
+	}
+	c := w.Condition
+	status := (&Condition{IfAbsent: c.IfAbsent, IfPresent: c.IfPresent, IfETag: c.IfETag}).evaluate(pending)
+	if w.Operation != OperationEdit {
+		c.IfAbsent, c.IfPresent, c.IfETag = false, false, ""
+	}
+	return status, nil
+}

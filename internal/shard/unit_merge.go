@@ -1,0 +1,260 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+)
+
+//msgp:ignore unitPlan
+
+// A unit merges in one step, and takes the object from the version that it shows directly to the merged current
+// version. While that version lacks its body, the offers that would make another one current wait, and all others merge.
+
+// unitPlan is the effect that a unit would have. Its slices have one element per offer.
+type unitPlan struct {
+	offers  []Offer
+	effects []OfferEffect
+	merged  []object.Record
+	present recordRow     // The version that is current before the merge.
+	current object.Record // The one that is current once every offer has merged; zero if there is none.
+}
+
+// evaluateOffers returns a plan in which each offer has the effect that it would have alone.
+func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *unitPlan, err error) {
+	plan = &unitPlan{offers: offers, effects: make([]OfferEffect, len(offers)), merged: make([]object.Record, len(offers))}
+	for index := 0; index < len(offers) && err == nil; index++ {
+		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), new(recordRow), &offers[index])
+	}
+	return plan, err
+}
+
+// findCurrentVersions sets present and current. The plan must have an offer.
+func (p *unitPlan) findCurrentVersions(s *Shard, source cursorSource) error {
+	key, isOffered := p.offers[0].Key.GetObjectKey(), map[object.Key]bool{}
+	for index := range p.offers {
+		isOffered[p.offers[index].Key] = true
+		p.raiseCurrent(&p.merged[index])
+	}
+	if !isOffered[key] {
+		var null recordRow
+		if err := null.load(source.view, key); err != nil {
+			return err
+		}
+		p.raiseCurrent(&null.Record)
+	}
+	err := s.scanNamedVersions(source, key, func(record *object.Record) bool {
+		if isOffered[key.MakeVersionKey(record.GetVersionID())] {
+			return true
+		}
+		p.raiseCurrent(record)
+		return false
+	})
+	return cmp.Or(err, s.loadCurrentVersion(source, &p.present, key))
+}
+
+func (p *unitPlan) raiseCurrent(record *object.Record) {
+	if isAbove(record, &p.current) {
+		p.current = *record
+	}
+}
+
+// isAbove reports whether record would be current beside other.
+func isAbove(record, other *object.Record) bool {
+	return record.IsVisible() && (!other.IsVisible() || object.CompareVersions(record, other) > 0)
+}
+
+// changesContent reports whether the offer adds, replaces or removes a version, now or once it has its body.
+func (p *unitPlan) changesContent(index int) bool {
+	effect := p.effects[index]
+	return p.offers[index].Key.IsObjectOrVersion() && (!effect.Outcome.IsSettled() || effect.Changed.Has(object.ContentRegister))
+}
+
+// findHighestMissing returns the index of the highest version that lacks its body, or -1.
+func (p *unitPlan) findHighestMissing() int {
+	highest := -1
+	for index, effect := range p.effects {
+		if effect.Outcome == OutcomeNeedContent && (highest < 0 || isAbove(&p.merged[index], &p.merged[highest])) {
+			highest = index
+		}
+	}
+	return highest
+}
+
+// needsPlan reports false if unit has one offer, which nothing can delay but its own body.
+func (m *Merge) needsPlan(current *state, unit Unit) bool {
+	return unit.End != unit.Start+1 || !unit.IsComplete() || m.IsPull || current.PendingCount > 0
+}
+
+// planUnit decides which offers of unit merge now.
+func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffect, error) {
+	plan, err := m.evaluateOffers(s, source.view, m.Offers[unit.Start:unit.End])
+	if err != nil {
+		return nil, err
+	}
+	missing, hasKeyEdits := plan.findHighestMissing(), false
+	if len(plan.offers) == 0 || missing < 0 && unit.Floor == (object.Key{}) && source.state.PendingCount == 0 {
+		return plan.effects, nil
+	}
+	if err := plan.findCurrentVersions(s, source); err != nil {
+		return nil, err
+	}
+	if missing >= 0 {
+		if hasKeyEdits, err = source.hasKeyEditsWith(plan.offers); err != nil {
+			return nil, err
+		}
+	}
+	isCurrentUnknown := unit.Floor != object.Key{} && unit.Floor.GetVersionID().Compare(plan.current.GetPosition()) > 0
+	isCurrentMissing, err := plan.fallsBeneathPending(s, source)
+	if err != nil {
+		return nil, err
+	}
+	isCurrentMissing = isCurrentMissing || missing >= 0 && !isAbove(&plan.current, &plan.merged[missing])
+	for index := range plan.offers {
+		merged := &plan.merged[index]
+		movesCurrent := isAbove(merged, &plan.present.Record) || plan.offers[index].Key == plan.present.key && plan.present.Record.IsVisible()
+		switch {
+		case !plan.changesContent(index):
+		case movesCurrent && isCurrentUnknown:
+			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedLowerVersions}
+		case index == missing:
+			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedContentFirst}
+		case movesCurrent && isCurrentMissing,
+			hasKeyEdits && merged.HasContent() && isAbove(&plan.merged[missing], merged): // It would get the grants that target the missing one.
+			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
+		}
+	}
+	if isCurrentUnknown {
+		plan.deferKeyEdits(OutcomeNeedLowerVersions, true)
+	} else if missing >= 0 || isCurrentMissing {
+		plan.deferKeyEdits(OutcomeWaiting, isCurrentMissing)
+	}
+	return plan.effects, nil
+}
+
+// deferKeyEdits gives outcome to the key edits that write more than a revocation, and follow a change that has not merged.
+// Without that change, they could reach a version that was never their target.
+func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
+	earliestChange, earliestRemoval := object.HighestVersion, object.HighestVersion
+	if isPresentStale && p.present.Record.IsVisible() {
+		earliestChange = p.present.Record.Content.Version
+	}
+	for index, effect := range p.effects {
+		if offer := &p.offers[index]; !effect.Outcome.IsSettled() {
+			earliestChange = object.MinVersion(earliestChange, offer.Record.Content.Version)
+			if offer.mayRemoveVersion() {
+				earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
+			}
+		}
+	}
+	for index := range p.offers {
+		name, isKeyEdit := p.offers[index].Key.ParseKeyEdit()
+		if !isKeyEdit || p.effects[index].Changed == 0 {
+			continue
+		}
+		edit := keyEdit{KeyEdit: name, record: p.offers[index].Record}
+		registers := edit.getEditedRegisters()
+		mustWait := registers != 0 && edit.Version.After(earliestChange)
+		if edit.isRevocation() { // addPendingRevocations applies its ACL at once, but only OutcomeWaiting stores pending offers.
+			mustWait = registers != object.ACLRegister && outcome == OutcomeWaiting && edit.Version.After(earliestRemoval)
+		}
+		if mustWait && !p.mergesCopy(name) {
+			p.effects[index] = OfferEffect{Outcome: outcome}
+		}
+	}
+}
+
+// mayRemoveVersion reports whether o is a version's tombstone, or the record of the null version, which replaces the previous one.
+func (o *Offer) mayRemoveVersion() bool { return o.Key.IsObject() || isRemoval(o.Key, &o.Record) }
+
+// mergesCopy reports whether edit belongs to a self-copy that does not wait. That version must not appear without it.
+func (p *unitPlan) mergesCopy(edit object.KeyEdit) bool {
+	if edit.Flags&object.KeyEditIsCopy == 0 {
+		return false
+	}
+	index := slices.IndexFunc(p.merged, func(record object.Record) bool {
+		return record.HasContent() && record.Content.Version == edit.Version.GetPrevious()
+	})
+	return index >= 0 && p.effects[index].Outcome.IsSettled()
+}
+
+// hasKeyEditsWith reports whether the object of offers has key edits once they have merged.
+func (v view) hasKeyEditsWith(offers []Offer) (bool, error) {
+	_, found, err := v.rows.Get(makeRecordKey(makeKeyEditSentinel(offers[0].Key.GetObjectKey())))
+	return found || slices.ContainsFunc(offers, func(offer Offer) bool { return !offer.Key.IsObjectOrVersion() }), err
+}
+
+// EvaluateUnit is EvaluateOffer for the offers of a unit of merge. It also reports whether the unit needs a log write.
+func (s *Shard) EvaluateUnit(merge *Merge, unit Unit) (effects []OfferEffect, needsWrite bool, err error) {
+	if !merge.needsPlan(s.published.Load(), unit) {
+		effect, err := s.EvaluateOffer(merge, &merge.Offers[unit.Start])
+		return []OfferEffect{effect}, effect.Changed != 0, err
+	}
+	source, release, err := s.openSnapshot()
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
+	if effects, err = merge.planUnit(s, source, unit); err != nil {
+		return nil, false, err
+	}
+	pending, err := merge.planPending(source.view, unit, effects)
+	return effects, pending != nil || slices.ContainsFunc(effects, func(effect OfferEffect) bool { return effect.Changed != 0 }), err
+}
+
+// mergeUnit sets outcomes, which has one element per offer of unit.
+func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error {
+	offers := m.Offers[unit.Start:unit.End]
+	bodies := make([]rowstore.Body, len(offers))
+	for index := range offers {
+		var err error
+		if bodies[index], err = m.takeOfferedBody(tx, &offers[index]); err != nil {
+			return err
+		}
+	}
+	effects, err := m.planUnit(tx.Shard, tx.getCursorSource(), unit)
+	if len(effects) == 0 {
+		return err
+	}
+	for _, isVersion := range [...]bool{false, true} { // Key edits come first.
+		for index := range offers {
+			switch {
+			case offers[index].Key.IsObjectOrVersion() != isVersion:
+			case !effects[index].Outcome.IsSettled():
+				outcomes[index] = effects[index].Outcome
+				if err := m.mergeInheritedRegisters(tx, &offers[index]); err != nil {
+					return err
+				}
+			default:
+				if outcomes[index], err = m.mergeOffer(tx, &offers[index], bodies[index]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := m.storePending(tx, unit, effects); err != nil {
+		return err
+	}
+	return tx.settleKey(offers[0].Key.GetObjectKey())
+}
+
+// mergeInheritedRegisters merges a deferred offer without its edited registers, if it is the key edit of a self-copy. The rest of
+// the unit may overwrite an unshipped write to the copy's source, which recordHistory must first store in the key edit's row.
+func (m *Merge) mergeInheritedRegisters(tx *transaction, offer *Offer) error {
+	name, isKeyEdit := offer.Key.ParseKeyEdit()
+	if !isKeyEdit || name.Flags&object.KeyEditIsCopy == 0 {
+		return nil
+	}
+	partial := Offer{Key: offer.Key, Record: object.Record{Content: offer.Record.Content}}
+	inherited := (&keyEdit{KeyEdit: name, record: offer.Record}).getInheritedRegisters()
+	if inherited.Has(object.TagsRegister) {
+		partial.Record.Tags = offer.Record.Tags
+	}
+	if inherited.Has(object.ACLRegister) {
+		partial.Record.ACL = offer.Record.ACL
+	}
+	_, err := m.mergeOffer(tx, &partial, rowstore.Body{})
+	return err
+}

@@ -1,0 +1,204 @@
+package shard
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:vartuple Unit
+//msgp:ignore UnitQuery UnitSource unitReader
+
+// The null version, the other versions and the key edits of an object are separate records with separate dirty
+// entries. Whichever of them is due, the sender offers all that its peer may lack as one unit, read at one moment.
+
+// maxUnitSize bounds the encoded size of the key edits, and of the versions, that AppendUnit adds to the requested offers.
+const maxUnitSize = 256 << 10
+
+// Unit marks Merge.Offers[Start:End] as the records of one object.
+type Unit struct {
+	Start, End int
+	// Floor is the key of the lowest version that the sender has read, or zero if it has none beneath that.
+	Floor      object.Key
+	OmitsEdits bool // The sender may have further key edits.
+}
+
+// IsComplete reports whether no limit has cut the unit short.
+func (u Unit) IsComplete() bool { return u.Floor == object.Key{} && !u.OmitsEdits }
+
+// UnitQuery selects the records of a unit.
+type UnitQuery struct {
+	Key object.Key // Of the object.
+	// Offers are the records that are due. They begin the unit, in this order and as of its moment.
+	Offers  []Offer
+	Shipped object.Version // The peer has every record that is at or below it.
+	// BacklogEnd, unless zero, is the last version of a backlog that users' writes follow. If the latest of Offers is an upload
+	// above it, the unit omits later content. Otherwise an object that changes faster than it ships would never ship.
+	BacklogEnd object.Version
+	Below      object.Key // The Floor of the previous unit, or zero to start at the highest version.
+	RowLimit   int        // The number of versions to read.
+}
+
+type unitReader struct {
+	UnitQuery
+	shard  *Shard
+	source view
+	offers []Offer
+	cut    object.Version // Later content is omitted.
+}
+
+// UnitSource reads units as of the moment at which it was opened.
+type UnitSource struct {
+	shard       *Shard
+	source      view
+	hasKeyEdits map[object.BucketID]bool
+}
+
+// OpenUnitSource returns a source for records that have been read before. The caller must call release.
+func (s *Shard) OpenUnitSource() (_ *UnitSource, release func(), err error) {
+	source, release, err := s.openSnapshot()
+	return &UnitSource{shard: s, source: source.view, hasKeyEdits: map[object.BucketID]bool{}}, release, err
+}
+
+// mayHaveKeyEdits reports false if the bucket of an object has no key edit.
+func (u *UnitSource) mayHaveKeyEdits(key object.Key) bool {
+	if _, isKnown := u.hasKeyEdits[key.Bucket]; !isKnown {
+		found, err := u.source.mayHaveRecords(key.MakeUnitPrefix(object.NamespaceKeyEdits).Bucket)
+		u.hasKeyEdits[key.Bucket] = found || err != nil
+	}
+	return u.hasKeyEdits[key.Bucket]
+}
+
+// AppendUnit adds the unit of query.Key to merge.
+func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
+	r := unitReader{UnitQuery: query, shard: u.shard, source: u.source, offers: slices.Clone(query.Offers), cut: object.HighestVersion}
+	err := r.refreshOffers()
+	if err == nil {
+		err = r.addNullVersion()
+	}
+	var lastEdit object.Key
+	if err == nil && u.mayHaveKeyEdits(query.Key) {
+		edits := query.Key.MakeUnitPrefix(object.NamespaceKeyEdits)
+		lastEdit, err = r.addRange(makeFollowingKey(makeKeyEditSentinel(query.Key)), makePrefixEnd(edits), math.MaxInt)
+	}
+	if err != nil {
+		return err
+	}
+	first := query.Key.MakeVersionKey(object.VersionID{Version: r.cut})
+	if query.Below != (object.Key{}) {
+		first = makeFollowingKey(query.Below)
+	}
+	floor, err := r.addRange(first, query.Key.MakeVersionKey(object.CurrentVersionID), query.RowLimit)
+	if err != nil {
+		return err
+	}
+	start := len(merge.Offers)
+	merge.Offers = append(merge.Offers, r.offers...)
+	merge.Units = append(merge.Units, Unit{Start: start, End: len(merge.Offers), Floor: floor, OmitsEdits: lastEdit != object.Key{}})
+	return nil
+}
+
+// refreshOffers brings the requested offers to the moment of the unit, and sets cut.
+func (r *unitReader) refreshOffers() error {
+	rows, latest := make([]recordRow, len(r.offers)), new(object.Record)
+	for index := range r.offers {
+		offer, row := &r.offers[index], &rows[index]
+		if err := row.load(r.source, offer.Key); err != nil {
+			return err
+		}
+		if !row.exists { // It has been collected.
+			row.Record = object.Merge(offer.Record, row.Record)
+		}
+		if row.Record.Content.Deleted {
+			offer.Record, offer.HasBody = row.Record, false
+		}
+		if offer.Record.Content.Version.After(latest.Content.Version) {
+			latest = &offer.Record
+		}
+	}
+	if r.BacklogEnd != (object.Version{}) && latest.IsVisible() && latest.Content.Source == nil && latest.Content.Version.After(r.BacklogEnd) {
+		r.cut = latest.Content.Version
+	}
+	for index := range r.offers {
+		if offer, stored := &r.offers[index], &rows[index].Record; !stored.Content.Version.After(r.cut) {
+			offer.HasBody = offer.HasBody && offer.Record.Content.Version == stored.Content.Version
+			offer.Record = *stored
+		}
+	}
+	return nil
+}
+
+func (r *unitReader) addNullVersion() error {
+	var row recordRow
+	err := row.load(r.source, r.Key)
+	r.addRecord(r.Key, &row.Record)
+	return err
+}
+
+// addRecord offers record unless the peer or the unit has it. It returns the size that it adds.
+func (r *unitReader) addRecord(key object.Key, record *object.Record) (size int) {
+	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) ||
+		slices.ContainsFunc(r.Offers, func(offer Offer) bool { return offer.Key == key }) {
+		return 0
+	}
+	r.offers = append(r.offers, Offer{Key: key, Record: *record})
+	return r.offers[len(r.offers)-1].Msgsize()
+}
+
+// addRange adds the records in [first, end). If a limit leaves some unread, it returns the key of the last one that it has read.
+func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.Key, err error) {
+	iterator, err := r.source.openRecordIterator(makeRecordKey(first), makeRecordKey(end))
+	if err != nil {
+		return last, err
+	}
+	defer func() { err = errors.Join(err, iterator.close()) }()
+	rowCount, size := 0, 0
+	for isValid := iterator.rows.First(); isValid; {
+		if rowCount >= rowLimit || size >= maxUnitSize {
+			return last, nil
+		}
+		var stored storedRecord
+		if last, err = iterator.decodeCurrent(&stored); err != nil {
+			return last, err
+		}
+		if edit, isKeyEdit := last.ParseKeyEdit(); isKeyEdit && r.isKnownToPeer(edit) {
+			edit.Version.Sequence = 0 // The same holds for the earlier edits of its epoch, which follow it.
+			isValid = iterator.rows.SeekGE(makeRecordKey(edit.MakeKey(r.Key)))
+			continue
+		}
+		rowCount, size = rowCount+1, size+r.addRecord(last, &stored.Record)
+		isValid = iterator.rows.Next()
+	}
+	return object.Key{}, nil
+}
+
+// isKnownToPeer reports whether the peer wrote edit and still has it as it is here. Shipped is zero during the copy to a rebuilt or restored peer.
+func (r *unitReader) isKnownToPeer(edit object.KeyEdit) bool {
+	return !r.shard.ownsEpoch(edit.Version.Epoch) && edit.Flags&object.KeyEditIsCopy == 0 && r.Shipped != object.Version{}
+}
+
+// NeedsUnit reports whether the record of key, which has been read before, must be offered in a unit. It consults
+// the rows, because after a forced failover a bucket can have versions although its settings do not say so.
+func (s *Shard) NeedsUnit(key object.Key) (bool, error) {
+	if !key.IsObject() {
+		return key.IsInUnit(), nil
+	}
+	for _, namespace := range [...]object.Namespace{object.NamespaceVersions, object.NamespaceKeyEdits} {
+		if found, err := s.getView().mayHaveRecords(key.MakeUnitPrefix(namespace).Bucket); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// mayHaveRecords reports false if bucket, whose ID includes a namespace, has no record.
+func (v view) mayHaveRecords(bucket object.BucketID) (bool, error) {
+	first := object.Key{Bucket: bucket}
+	rows, err := v.rows.NewIterator(makeRecordKey(first), makeRecordKey(makePrefixEnd(first)))
+	if err != nil {
+		return false, err
+	}
+	return rows.First(), rows.Close()
+}

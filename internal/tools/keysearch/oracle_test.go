@@ -1,0 +1,239 @@
+package keysearch
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// The oracle is a single store that runs the committed writes in version order. It shares no logic
+// with the product. Each place where the design departs from plain S3 is marked "Exception".
+
+// acl is the set of grants beyond the owner's.
+type acl uint8
+
+const (
+	aclPrivate acl = 0
+	aclPublic  acl = 1 // Anyone may read.
+	aclGuest   acl = 2 // The guest has FULL_CONTROL.
+)
+
+func (a acl) String() string { return [...]string{"private", "public", "guest", "public+guest"}[a] }
+
+// version is an object version or a delete marker.
+type version struct {
+	id                  object.VersionID
+	isMarker            bool
+	body, headers, tags int // The label of the write that set each, or zero.
+	acl                 acl
+
+	// Comparisons ignore the remaining fields.
+	aclVersion     object.Version // Of the write that set acl, or that added the marker.
+	isACLCancelled bool
+	isPurged       bool
+	isRemoved      bool // It only keeps its position in the oracle.
+}
+
+func (v version) isPublic() bool { return v.acl&aclPublic != 0 }
+
+// hasSameContent distinguishes the successive null versions too.
+func (v version) hasSameContent(other version) bool { return v.id == other.id && v.body == other.body }
+
+func (v version) isEqual(expected version) bool {
+	return v.hasSameContent(expected) && v.headers == expected.headers && v.tags == expected.tags && v.acl == expected.acl
+}
+
+func (v version) String() string {
+	id := v.id.Version.String()
+	if v.id == object.NullVersionID {
+		id = "null"
+	}
+	if v.isMarker {
+		return "{" + id + " marker}"
+	}
+	return fmt.Sprintf("{%s body=%d headers=%d tags=%d %s}", id, v.body, v.headers, v.tags, v.acl)
+}
+
+// versionList holds the versions of the key, newest first.
+type versionList []version
+
+// findIndex returns the index of the version that id selects, or -1.
+func (l versionList) findIndex(id object.VersionID) int {
+	return slices.IndexFunc(l, func(v version) bool { return !v.isRemoved && (v.id == id || id == object.CurrentVersionID) })
+}
+
+// getVersion returns the version that id selects, or the zero version if that is missing or a marker.
+func (l versionList) getVersion(id object.VersionID) version {
+	if index := l.findIndex(id); index >= 0 && !l[index].isMarker {
+		return l[index]
+	}
+	return version{}
+}
+
+// committedWrite is an acknowledged request.
+type committedWrite struct {
+	*step
+	label      int // Its position in version order, from 1.
+	site       topology.Site
+	versioning control.VersioningStatus // As the cluster believed it to be.
+	version    object.Version
+	namedID    object.VersionID // Of the request.
+	addedID    object.VersionID // Of the response.
+	found      version          // What namedID selected on the cluster, which may have been stale.
+}
+
+type singleStore struct{ versions versionList }
+
+// runSingleStore returns the versions that result from writes.
+func runSingleStore(writes iter.Seq[*committedWrite]) versionList {
+	var s singleStore
+	for w := range writes {
+		s.applyWrite(w)
+	}
+	return slices.DeleteFunc(s.versions, func(v version) bool { return v.isRemoved })
+}
+
+func (s *singleStore) applyWrite(w *committedWrite) {
+	id := object.NullVersionID
+	if w.versioning == control.VersioningEnabled {
+		id = w.addedID
+	}
+	switch w.action {
+	case actionPut:
+		s.insertVersion(0, id, version{body: w.label, acl: w.acl, aclVersion: w.version})
+	case actionDelete:
+		s.applyDelete(w, id)
+	case actionPurge:
+		for index := range s.versions {
+			s.versions[index].isRemoved, s.versions[index].isPurged = true, true
+		}
+	case actionCopy:
+		s.applySelfCopy(w)
+	default:
+		s.applyEdit(w, s.findVersion(w.found))
+	}
+}
+
+func (s *singleStore) applyDelete(w *committedWrite, markerID object.VersionID) {
+	if w.namedID != object.CurrentVersionID {
+		s.removeVersion(w.namedID)
+		return
+	}
+	// Exception: an unversioned delete is a null delete marker if a version lies beneath it.
+	if s.removeVersion(markerID); w.versioning != "" || s.versions.findIndex(object.CurrentVersionID) >= 0 {
+		s.insertVersion(0, markerID, version{isMarker: true, aclVersion: w.version})
+	}
+}
+
+// findVersion returns the index of found, even if it has been removed, or else the index beneath all versions.
+func (s *singleStore) findVersion(found version) int {
+	isFound := func(v version) bool {
+		return v.hasSameContent(found) && (!v.isMarker || v.aclVersion == found.aclVersion)
+	}
+	if index := slices.IndexFunc(s.versions, isFound); index >= 0 {
+		return index
+	}
+	return len(s.versions)
+}
+
+func (s *singleStore) insertVersion(index int, id object.VersionID, added version) {
+	if added.id = id; id == object.NullVersionID {
+		s.removeVersion(id)
+	}
+	s.versions = slices.Insert(s.versions, index, added)
+}
+
+func (s *singleStore) removeVersion(id object.VersionID) {
+	if index := s.versions.findIndex(id); index >= 0 {
+		s.versions[index].isRemoved = true
+	}
+}
+
+// applySelfCopy is an exception: the copy has the bytes that the cluster found, sorts directly
+// above them and edits the key. A copy that would replace its source is only an edit.
+func (s *singleStore) applySelfCopy(w *committedWrite) {
+	sourceIndex := s.findVersion(w.found)
+	index := sourceIndex
+	if w.versioning == control.VersioningEnabled || w.found.id != w.addedID {
+		added := w.found
+		if index < len(s.versions) {
+			added = s.versions[index]
+		}
+		if added.isRemoved { // The removal may have overwritten edits that never shipped.
+			added.isRemoved, added.tags, added.acl = added.isPurged, w.found.tags, aclPrivate
+		}
+		mayBeStale := w.addedID.Source != object.Version{}
+		if !mayBeStale && index == s.versions.findIndex(object.CurrentVersionID) {
+			index = 0
+		}
+		for mayBeStale && index > 0 && s.versions[index-1].id.Source == w.addedID.Source {
+			index-- // The copies of one upload keep their order.
+		}
+		s.insertVersion(index, w.addedID, added)
+		s.restrictVersions(index+1, sourceIndex+1, w)
+	}
+	s.applyEdit(w, index)
+}
+
+// applyEdit applies an edit that found the version at foundIndex.
+func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
+	// A cut from before the found version was added does not show which one the edit targets.
+	precedesFound := foundIndex == len(s.versions) && w.found != version{}
+	if w.namedID != object.CurrentVersionID || w.isBound || precedesFound {
+		s.editVersion(foundIndex, w)
+		return
+	}
+	targetIndex := s.versions.findIndex(object.CurrentVersionID)
+	// Exception: the found version changes too, and those between it and the target lose what the edit does not grant.
+	s.editVersion(foundIndex, w)
+	if targetIndex < 0 || targetIndex == foundIndex {
+		return
+	}
+	if w.user == guestName && w.versioning != "" { // Exception: the target did not authorize the guest.
+		s.restrictVersions(targetIndex, targetIndex+1, w)
+	} else {
+		s.editVersion(targetIndex, w)
+	}
+	s.restrictVersions(targetIndex+1, foundIndex, w)
+}
+
+// restrictVersions removes from the versions in [first, end) what w does not grant.
+func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
+	for index := first; index < end && w.setsACL(); index++ {
+		if v := &s.versions[index]; v.acl&^w.acl != 0 {
+			v.acl, v.aclVersion = v.acl&w.acl, w.version
+		}
+	}
+}
+
+// setsACL holds an exception: a self-copy that restates the grants which it found does not grant them again.
+func (w *committedWrite) setsACL() bool {
+	return w.action == actionSetACL || w.action == actionCopy && (w.acl == aclPrivate || w.acl != w.found.acl)
+}
+
+func (s *singleStore) editVersion(index int, w *committedWrite) {
+	if index == len(s.versions) || s.versions[index].isMarker {
+		return
+	}
+	edited := &s.versions[index]
+	if w.action == actionSetTags {
+		edited.tags = w.label
+	}
+	if w.action == actionCopy {
+		edited.headers = w.label
+	}
+	if !w.setsACL() {
+		return
+	}
+	// Exception: the guest's edit only removes grants, unless the ACL that authorized it is still in force.
+	edited.isACLCancelled = w.user == guestName && (!edited.hasSameContent(w.found) || edited.aclVersion != w.found.aclVersion || edited.isACLCancelled != w.found.isACLCancelled)
+	if edited.aclVersion = w.version; edited.isACLCancelled {
+		edited.acl &= w.acl
+	} else {
+		edited.acl = w.acl
+	}
+}

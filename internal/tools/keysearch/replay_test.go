@@ -1,0 +1,61 @@
+package keysearch
+
+import (
+	"testing"
+	"testing/synctest"
+)
+
+// regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
+var regressions = map[string]string{
+	"a pull exposes a removed version":                                    "enable put-public put-public | delete@1 delete@1 failover pull",
+	"a revocation misses the version beneath":                             "enable put-public put-public | delete@1 failover set-private",
+	"a former grantee publishes new content":                              "put-guest | put-private failover guest-set-public+guest",
+	"an older version undoes an unversioned delete":                       "| enable put-public force delete",
+	"a pull lacks a key edit":                                             "enable | put-public failover set-private failover pull",
+	"an undelete serves a revoked version":                                "enable put-public | set-private delete failover pull delete@1",
+	"a pull says incomplete only once":                                    "| put-chunked-public failover pull",
+	"an incomplete pull serves revoked content":                           "put-public | put-chunked-private failover pull",
+	"a self-copy adds no version":                                         "enable put-public | failover copy-private",
+	"a grant reaches a noncurrent version":                                "enable | put-private put-private failover set-public",
+	"the removal of the null version prevents a pull":                     "put-public enable | put-public failover delete@1 pull",
+	"a grant overtakes the removal before it":                             "enable put-public put-private | failover delete@1 set-public put-deferred-public",
+	"a self-copy revives a revoked null version":                          "put-public enable | set-private delete@1 failover copy-public",
+	"a later removal hides a revocation from a self-copy":                 "enable put-public | set-private failover copy-public failover delete@1",
+	"a self-copy misses an edit of its removed null source":               "put-public enable put-public | delete@1 failover set-private failover copy-public delete@2",
+	"a delayed body lacks its pending revocation":                         "enable | failover put-public send set-private failover delete pull delete@1 to-primary@1",
+	"a grant misses a target whose body is in flight":                     "enable put-private delete | delete@1 put-deferred-public failover set-public delete",
+	"a delayed removal uncovers an old version":                           "enable put-public put-private | put-deferred-public send delete@2 failover failover put-deferred-public delete@2",
+	"a pull lacks a purge":                                                "enable | put-public failover purge failover pull",
+	"a pull omits a deferred grant of the current version":                "enable put-public | put-deferred-public failover set-private copy-public copy-public failover pull",
+	"a grantee relies on a grant whose target changes":                    "enable | put-private send delete failover set-guest to-primary@1 guest-set-public+guest",
+	"a delayed offer stops beneath its removed version":                   "enable put-public | delete put-deferred-public to-standby@1 failover failover delete@1 put-deferred-public",
+	"a pull omits a deferred grant that a self-copy inherits":             "enable put-public | copy-public failover set-private copy-public failover to-standby@1 copy-public pull",
+	"an edit that also grants delays its revocation":                      "enable put-public put-public | put-public failover copy-guest copy-guest put-public failover pull",
+	"the tombstones of a purge uncover a version that their sender lacks": "enable put-public | put-deferred-public put-deferred-public copy-public failover copy-public pull failover purge to-standby@2",
+	"an edit finds a marker above a version whose replacement waits":      "put-public suspend | put-deferred-private enable delete force enable to-primary@1 set-private",
+	"a removal uncovers a null version whose replacement waits":           "put-public | put-public enable delete failover pull delete@1",
+	"the owner publishes a version whose removal waits":                   "put-public enable put-public suspend | failover delete@1 set-private put-deferred-private to-standby@1 failover set-public",
+	"the condition of an edit fails on a pending upload":                  "put-public enable put-private delete suspend | put-deferred-public set-private to-standby@1 failover collect copy-private put-deferred-public to-standby@1 to-standby@1 failover set-private bound-set-public",
+	"the condition of an edit fails after an incomplete pull":             "put-private | put-chunked-private failover pull bound-set-public",
+	"a removal hides a revocation from a deferred self-copy":              "enable put-deferred-public | set-private failover copy-public delete@2 put-private to-standby@1 to-standby@1 to-standby@1",
+	"a grant hides a revocation from a deferred self-copy":                "put-deferred-public enable | set-private failover copy-public set-public@2 put-private to-standby@1 to-standby@1 to-standby@1",
+	"a removal hides tags from a deferred self-copy that grants":          "enable put-deferred-public | tag failover copy-guest delete@2 put-private to-standby@1 to-standby@1 to-standby@1",
+}
+
+// TestReplay traces the history of -search.replay, or else every regression.
+func TestReplay(t *testing.T) {
+	histories := regressions
+	if *replayedHistory != "" {
+		histories = map[string]string{"flag": *replayedHistory}
+	}
+	for name, text := range histories {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := parseCandidate(text)
+				if found := startDeployment(t).runHistory(c.setup, c.steps, true).violation; found != nil {
+					t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,175 @@
+package keysearch
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/valyala/fasthttp"
+)
+
+var (
+	maxWriteCount      = flag.Int("search.writes", 2, "the most writes in a history, after its setup")
+	maxEpochWriteCount = flag.Int("search.epoch-writes", 1, "the most writes in one epoch")
+	maxFailoverCount   = flag.Int("search.failovers", 1, "the most failovers in a history")
+	maxLinkEventCount  = flag.Int("search.events", 0, "the most events on the link in a history, before its drain")
+	sampleSize         = flag.Int("search.sample", 0, "if positive, run only so many random histories of each length, to reach longer ones")
+	printedCount       = flag.Int("search.print", 10, "the most counterexamples to print for each space")
+	replayedHistory    = flag.String("search.replay", "", "a history for TestReplay to trace, as \"SETUP | STEPS\"")
+)
+
+// historiesPerDeployment bounds the memory of a deployment, whose disks are in memory.
+const historiesPerDeployment = 200
+
+// space is the set of histories that start with one of setups, and mix writes with every failover and event on the link.
+type space struct {
+	name   string
+	setups []string // Both clusters have the writes of a setup.
+	writes string
+}
+
+var spaces = []space{
+	{"unversioned", []string{"", "put-public"}, "put-public put-deferred-private create delete set-private set-public tag copy-private copy-public"},
+	{"grantee", []string{"put-guest", "put-public+guest", "enable put-guest"}, "put-private put-guest delete set-private set-guest guest-set-public+guest guest-set-private"},
+	{"removals", []string{"enable put-public put-public", "enable put-public put-public delete", "put-public enable put-private"}, "put-deferred-public delete delete@1 delete@2 set-private set-public tag"},
+	{"edits", []string{"enable", "enable put-public"}, "put-public put-private put-deferred-public delete delete@1 set-private set-public set-private@1 set-public@2 tag"},
+	{"copies", []string{"enable put-public", "put-public enable", "enable put-private put-public suspend"}, "put-private delete delete@1 delete@2 set-private tag copy-private copy-public"},
+	{"suspended", []string{"put-public suspend", "enable put-public suspend", "put-public enable put-public suspend"}, "put-public put-deferred-private delete delete@1 set-private set-public set-public@1 enable"},
+	{"enabling", []string{"", "put-public"}, "enable suspend put-public delete delete@1 set-private set-public copy-private"},
+	{"purges", []string{"put-public", "enable put-public"}, "put-deferred-public purge set-private bound-set-public copy-public"},
+	{"chunked", []string{"", "put-public", "enable put-public"}, "put-chunked-private put-chunked-public create delete@1 set-private"},
+	{"regrants", []string{"enable put-public", "enable put-public put-public"}, "put-public put-deferred-guest delete@1 set-guest copy-guest"},
+}
+
+// mixedSpace is too wide for anything but a sample.
+var mixedSpace = space{
+	"mixed", []string{"", "put-guest", "enable put-private put-public+guest", "put-public enable put-private delete suspend"},
+	"enable suspend put-private put-guest put-deferred-public create delete delete@1 delete@2 purge tag tag@2 " +
+		"set-private set-public set-guest set-private@2 set-public@1 bound-set-public guest-set-public+guest copy-private copy-public",
+}
+
+// candidate is a history with its setup.
+type candidate struct{ setup, steps history }
+
+func parseCandidate(text string) candidate {
+	setup, steps, _ := strings.Cut(text, "|")
+	return candidate{parseHistory(setup), parseHistory(steps)}
+}
+
+func (c candidate) String() string { return fmt.Sprintf("%s | %s", c.setup, c.steps) }
+
+// canAppend reports whether the history stays within the bounds and the given writes if next follows it.
+func (c candidate) canAppend(next *step, writes history) bool {
+	canWrite := c.steps.countSteps((*step).isWrite) < *maxWriteCount && c.steps.getLastEpoch().countSteps((*step).isWrite) < *maxEpochWriteCount
+	switch {
+	case next.isWrite():
+		return canWrite && slices.Contains(writes, next)
+	case len(c.steps) > 0 && c.steps[len(c.steps)-1].action == actionSend: // It matters only before a write.
+		return false
+	case next.isFailover():
+		return c.steps.countSteps((*step).isFailover) < *maxFailoverCount
+	case next.action == actionSend && !canWrite:
+		return false
+	}
+	return c.steps.countSteps((*step).isLinkEvent) < *maxLinkEventCount
+}
+
+// runCandidates runs each candidate on one of GOMAXPROCS deployments, and passes its index and outcome to report.
+func runCandidates(t *testing.T, candidates []candidate, report func(index int, result outcome)) {
+	var startedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), 1+len(candidates)/20) {
+		workers.Go(func() {
+			for int(startedCount.Load()) < len(candidates) {
+				synctest.Test(t, func(t *testing.T) {
+					d := startDeployment(t)
+					for range historiesPerDeployment {
+						index := int(startedCount.Add(1)) - 1
+						if index >= len(candidates) {
+							return
+						}
+						result := d.runHistory(candidates[index].setup, candidates[index].steps, false)
+						if report(index, result); result.violation != nil && result.violation.property == propertyTermination {
+							return
+						}
+					}
+				})
+			}
+		})
+	}
+	workers.Wait()
+}
+
+type counterexample struct {
+	candidate
+	*violation
+}
+
+// searchSpace runs the histories of s in order of length. It extends none that violates a
+// property, and returns those counterexamples that contain no shorter one.
+func searchSpace(t *testing.T, s space) (historyCount, violationCount int, minimal []counterexample) {
+	var level []candidate
+	for _, setup := range s.setups {
+		level = append(level, parseCandidate(setup))
+	}
+	for writes := parseHistory(s.writes); len(level) > 0; {
+		violations, extensions := make([]*violation, len(level)), make([][]candidate, len(level))
+		runCandidates(t, level, func(index int, result outcome) {
+			parent := level[index]
+			violations[index] = result.violation
+			for _, next := range result.nextSteps {
+				if result.violation == nil && parent.canAppend(next, writes) {
+					extensions[index] = append(extensions[index], candidate{parent.setup, append(slices.Clip(parent.steps), next)})
+				}
+			}
+		})
+		for index, found := range violations {
+			if found == nil {
+				continue
+			}
+			violationCount++
+			if !slices.ContainsFunc(minimal, func(c counterexample) bool {
+				return c.property == found.property && level[index].steps.hasSubsequence(c.steps)
+			}) {
+				minimal = append(minimal, counterexample{level[index], found})
+			}
+		}
+		historyCount, level = historyCount+len(level), slices.Concat(extensions...)
+		if *sampleSize > 0 && len(level) > *sampleSize {
+			rand.Shuffle(len(level), reflect.Swapper(level))
+			level = level[:*sampleSize]
+		}
+	}
+	return historyCount, violationCount, minimal
+}
+
+func TestMain(m *testing.M) {
+	new(fasthttp.ResponseHeader).Header() // It starts a goroutine that never ends, which must not belong to a bubble.
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
+func TestSearch(t *testing.T) {
+	searched := spaces
+	if *sampleSize > 0 {
+		searched = append(searched, mixedSpace)
+	}
+	for _, s := range searched {
+		t.Run(s.name, func(t *testing.T) {
+			historyCount, violationCount, minimal := searchSpace(t, s)
+			t.Logf("%d histories, %d violations, %d minimal", historyCount, violationCount, len(minimal))
+			for _, c := range minimal[:min(len(minimal), *printedCount)] {
+				t.Errorf("%q violates %s: %s", c.candidate, c.property, c.detail)
+			}
+		})
+	}
+}

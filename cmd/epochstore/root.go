@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand(), newGenerateCommand(), newCertificatesCommand(), newServerCommand(), newWitnessCommand())
 
 	// Operation.
-	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand())
+	root.AddCommand(newFailoverCommand(), newSwitchoverCommand(), newRebuildCommand(), newShardCommand(), newControlCommand())
 	root.AddCommand(newNodeCommand(), newDiskCommand(), newCompactCommand(), newUserCommand(), newEncryptSecretsCommand(), newAllowStaleReadsCommand(), newSettingsCommand(), newPurgeCommand())
 	root.AddCommand(newStatusCommand(), newUsageCommand(), newInspectCommand(), newVerifyCommand(), newDrainReportCommand(), newRestoreCommand())
 

@@ -20,6 +20,7 @@ const (
 	ReasonSwitchover Reason = "switchover"
 	ReasonAborted    Reason = "aborted-switchover"
 	ReasonRestore    Reason = "shard-restore"
+	ReasonRecovery   Reason = "control-recovery"
 	// ReasonSkipped marks a record that stands for all the epochs of its owner up to the next
 	// record. The control group that a forced failover replaced may have activated any of them.
 	ReasonSkipped Reason = "skipped"
@@ -171,6 +172,8 @@ func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
 		return fmt.Errorf("%w: epoch %d is ending or has ended", ErrConflict, b.ExpectedEpoch)
 	}
 	switch {
+	case c.Pending != nil && c.Pending.Reason == ReasonRecovery:
+		return fmt.Errorf("%w: the leases of the replaced control group have yet to expire", ErrConflict)
 	case c.Pending != nil && topology.GetOwner(c.Pending.Epoch) == b.Cluster:
 		if c.IsSwitchingOver() {
 			c.Pending.Reason = b.Reason // A failover does not wait for the drain.

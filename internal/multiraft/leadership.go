@@ -39,7 +39,10 @@ type leadership struct {
 	nextChangeTick   int       // The earliest tick for the next membership change.
 	nextTransferTick int
 	followerShortage segmentlog.Shortage
-	lastChangeIndex  uint64 // Of the latest membership change that this leader proposed.
+	lastChangeIndex  uint64 // Of the latest membership change that this leader proposed, or of the entry that recorded its commit.
+	// hasUnrecordedChange is set while no entry follows the commit of a membership change. The commit index is
+	// stored only with entries, so the replicas would restart in the previous membership.
+	hasUnrecordedChange bool
 }
 
 // follower is what a leader knows of a peer.
@@ -151,7 +154,7 @@ func (r *replica) tickLeadership() {
 
 // getTargetVoters returns Status.TargetVoters of a leader.
 func (r *replica) getTargetVoters() []topology.NodeID {
-	if applied := r.applied.entry; applied.Term != r.leader.term || applied.Index < r.leader.lastChangeIndex {
+	if applied := r.applied.entry; applied.Term != r.leader.term || applied.Index < r.leader.lastChangeIndex || r.leader.hasUnrecordedChange {
 		return nil
 	}
 	return r.desiredVoters
@@ -176,6 +179,14 @@ func (r *replica) isPreferredLeader() bool {
 
 func (r *replica) isSlow(node topology.NodeID) bool { return slices.Contains(r.slowNodes, node) }
 
+// isWitnessCutOff reports whether this leader is the witness, and reaches no voter at the preferred leader's site.
+// The nodes there may still reach the other cluster, but nothing relays their requests to the witness.
+func (r *replica) isWitnessCutOff() bool {
+	return r.self.GetSite() == topology.Witness && !slices.ContainsFunc(r.desiredVoters, func(node topology.NodeID) bool {
+		return node.GetSite() == r.desiredVoters[0].GetSite() && r.isActive(node)
+	})
+}
+
 // listTransferTargets returns the replicas that should lead instead of this one, in order of preference.
 func (r *replica) listTransferTargets() []topology.NodeID {
 	const stalledTicks = 20
@@ -184,6 +195,8 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	case r.applied.membership.outgoing == r.self:
 		return r.applied.membership.voters
 	case isStalled || r.isLeaving() || r.group.host.isHandingOff.Load():
+		return r.desiredVoters
+	case r.isWitnessCutOff():
 		return r.desiredVoters
 	case r.isSlow(r.self):
 		return slices.DeleteFunc(slices.Clone(r.desiredVoters), r.isSlow)

@@ -16,6 +16,7 @@ func (r *replica) convergeMembership() {
 	}
 	change, found := planMembershipChange(r.applied.membership, r.desiredVoters, r.self, r.isCaughtUp)
 	if !found {
+		r.recordMembershipCommit()
 		return
 	}
 	r.leader.nextChangeTick = r.loop.tick + retryTicks
@@ -23,6 +24,14 @@ func (r *replica) convergeMembership() {
 	if r.node.ProposeConfChange(change) == nil {
 		r.leader.lastIndex++
 		r.leader.lastChangeIndex = r.leader.lastIndex
+	}
+}
+
+// recordMembershipCommit proposes an empty entry, with which a quorum stores the commit of the last membership change.
+func (r *replica) recordMembershipCommit() {
+	if r.leader.hasUnrecordedChange && r.node.Propose(nil) == nil {
+		r.leader.lastIndex++
+		r.leader.lastChangeIndex, r.leader.hasUnrecordedChange = r.leader.lastIndex, false
 	}
 }
 

@@ -144,6 +144,9 @@ func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChangeV
 	}
 	r.deliverResponses(responses)
 	if len(changes) > 0 {
+		if r.leader != nil {
+			r.leader.hasUnrecordedChange = true
+		}
 		r.group.readLeaseExpiry.Store(0) // The next response renews it from the new voters.
 		r.logger.Info("membership changed", "voters", applied.membership.voters, "learners", applied.membership.learners)
 		r.publishStatus()

@@ -48,7 +48,7 @@ var definitions = []definition{
 	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
-		"Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run."},
+		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. If three have lost their disks, run "epochstore control recover".`},
 	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old or empty disks",
 		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",

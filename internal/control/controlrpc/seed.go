@@ -40,7 +40,8 @@ func seedGroup(ctx context.Context, group *multiraft.Group, known *control.Confi
 	}
 	for page := (control.SeedPage{AttemptID: rand.Text()}); control.GetState(group).Configuration == nil; {
 		// A new witness has no root user until it has adopted another voter's Configuration.
-		if known.Revision < control.InitialRevision || page.Configuration != nil {
+		// A group that has lost its state must not start again from a copy that may be old.
+		if !known.StartsGroup() || page.Configuration != nil {
 			return control.ErrNotLeader
 		}
 		page.CatalogPage = known.ReadCatalogPage(page.Next, control.CatalogPageSize)

@@ -97,7 +97,9 @@ func (d *failureDetector) isFailoverDue(v *view) bool {
 		d.outageRounds = 0
 	}
 	hasFailed := d.outageRounds >= outageRoundCount || min(d.standbyRounds, slices.Max(d.silentRounds[primary])) >= shardOutageRoundCount
-	isHeldDown := c.Epochs[len(c.Epochs)-1].Reason == control.ReasonAutomatic && v.now.Sub(v.phaseSince) < failoverHoldDown
+	// A node that has started or returned since the activation can tell the epoch's age only from the wall clock.
+	active := c.Epochs[len(c.Epochs)-1]
+	isHeldDown := active.Reason == control.ReasonAutomatic && max(v.now.Sub(v.phaseSince), v.wallTime.Sub(active.ActivatedAt)) < failoverHoldDown
 	return hasFailed && !isHeldDown
 }
 

@@ -50,6 +50,9 @@ func (c *Coordinator) prepareTransition(ctx context.Context, observed observatio
 
 	var command control.Command = control.ActivateEpoch{Epoch: observed.configuration.Pending.Epoch}
 	leasesEndAt := observed.pendingSince.Add(controlrpc.LeaseExpiry)
+	if observed.configuration.Pending.Reason == control.ReasonRecovery {
+		leasesEndAt = time.Now().Add(controlrpc.LeaseExpiry) // The old group could renew leases until this one had a quorum.
+	}
 	if observed.configuration.IsSwitchingOver() {
 		// The nodes are sealed last, so that they serve reads while the shards drain.
 		command = c.drainShards(ctx, observed)

@@ -62,6 +62,7 @@ func getPendingEpoch(configuration *control.Configuration) object.Epoch {
 type view struct {
 	observation
 	now         time.Time
+	wallTime    time.Time
 	leaderSince time.Time
 	// outageAt is when each cluster last had no live node.
 	outageAt            map[topology.Site]time.Time

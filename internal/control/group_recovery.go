@@ -1,0 +1,36 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// RecoverGroup returns the first Configuration of a new control group on the members
+// that are not in stopped, with a new epoch of the primary pending. generation is as for ForceFailoverAfter.
+//
+// Every running voter stays a voter, and destroys its old replica when it adopts the result. So once
+// the new group has a leader, the old one has no quorum among the running nodes and renews no lease.
+func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeID) (*Configuration, error) {
+	if c.ClusterVersion < release.VersionKeyUnits {
+		return nil, newInvalidError("the cluster version is %d, expected at least %d; stop one cluster and use failover --force", c.ClusterVersion, release.VersionKeyUnits)
+	}
+	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool { return slices.Contains(stopped, node.ID) })
+	next, err := c.ForceFailoverAfter(generation, c.GetPrimary(), running)
+	if err != nil {
+		return nil, err
+	}
+	voters := slices.Concat(SubtractNodes(c.Voters, stopped), SubtractNodes(next.Voters, c.Voters))
+	if len(voters) < placement.MinVoterCount {
+		return nil, newInvalidError("only the nodes %v can vote, expected at least %d", voters, placement.MinVoterCount)
+	}
+	next.Voters = slices.Sorted(slices.Values(voters[:min(len(voters), len(c.Voters))]))
+	next.InitialVoters, next.Pending.Reason = next.Voters, ReasonRecovery
+	return next, nil
+}
+
+// StartsGroup reports whether c can be the first Configuration of its control group.
+// If it cannot, a group without state has lost it.
+func (c *Configuration) StartsGroup() bool { return c.Revision == InitialRevision || c.SkipsEpochs }

@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// ErrHasQuorum is the refusal of RecoverControlGroup to replace a group that works.
+var ErrHasQuorum = errors.New("the control group has a leader; nothing was changed")
+
+// RecoverControlGroup replaces a control group that has lost its state, from the newest copy that any node has.
+// Every member must answer, except those in stopped, because silent ones could be a quorum of later voters.
+func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.NodeID) (*control.Configuration, error) {
+	if _, err := o.Refresh(ctx); err == nil {
+		return nil, ErrHasQuorum
+	} else if !errors.Is(err, control.ErrUnavailable) {
+		return nil, err
+	}
+	o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil) // This one finds the current members.
+	running := o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil)
+	known := o.GetConfiguration()
+	silent := control.SubtractNodes(known.ListMemberIDs(), running)
+	if unconfirmed := control.SubtractNodes(silent, stopped); len(unconfirmed) > 0 {
+		return nil, fmt.Errorf("nodes %v do not answer; start them, on empty disks if necessary, or stop them and name them in --confirm-stopped", unconfirmed)
+	}
+	if mistaken := control.SubtractNodes(stopped, silent); len(mistaken) > 0 {
+		return nil, fmt.Errorf("--confirm-stopped names %v, which are running or are not members", mistaken)
+	}
+	if known.Revision <= control.InitialRevision {
+		return nil, errors.New("no running node has a copy of the control data; start one that has")
+	}
+	base, err := o.findForkBase(ctx, running)
+	if err != nil {
+		return nil, err
+	}
+	recovered, err := base.configuration.RecoverGroup(base.generation, stopped)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.startControlGroup(ctx, base, recovered, running); err != nil {
+		return nil, err
+	}
+	return o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.SkipsEpochs })
+}

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// listVoterMajority returns three control voters, no two of which share a shard.
+func (d *deployment) listVoterMajority() []*machine {
+	return []*machine{d.listMachines(topology.ClusterA)[0], d.listMachines(topology.ClusterB)[0], d.listMachines(topology.Witness)[0]}
+}
+
+func (d *deployment) recoverControlGroup(stopped ...topology.NodeID) error {
+	_, err := operator.New(d.operatorTransport, d.config.GetNodes()).RecoverControlGroup(newRecoveryContext(d.t), stopped)
+	return err
+}
+
+// runControlLoss checks that the object from before the loss and a later one reach both clusters.
+func runControlLoss(t *testing.T, loseAndRecover func(bucketFixture)) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("before", "", "content")
+		time.Sleep(time.Second)
+		loseAndRecover(f)
+		require.NoError(f.t, f.waitUntilReplicated())
+		f.putResource("after", "", "content")
+		time.Sleep(time.Second)
+		f.requireObjectStatus("before", http.StatusOK, "the object from before the loss")
+		f.requireObjectStatus("after", http.StatusOK, "the object from after the recovery")
+	})
+}
+
+func TestControlGroupRecoversFromThreeWipedVoters(t *testing.T) {
+	runControlLoss(t, func(f bucketFixture) {
+		wipeMachines(f.listVoterMajority())
+		f.startStoppedMachines()
+		f.waitForProblem(problem.ControlUnavailable, true)
+		require.NoError(f.t, f.recoverControlGroup())
+		if err := f.recoverControlGroup(); !errors.Is(err, operator.ErrHasQuorum) {
+			f.t.Errorf("a second recovery returned %v, expected %v", err, operator.ErrHasQuorum)
+		}
+	})
+}
+
+func TestControlRecoveryNeedsEverySilentNodeConfirmedAsStopped(t *testing.T) {
+	runControlLoss(t, func(f bucketFixture) {
+		lost := f.listVoterMajority()
+		wipeMachines(lost)
+		if err := f.recoverControlGroup(lost[0].id, lost[1].id); err == nil || !strings.Contains(err.Error(), "[witness0] do not answer") {
+			f.t.Fatalf("the recovery returned %v, expected an error that names the witness", err)
+		}
+		require.NoError(f.t, f.recoverControlGroup(lost[0].id, lost[1].id, lost[2].id))
+		f.startStoppedMachines()
+	})
+}
+
+func TestFiveWipedVotersDoNotStartANewDeployment(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		wipeMachines(append(f.listVoterMajority(), f.listMachines(topology.ClusterA)[1], f.listMachines(topology.ClusterB)[1]))
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		if configuration, err := operator.New(f.operatorTransport, f.config.GetNodes()).Refresh(f.t.Context()); err == nil {
+			f.t.Fatalf("the wiped voters serve revision %d, expected no leader", configuration.Revision)
+		}
+		f.waitForProblem(problem.ControlUnavailable, true)
+		require.NoError(f.t, f.recoverControlGroup())
+		if require.Value(f.operator.DownloadCatalog(f.t.Context())).GetBucket("simulation") == nil {
+			f.t.Error("the recovered catalog has no bucket")
+		}
+	})
+}

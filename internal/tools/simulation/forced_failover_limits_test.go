@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -46,7 +47,10 @@ func (f bucketFixture) checkStatusAfterDrain(key string, expected int) error {
 
 func TestDeleteOnAnUnfencedOldPrimaryIsNotUndone(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
-		heal, startSites := f.forceFailoverPast(func() {})
+		heal, startSites := f.forceFailoverPast(func() {
+			require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{RepairDelay: new(5 * time.Second)}))
+			time.Sleep(20 * time.Second) // The votes leave cluster b.
+		})
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut, Key: "key"}, http.StatusOK, "a PUT")
 		startSites()
 		time.Sleep(pastLease)

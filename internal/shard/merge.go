@@ -239,5 +239,5 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 	if err := tx.replaceRecord(row, &merged, body); err != nil {
 		return 0, err
 	}
-	return effect.Outcome, tx.endCompletedUpload(offer.Key, content, false, 0)
+	return effect.Outcome, tx.endCompletedUpload(offer.Key, content, nil)
 }

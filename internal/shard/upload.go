@@ -161,18 +161,19 @@ func (tx *transaction) attachUploadedParts(key object.Key, content *object.Conte
 }
 
 // endCompletedUpload ends the upload, if any, that produced the content of object key.
-// isIssuedHere is false for content that is merged. It reuses the row of loadRecord.
-func (tx *transaction) endCompletedUpload(key object.Key, content *object.Content, isIssuedHere bool, time int64) error {
+// write is nil for content that is merged. It reuses the row of loadRecord.
+func (tx *transaction) endCompletedUpload(key object.Key, content *object.Content, write *Write) error {
 	if content.Upload == nil || !key.IsObjectOrVersion() {
 		return nil
 	}
 	row, err := tx.loadRecord(key.GetObjectKey().MakeUploadKey(*content.Upload))
-	if err != nil || !row.Record.IsVisible() {
+	replacesCompletion := write != nil && write.hasKeyUnits() && isCompletion(&row.Record) // The peer's, whose object has yet to arrive.
+	if err != nil || !row.Record.IsVisible() && !replacesCompletion {
 		return err
 	}
 	completion := makeCompletion(row, content)
-	if isIssuedHere { // The object may be replaced before it ships.
-		if err := tx.markDirty(row, completion, time); err != nil {
+	if write != nil { // The object may be replaced before it ships.
+		if err := tx.markDirty(row, completion, write.Time); err != nil {
 			return err
 		}
 		if err := tx.moveBacklogBytes(key, content); err != nil {

@@ -110,7 +110,7 @@ func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object
 			return 0, err
 		}
 	}
-	return StatusApplied, tx.endCompletedUpload(row.key, &change.Content, true, w.Time)
+	return StatusApplied, tx.endCompletedUpload(row.key, &change.Content, w)
 }
 
 // writeRegisters issues the next version to the given registers of change, and merges them into row.

@@ -13,4 +13,4 @@
 **What failed.** At first each request read the generation when it was built. The router repeats a request of unknown outcome for two minutes despite refusals, so one from before the forced failover stalled the drain
 in `TestSeededForcedFailoverPastUnknownEpochs`. The generation is now part of a worker's identity, so the worker restarts.
 
-**Result.** The case serves no private object.
+**Result.** The case serves no private object. The Go test still passes if only the check of the generation is removed, so that check has no test of its own.

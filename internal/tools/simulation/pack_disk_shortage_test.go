@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/require"
@@ -37,8 +38,9 @@ func TestBacklogShipsToAClusterWithOnePackDisk(t *testing.T) {
 		}
 		time.Sleep(pastLease)
 		f.writeKeys(history.Put, 0, 1)
-		time.Sleep(2 * time.Minute) // The requests from before the backlog time out.
 		heal()
-		require.NoError(t, f.waitUntilReplicated())
+		if result := require.Value(f.admin.Verify(t.Context(), admin.VerifyOptions{ShippingTimeout: 20 * time.Second})); !result.Agree || result.Objects[topology.ClusterB] != packedKeyCount {
+			t.Errorf("Verify returned %+v, expected %d objects in both clusters", result, packedKeyCount)
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/retryfs"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // openRaftHost loads the last known configuration and reopens the replicas on the disk.
@@ -32,15 +33,20 @@ func (n *Node) openRaftHost() error {
 	}
 	n.closeLater(n.transport.Close)
 
+	var configuredNodes []topology.Node
+	for _, node := range options.Config.Nodes {
+		configuredNodes = append(configuredNodes, node.GetTopology())
+	}
 	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
-		Transport:  n.transport,
-		FS:         retryfs.FS{FS: options.FS, ShouldRetry: n.shouldRetryWrite},
-		Directory:  n.directory,
-		Initial:    initial,
-		SecretsKey: options.SecretsKey,
-		Now:        options.Now,
-		Logger:     options.Logger,
-		OnFatal:    options.OnFatal,
+		Transport:       n.transport,
+		FS:              retryfs.FS{FS: options.FS, ShouldRetry: n.shouldRetryWrite},
+		Directory:       n.directory,
+		Initial:         initial,
+		ConfiguredNodes: configuredNodes,
+		SecretsKey:      options.SecretsKey,
+		Now:             options.Now,
+		Logger:          options.Logger,
+		OnFatal:         options.OnFatal,
 	})
 	if err != nil {
 		return err

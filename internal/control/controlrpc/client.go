@@ -40,6 +40,8 @@ type ClientOptions struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	OnFatal    func(error)
+	// ConfiguredNodes are all nodes of the configuration file, including those that Initial lacks.
+	ConfiguredNodes []topology.Node
 }
 
 // Client follows the Configuration and holds the lease of one node.
@@ -151,6 +153,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
+	c.goroutines.Go(func() { c.fetchFirstConfiguration(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 	c.goroutines.Go(func() { c.joinSuccessors(ctx) })

@@ -76,7 +76,7 @@ func (c *Client) forgetSuccessor(adopted *control.Configuration) error {
 
 // setPeers lets the transport reach the members of known and of the successor.
 func (c *Client) setPeers(known *control.Configuration) {
-	nodes := known.Nodes
+	nodes := slices.Concat(known.Nodes, c.listBootstrapNodes(known))
 	if successor := c.successor.Load(); successor != nil && successor.GetGeneration() > known.GetGeneration() {
 		nodes = slices.Concat(nodes, slices.DeleteFunc(slices.Clone(successor.Nodes), func(node topology.Node) bool { return known.IsMember(node.ID) }))
 	}

@@ -127,7 +127,7 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	require.NoError(t, err)
 	store, err := rowstore.Open(rowstore.Options{FS: disk, Directory: "rows", Log: log, Logger: logger, OnFatal: onFatal, MemoryBytes: 8 << 20})
 	require.NoError(t, err)
-	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, Now: time.Now, Logger: logger, OnFatal: onFatal})
+	client, err := controlrpc.OpenClient(controlrpc.ClientOptions{Transport: network, FS: disk, Directory: "/", Initial: d.initial, ConfiguredNodes: d.network.Nodes, Now: time.Now, Logger: logger, OnFatal: onFatal})
 	require.NoError(t, err)
 	host, err := multiraft.Open(multiraft.Options{
 		Node: id, Log: log, Store: store, Transport: network, OnFatal: onFatal, Logger: logger,

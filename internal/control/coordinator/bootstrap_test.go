@@ -1,0 +1,27 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestEmptyNodeGetsTheConfigurationFromAnAddedNode(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		added := []topology.NodeID{topology.NewNodeID(a, testNodeCount), topology.NewNodeID(b, testNodeCount)}
+		d.startNodes(added...)
+		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added...), nil))
+		expected := d.waitUntilSettled().Revision
+		d.stopNodes(slices.Concat(listNodes(a, testNodeCount+1), listNodes(b, testNodeCount), listNodes(witness, 1))...)
+		delete(d.disks, added[0])
+		d.startNodes(added[0])
+		time.Sleep(10 * time.Second)
+		if revision := d.getNode(a, testNodeCount).GetConfiguration().Revision; revision < expected {
+			t.Errorf("node %s has revision %d, expected at least %d", added[0], revision, expected)
+		}
+	})
+}

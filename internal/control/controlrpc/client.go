@@ -57,7 +57,6 @@ type Client struct {
 	writesInFlight      atomic.Int64
 	forwardingHoldCount atomic.Int64
 	clockSample         atomic.Pointer[clockSample]
-	firstClockRead      sync.Once
 
 	listeners    []func(*control.Configuration) // Guarded by adoptLock.
 	applied      atomic.Pointer[control.Configuration]

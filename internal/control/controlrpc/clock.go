@@ -59,10 +59,10 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (MajorityTime, error) {
 
 // CorrectWriteTime returns local, a reading of the node's wall clock, unless that is over maxClockLag
 // behind the majority's. Ages count from a write's date, so too early a date would expire it early.
-// The caller holds a lease. Only the first call can wait for the voters.
+// The caller holds a lease. Only a call before the first sample can wait for the voters.
 func (c *Client) CorrectWriteTime(ctx context.Context, local time.Time) time.Time {
 	if c.clockSample.Load() == nil {
-		c.firstClockRead.Do(func() { _, _ = c.ReadMajorityTime(ctx) }) // After a failure, sampleClocks tries again.
+		_, _ = c.ReadMajorityTime(ctx) // After a failure, sampleClocks tries again.
 	}
 	if sample := c.clockSample.Load(); sample != nil {
 		if latest := sample.extrapolateTime().Latest; latest.Sub(local) > maxClockLag {
@@ -76,7 +76,11 @@ func (c *Client) CorrectWriteTime(ctx context.Context, local time.Time) time.Tim
 func (c *Client) sampleClocks(ctx context.Context) {
 	for {
 		_, _ = c.ReadMajorityTime(ctx) // After a failure, the previous sample remains.
-		if wait.Sleep(ctx, clockSampleLifetime) != nil {
+		interval := clockSampleLifetime
+		if c.clockSample.Load() == nil {
+			interval = RenewalInterval
+		}
+		if wait.Sleep(ctx, interval) != nil {
 			return
 		}
 	}

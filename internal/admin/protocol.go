@@ -10,6 +10,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	methodGetReport transport.Method = 500 + iota
+	methodGetReport = operator.MethodGetNodeReport + iota
 	methodGetRecord
 	methodReadDrainLog
 	methodDigestRange

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -53,6 +54,8 @@ func (s *Service) NotifyLeadershipChange() { s.runner.NotifyLeadershipChange() }
 type worker struct {
 	*Service
 	*Leader
+
+	hasStoredStable atomic.Bool // See storeStableVersion.
 }
 
 func (s *Service) newWorker(leader *Leader) *worker { return &worker{Service: s, Leader: leader} }

@@ -23,8 +23,13 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 	if err != nil || stable.Epoch < w.Shard.GetEpoch() { // A drain is the better use of the CPU.
 		return err
 	}
+	if err := w.storeStableVersion(ctx, stable); err != nil {
+		return err
+	}
 	for {
-		command := &shard.CollectTombstones{Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand}
+		command := &shard.CollectTombstones{
+			Stable: stable, Time: w.options.Now().UnixMilli(), Limit: tombstonesPerCommand, ClusterVersion: w.options.GetConfiguration().ClusterVersion,
+		}
 		if found, err := w.Shard.HasCollectableTombstones(command); err != nil || !found {
 			return err
 		}
@@ -32,6 +37,22 @@ func (w *worker) collectTombstones(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// storeStableVersion commits stable once per leadership, if either cluster has rebuilt or restored the shard.
+// A copy lacks the tombstones that its source had collected, and the stored stable version stands for them.
+func (w *worker) storeStableVersion(ctx context.Context, stable object.Version) error {
+	if w.hasStoredStable.Load() || stable.Epoch == 0 {
+		return nil
+	}
+	for _, cluster := range w.options.GetConfiguration().Clusters {
+		if cluster.GetShardIncarnation(w.ID) > 1 {
+			err := w.Commit(ctx, shard.NewStableVersionUpdate(stable, w.options.GetConfiguration().ClusterVersion))
+			w.hasStoredStable.Store(err == nil)
+			return err
+		}
+	}
+	return nil
 }
 
 // sweepPrefixes merges the prefix tombstones into the records under them, in one pass in key order.

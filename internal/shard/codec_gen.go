@@ -865,8 +865,8 @@ func (z *CoalescedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Stable.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stable")
@@ -874,6 +874,7 @@ func (z *CollectTombstones) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint64(o, z.Limit)
+	o = msgp.AppendUint32(o, uint32(z.ClusterVersion))
 	return
 }
 
@@ -910,6 +911,18 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+			z.ClusterVersion = release.ClusterVersion(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -924,7 +937,7 @@ func (z *CollectTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectTombstones) Msgsize() (s int) {
-	s = 1 + z.Stable.Msgsize() + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + z.Stable.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -9,7 +9,7 @@ import (
 // The first byte of a row key selects its kind. Integers are big-endian, so
 // rows sort numerically. This layout is part of the storage format.
 const (
-	prefixPurgeHistory     = 'P' // 16 bits of a prefix's hash -> purgeSlot
+	prefixPurgeHistory     = 'P' // 64 or 16 bits of a prefix's hash -> purgeSlot
 	prefixState            = 'S' // -> state
 	prefixBucketUsage      = 'U' // bucket -> BucketUsage
 	prefixReferencedBlob   = 'b' // blob -> blobState

@@ -8,15 +8,17 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 //msgp:vartuple purgeSlot PurgedQuery DeleteRetained
 
 // Retained copies are local to a cluster. So a shard that is restored from an old replica can have
 // copies that a purge had deleted, and by then the peer may have collected the prefix tombstone.
-// The purge history lets the peer still recognize them. It is a hash table of bounded size, without names.
+// The purge history lets the peer still recognize them. It has a row for the hash of each prefix, and no names.
+// Before release.VersionKeyUnits, the prefixes whose hashes end in the same 16 bits share a row.
 
-// purgeSlot describes the collected prefix tombstones whose hashes end in the same 16 bits.
+// purgeSlot describes the collected prefix tombstones of one row.
 type purgeSlot struct {
 	Hash    uint64         // Of the prefix that was collected last.
 	Version object.Version // Its highest version.
@@ -29,24 +31,33 @@ func makePurgeSlotKey(hash uint64) []byte {
 	return binary.BigEndian.AppendUint16([]byte{prefixPurgeHistory}, uint16(hash))
 }
 
+func makePurgeHashKey(hash uint64) []byte { return appendPositionKey(nil, prefixPurgeHistory, hash) }
+
 // recordCollectedPurge adds the tombstone of prefix, which is in object.NamespacePrefixes, to the history.
-func (tx *transaction) recordCollectedPurge(prefix object.Key, version object.Version) error {
+func (tx *transaction) recordCollectedPurge(prefix object.Key, version object.Version, clusterVersion release.ClusterVersion) error {
 	var slot purgeSlot
 	hash := hashPrefix(prefix)
-	_, err := getValue(tx.batch, makePurgeSlotKey(hash), &slot)
+	rowKey := makePurgeHashKey(hash)
+	if clusterVersion < release.VersionKeyUnits {
+		rowKey = makePurgeSlotKey(hash)
+	}
+	_, err := getValue(tx.batch, rowKey, &slot)
 	if slot.Hash != hash {
 		slot = purgeSlot{Hash: hash, Evicted: object.MaxVersion(slot.Evicted, slot.Version)}
 	}
 	slot.Version = object.MaxVersion(slot.Version, version)
-	tx.setValue(makePurgeSlotKey(hash), &slot)
+	tx.setValue(rowKey, &slot)
 	return err
 }
 
 // findCollectedPurge returns the version of the highest collected prefix tombstone that covers key, and that of an evicted one that may.
 func findCollectedPurge(reader rowReader, key object.Key) (purge, evicted object.Version, err error) {
 	for length := range len(key.Name) + 1 {
-		var slot purgeSlot
+		var slot, exact purgeSlot
 		hash := hashPrefix(object.Key{Bucket: key.Bucket, Name: key.Name[:length]}.MakePrefixKey())
+		if _, err := getValue(reader, makePurgeHashKey(hash), &exact); err != nil || exact.Version.After(since) {
+			return err == nil, err
+		}
 		if _, err := getValue(reader, makePurgeSlotKey(hash), &slot); err != nil {
 			return purge, evicted, err
 		}

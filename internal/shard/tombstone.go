@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 //msgp:vartuple tombstoneEntry CollectTombstones
@@ -31,6 +32,13 @@ type CollectTombstones struct {
 	// has passed its date, because every later date of the shard must follow it.
 	Time  int64
 	Limit uint64 // The number of entries to examine; zero stands for MaxTombstonesPerCommand.
+	// ClusterVersion selects the format of the purge history.
+	ClusterVersion release.ClusterVersion
+}
+
+// NewStableVersionUpdate returns a command that raises the stable version. Its Time precedes every date, so it collects no dated tombstone.
+func NewStableVersionUpdate(stable object.Version, clusterVersion release.ClusterVersion) *CollectTombstones {
+	return &CollectTombstones{Stable: stable, Time: 1, Limit: 1, ClusterVersion: clusterVersion}
 }
 
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {
@@ -57,7 +65,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 			break
 		}
 		if !c.isDateAhead(&row.Record) {
-			if err := tx.collectTombstone(row, c.Time); err != nil {
+			if err := tx.collectTombstone(row, c); err != nil {
 				return nil, err
 			}
 		}
@@ -81,7 +89,7 @@ func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
 }
 
 // collectTombstone removes row if it is a tombstone at or below the stable version.
-func (tx *transaction) collectTombstone(row *recordRow, now int64) error {
+func (tx *transaction) collectTombstone(row *recordRow, command *CollectTombstones) error {
 	key := row.key
 	if !row.Record.Content.Deleted || row.Record.GetLatestVersion().After(tx.state.Stable) {
 		return nil
@@ -91,11 +99,11 @@ func (tx *transaction) collectTombstone(row *recordRow, now int64) error {
 			return err // The end of the sweep schedules it again.
 		}
 		tx.countPrefix(key.Name, -1)
-		if err := tx.recordCollectedPurge(key, row.Record.Content.Version); err != nil {
+		if err := tx.recordCollectedPurge(key, row.Record.Content.Version, command.ClusterVersion); err != nil {
 			return err
 		}
 	}
-	tx.state.Dates.recordCollection(&row.Record, now)
+	tx.state.Dates.recordCollection(&row.Record, command.Time)
 	return tx.removeRecord(row)
 }
 

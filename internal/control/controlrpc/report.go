@@ -45,6 +45,7 @@ type ShardReport struct {
 	TargetVoters []topology.NodeID `json:"target_voters"` // See multiraft.Status.
 	Version      object.Version    `json:"version"`
 	Shipped      object.Version    `json:"shipped"`
+	Stable       object.Version    `json:"stable,omitzero"`
 	Backlog      control.Backlog   `json:"backlog,omitzero"`
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,7 +55,10 @@ func (v *view) needsForwarding() bool {
 // isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.
 func (v *view) isCopied(cluster topology.Site) bool {
 	c := v.configuration
-	return len(v.getShards(cluster)) == c.ShardCount && v.getShards(cluster.GetPeer()).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
-		return report.CopiedIncarnation == uint64(c.Clusters[cluster].Incarnation)
+	copies := v.getShards(cluster)
+	return len(copies) == c.ShardCount && v.getShards(cluster.GetPeer()).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
+		// A copy lacks the collected tombstones. Its first stable version follows the end of the copy, and covers them.
+		lacksStable := c.ClusterVersion >= release.VersionKeyUnits && report.Stable.Epoch > 0 && copies[report.Shard].Stable.Epoch == 0
+		return !lacksStable && report.CopiedIncarnation == uint64(c.Clusters[cluster].GetShardIncarnation(report.Shard))
 	})
 }

@@ -49,6 +49,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			Voters:  raftStatus.Voters,
 			Version: status.Version,
 			Shipped: status.Shipped,
+			Stable:  status.Stable,
 			Backlog: control.Backlog{Objects: status.BacklogObjects, Bytes: status.BacklogBytes, Age: status.GetBacklogAge(now)},
 
 			TargetVoters:        raftStatus.TargetVoters,

@@ -66,7 +66,7 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 }
 
 // Rebuild replaces the lost cluster with running, empty nodes and starts the
-// copy from the primary. writeOff permits the loss of its undrained epochs.
+// copy from the primary. writeOff permits the loss of what the primary lacks.
 func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
 		return err
@@ -76,11 +76,22 @@ func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []t
 		return err
 	}
 	incarnation := configuration.Clusters[cluster].Incarnation
+	if index := slices.IndexFunc(nodes, func(node topology.Node) bool { return node.ID.GetSite() != cluster }); index >= 0 {
+		return fmt.Errorf("%w: node %s does not belong to cluster %s", control.ErrInvalid, nodes[index].ID, cluster)
+	}
 	if incarnation > 1 && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !configuration.IsMember(node.ID) }) {
-		return nil // An earlier run has started this rebuild.
+		if configuration.Clusters[cluster].Rebuilding || o.countLedShards(ctx, cluster, bootTimeout) == configuration.ShardCount {
+			return nil // An earlier run has started or completed this rebuild.
+		}
+		return fmt.Errorf(`the nodes are already members of cluster %s, which does not serve all of its shards; rebuild it on new nodes, or run "epochstore shard restore %[1]s --all"`, cluster)
 	}
 	if o.countLedShards(ctx, cluster, probeTimeout) == configuration.ShardCount {
 		return fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
+	}
+	if !writeOff {
+		if err := o.checkSource(ctx, cluster, listShards(configuration.ShardCount)); err != nil {
+			return err
+		}
 	}
 	_, err = o.Submit(ctx, control.RebuildCluster{Cluster: cluster, Incarnation: incarnation, Nodes: nodes, WriteOff: writeOff})
 	return err

@@ -28,7 +28,7 @@ const (
 type clusterInventory map[topology.NodeID]multiraft.Inventory
 
 // RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
-// and returns them. Nil selects every shard. writeOff permits the loss of their unshipped writes.
+// and returns them. Nil selects every shard. writeOff permits the loss of what the other cluster lacks.
 func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
@@ -36,9 +36,7 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	}
 	lost := slices.Compact(slices.Sorted(slices.Values(candidates)))
 	if candidates == nil {
-		for shard := range topology.ShardID(configuration.ShardCount) {
-			lost = append(lost, shard)
-		}
+		lost = listShards(configuration.ShardCount)
 	}
 	if highest := slices.Max(lost); int(highest) >= configuration.ShardCount {
 		return nil, fmt.Errorf("shard %d is not below the shard count of %d", highest, configuration.ShardCount)
@@ -77,6 +75,11 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 			return nil, fmt.Errorf("%w; nothing was changed", err)
 		}
 		command.Plans = append(command.Plans, plan)
+	}
+	if !writeOff {
+		if err := o.checkSource(ctx, cluster, lost); err != nil {
+			return nil, err
+		}
 	}
 	if _, err = o.Submit(ctx, command); errors.Is(err, control.ErrConflict) && o.hasEpochBegunSince(ctx, configuration) {
 		// The loss of these shards starts an automatic failover at about the same time.

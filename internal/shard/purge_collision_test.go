@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+)
+
+func TestPurgeHistoryDistinguishesCollidingPrefixes(t *testing.T) {
+	getSlot := func(prefix string) uint16 { return uint16(hashPrefix(makeNamedKey(prefix).MakePrefixKey())) }
+	link, expected := newTestLink(t), map[string]bool{"ann/": false}
+	for index := 0; len(expected) < 3; index++ {
+		if prefix := fmt.Sprintf("user%d/", index); getSlot(prefix) == getSlot("ann/") {
+			link.a.purgePrefix(prefix)
+			expected[prefix] = true
+		}
+	}
+	link.shipAll()
+	link.b.sweepPrefixes()
+	link.b.run(&CollectTombstones{Stable: link.b.getStable(), ClusterVersion: release.VersionKeyUnits})
+	for prefix := range expected {
+		if isPurged, err := mayBePurged(link.b.table.Load(), makeNamedKey(prefix+"photo"), object.Version{}); err != nil || isPurged != expected[prefix] {
+			t.Errorf("prefix %q was purged: %t (error %v), expected %t", prefix, isPurged, err, expected[prefix])
+		}
+	}
+}

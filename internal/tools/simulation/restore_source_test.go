@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control/operator"
+	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// wipeAndRestore restarts the cluster of wiped with their disks empty, and restores it without a write-off.
+func (d *deployment) wipeAndRestore(wiped []*machine, stopped ...*machine) error {
+	site := wiped[0].id.GetSite()
+	time.Sleep(pastLease) // The nodes report their watermarks.
+	wipeMachines(wiped)
+	for _, m := range append(stopped, wiped...) {
+		m.start()
+	}
+	if _, err := d.operator.RestoreShards(newRecoveryContext(d.t), site, nil, false); err != nil {
+		return err
+	}
+	_, err := d.operator.WaitUntilRestored(newRecoveryContext(d.t), site)
+	return err
+}
+
+func TestRestoreRefusesASourceWithoutAQuorum(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("key", "", "content")
+		time.Sleep(pastLease)
+		primary := f.listMachines(topology.ClusterA)
+		wipeMachines(f.listMachines(topology.ClusterB)[1:])
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		for _, m := range primary[1:] {
+			m.stop(0)
+		}
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, false); !errors.Is(err, operator.ErrIncompleteSource) {
+			f.t.Errorf("RestoreShards returned %v, expected ErrIncompleteSource", err)
+		}
+	})
+}
+
+func TestRestoreFromARestoredPeerKeepsCollectedDeletes(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		p := packTest{f.deployment, f.newDriver(drawBodySize), f.listMachines(topology.ClusterA)}
+		p.expectSuccess(history.Put, 1)
+		time.Sleep(pastLease)
+		p.nodes[2].stop(0)
+		time.Sleep(pastLease)
+		p.driver.CloseIdleConnections()
+		p.expectSuccess(history.Delete, 1)
+		require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterB)))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.NoError(f.t, f.wipeAndRestore(p.nodes[:2], p.nodes[2]))
+		if result := require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{})); !result.Agree || result.Objects[topology.ClusterA] != 0 {
+			f.t.Errorf("Verify returned %+v, expected no object", result)
+		}
+	})
+}
+
+// createRetainedCopy makes b the primary, and leaves a superseded upload under "ann/" on a.
+func (f *erasureFixture) createRetainedCopy() {
+	heal := f.cutRoutes(isBetweenClusters)
+	superseded := f.putObject("ann/"+rand.Text(), 1<<10)
+	require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+	f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: superseded.name})
+	heal()
+	require.NoError(f.t, f.waitUntilReplicated())
+	require.NoError(f.t, f.checkRetainedCount(1))
+}
+
+func (f *erasureFixture) checkRetainedCount(expected int) error {
+	retainedCount := 0
+	require.Value(f.admin.ListDrainedKeys(f.t.Context(), admin.DrainQuery{Epoch: 1}, func(key admin.DrainedKey) error {
+		if key.IsRetained {
+			retainedCount++
+		}
+		return nil
+	}))
+	if retainedCount != expected {
+		return fmt.Errorf("epoch 1 has %d retained copies, expected %d", retainedCount, expected)
+	}
+	return nil
+}
+
+func TestRestoreWithoutWriteOffKeepsRetainedCopies(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.createRetainedCopy()
+		require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterA)))
+		knownbug.ExpectFailure(f.t, "operator-09", f.checkRetainedCount(1))
+	})
+}
+
+func TestRestoreFromARestoredPeerRevivesNoPurgedCopy(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.createRetainedCopy()
+		time.Sleep(pastLease)
+		nodes := f.listMachines(topology.ClusterA)
+		nodes[2].stop(0)
+		time.Sleep(pastLease)
+		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "ann/", Query: "purge="})
+		time.Sleep(10 * time.Second) // Both clusters collect the prefix tombstone.
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterA))
+		require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterB)))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.NoError(f.t, f.wipeAndRestore(nodes[:2], nodes[2]))
+		knownbug.ExpectFailure(f.t, "operator-08", f.checkRetainedCount(0))
+	})
+}

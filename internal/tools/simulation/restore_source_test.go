@@ -74,7 +74,7 @@ func (f *erasureFixture) createRetainedCopy() {
 	require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 	f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: superseded.name})
 	heal()
-	require.NoError(f.t, f.waitUntilReplicated())
+	require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{ShippingTimeout: recoveryTimeout}))
 	require.NoError(f.t, f.checkRetainedCount(1))
 }
 

@@ -55,9 +55,10 @@ func findCollectedPurge(reader rowReader, key object.Key) (purge, evicted object
 	for length := range len(key.Name) + 1 {
 		var slot, exact purgeSlot
 		hash := hashPrefix(object.Key{Bucket: key.Bucket, Name: key.Name[:length]}.MakePrefixKey())
-		if _, err := getValue(reader, makePurgeHashKey(hash), &exact); err != nil || exact.Version.After(since) {
-			return err == nil, err
+		if _, err := getValue(reader, makePurgeHashKey(hash), &exact); err != nil {
+			return purge, evicted, err
 		}
+		purge = object.MaxVersion(purge, exact.Version)
 		if _, err := getValue(reader, makePurgeSlotKey(hash), &slot); err != nil {
 			return purge, evicted, err
 		}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -62,10 +63,22 @@ func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object
 	return writer
 }
 
+// MayHaveWritten reports whether SelectOwner can return storedOwner for writer.
+func (b *Bucket) MayHaveWritten(writer, storedOwner object.UserID) bool {
+	return storedOwner == writer || storedOwner == b.Owner && (b.Ownership == BucketOwnerEnforced || b.Ownership == BucketOwnerPreferred)
+}
+
 // HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block and ownership controls.
 func (b *Bucket) HasSamePermissions(other *Bucket) bool {
 	return b == other ||
 		slices.Equal(b.Grants, other.Grants) && b.Policy.Equal(other.Policy) && b.PublicAccessBlock == other.PublicAccessBlock && b.Ownership == other.Ownership
+}
+
+// ChangesPermissions reports whether s replaces a setting that HasSamePermissions compares.
+func (s *Submission) ChangesPermissions() bool {
+	return slices.Contains([]reflect.Type{
+		reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](), reflect.TypeFor[SetObjectOwnership](),
+	}, commandTypes[s.Name])
 }
 
 // SetBucketPolicy replaces a bucket's policy.

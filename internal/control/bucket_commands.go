@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -16,7 +17,11 @@ func (c *Configuration) updateBucket(reference BucketReference, update func(*Buc
 	}
 	updated := *bucket
 	update(&updated)
-	return c.putBucket(updated)
+	err = c.putBucket(updated)
+	if c.ClusterVersion >= release.VersionKeyUnits && !updated.HasSamePermissions(bucket) {
+		c.RevocationRevision = c.CatalogRevision
+	}
+	return err
 }
 
 func (c *Configuration) putBucket(bucket Bucket) error {

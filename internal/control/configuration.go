@@ -83,7 +83,7 @@ type Configuration struct {
 
 	// Catalog is nil on an operator. It is stored and sent row by row.
 	*Catalog `json:"-"`
-	// RevocationRevision is the CatalogRevision at which an access key was last removed.
+	// RevocationRevision is the CatalogRevision at which an access key was last removed, or a bucket's permissions changed.
 	RevocationRevision uint64 `json:"revocation_revision,omitempty"`
 	// SecretsKeyID names the key that encrypts secrets. It is empty while a deployment of release 1.0.0 has none.
 	SecretsKeyID string `json:"secrets_key_id,omitempty"`

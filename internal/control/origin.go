@@ -14,6 +14,8 @@ type Origin struct {
 	CatalogRevision uint64 `json:"catalog_revision"`
 	// Epoch, unless zero, is the only one in which the submission applies.
 	Epoch object.Epoch `json:"epoch,omitempty"`
+	// AccessKeyID, unless empty, signed the request and must still exist.
+	AccessKeyID string `json:"access_key_id,omitempty"`
 }
 
 // overwritingCommand is a Command that replaces state without naming the revision that it expects.
@@ -32,6 +34,14 @@ func (c *Configuration) checkOrigin(command Command, origin Origin) error {
 	}
 	if overwriting, ok := command.(overwritingCommand); ok && overwriting.isOutdated(c, origin) {
 		return ErrOutdated
+	}
+	return c.CheckAccessKey(origin.AccessKeyID)
+}
+
+// CheckAccessKey returns ErrKeyRevoked unless id is empty or names an existing access key.
+func (c *Configuration) CheckAccessKey(id string) error {
+	if id != "" && c.GetAccessKey(id) == nil {
+		return ErrKeyRevoked
 	}
 	return nil
 }

@@ -56,6 +56,7 @@ var causes = [...]struct{ cause, result error }{
 	{packstore.ErrUnavailable, ErrUnavailable},
 	{pack.ErrBodyCorrupt, ErrUnavailable},
 	{packstore.ErrFull, ErrDiskFull},
+	{control.ErrKeyRevoked, ErrKeyRevoked},
 	{control.ErrNotPrimary, ErrNotPrimary},
 	{control.ErrNoSuchBucket, ErrNoSuchBucket},
 	{control.ErrUndrained, ErrUndrained},

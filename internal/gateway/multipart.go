@@ -112,6 +112,12 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	if err != nil {
 		return WriteResult{}, err
 	}
+	upload := convertUpload(reply.Upload)
+	if completion.AuthorizeUpload != nil {
+		if err := completion.AuthorizeUpload(&upload); err != nil {
+			return WriteResult{}, err
+		}
+	}
 	record := reply.Upload.Record
 	content := &record.Content
 	content.Upload, content.MD5 = &id, completion.computeMD5()
@@ -131,7 +137,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 		selected[index], hasUndrainedSource = convertPart(stored), hasUndrainedSource || stored.HasUndrainedSource
 		content.Parts, content.Size = append(content.Parts, stored.Part), content.Size+stored.Part.Size
 	}
-	if content.Checksum, err = completion.ComputeChecksum(new(convertUpload(reply.Upload)), selected); err != nil {
+	if content.Checksum, err = completion.ComputeChecksum(&upload, selected); err != nil {
 		return WriteResult{}, err
 	}
 	var condition Condition
@@ -164,6 +170,9 @@ func (g *Gateway) findCompletion(ctx context.Context, bucket Bucket, name string
 	if upload := record.Content.Upload; upload == nil || *upload != id || record.Content.MD5 != completion.computeMD5() {
 		return refused, refusal
 	}
+	if err := completion.checkRepetition(&record.Content); err != nil {
+		return WriteResult{}, err
+	}
 	result.Version = record.Content.Version
 	result.Lease.Undrained = result.Lease.Undrained || mayPrecedeDrain(g.control.GetConfiguration(), id) // The parts' marks are gone.
 	if bucket.IsVersioned() {
@@ -184,6 +193,21 @@ func mayPrecedeDrain(configuration *control.Configuration, id object.UploadID) b
 		}
 	}
 	return false
+}
+
+// checkRepetition applies the checks of a first completion to the content that it produced.
+func (c *Completion) checkRepetition(content *object.Content) error {
+	if !slices.EqualFunc(c.Parts, content.Parts, func(reference PartReference, part object.Part) bool { return reference.Number == part.Number }) {
+		return ErrInvalidPart
+	}
+	if c.CheckRepetition == nil {
+		return nil
+	}
+	parts := make([]UploadedPart, len(c.Parts))
+	for index, part := range content.Parts {
+		parts[index] = UploadedPart{Number: part.Number, Size: part.Size, MD5: c.Parts[index].MD5, Checksum: part.Checksum}
+	}
+	return c.CheckRepetition(content, parts)
 }
 
 // computeMD5 returns the digest in the ETag of the completed object.

@@ -146,6 +146,10 @@ type PartReference struct {
 type Completion struct {
 	Parts     []PartReference
 	Condition Condition
+	// AuthorizeUpload, unless nil, runs before any part is compared. Its error is returned unchanged.
+	AuthorizeUpload func(upload *Upload) error
+	// CheckRepetition, unless nil, must accept the content and the parts that the upload has already produced.
+	CheckRepetition func(content *object.Content, parts []UploadedPart) error
 	// ComputeChecksum receives the stored parts that Parts selects, in order,
 	// and returns the object's checksum. Its error is returned unchanged.
 	ComputeChecksum func(upload *Upload, parts []UploadedPart) (object.Checksum, error)

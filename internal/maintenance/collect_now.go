@@ -24,7 +24,9 @@ func (s *Service) CollectNow(ctx context.Context, id topology.ShardID) error {
 	if w == nil || !w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation()) {
 		return multiraft.ErrNotLeader
 	}
-	for _, task := range []func(context.Context) error{w.WaitForReadIndex, w.sweepPrefixes, w.expireRetained, w.removeObsoleteParts} {
+	for _, task := range []func(context.Context) error{
+		w.WaitForReadIndex, w.sweepPrefixes, w.expireRetained, w.convertLocalUploads, w.abortAbandonedUploads, w.removeObsoleteParts,
+	} {
 		if err := task(ctx); err != nil {
 			return err
 		}

@@ -45,6 +45,9 @@ func (n *Node) handleCompactShard(ctx context.Context, _ topology.NodeID, id top
 		return nil, nil
 	}
 	replica, isShipped := group.GetStateMachine().(*shard.Shard), false
+	if _, err := n.control.Refresh(ctx); err != nil { // The collection must know every deleted bucket.
+		return nil, err
+	}
 	err := n.maintenance.Load().CollectNow(ctx, id)
 	if err == nil {
 		isShipped, err = n.waitUntilShipped(ctx, replica)

@@ -47,7 +47,7 @@ var conditionKeys = map[string]*conditionKey{
 		getValues: func(r *Request) []string { return []string{r.getUserID()} },
 	},
 	"aws:username": {
-		valueType: typeString, actions: allActions, identifiesClient: true,
+		valueType: typeString, actions: allActions, // A name identifies no client, because a later user can have it.
 		getValues: func(r *Request) []string { return listUnlessEmpty(r.UserName) },
 	},
 	"aws:referer":   newHeaderKey("referer"),

@@ -3,6 +3,7 @@ package policy
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -103,6 +104,20 @@ func (p *Policy) GetDocument() string {
 		return ""
 	}
 	return p.source.Document
+}
+
+// CheckSamePrincipals returns an error if a name is bound to another user in p than in previous, which may be nil.
+// Otherwise any edit of a policy would pass a deleted user's access to a later user of the same name.
+func (p *Policy) CheckSamePrincipals(previous *Policy) error {
+	if previous == nil {
+		return nil
+	}
+	for name, id := range p.source.Users {
+		if previousID, found := previous.source.Users[name]; found && previousID != id {
+			return fmt.Errorf("in the current policy %q is a deleted user; remove it, or name the new user by its ID %s", name, id)
+		}
+	}
+	return nil
 }
 
 // IsPublic reports whether an Allow statement is limited neither to fixed users nor to narrow address ranges. p may be nil.

@@ -93,8 +93,10 @@ func TestConditions(t *testing.T) {
 		operator, key, value string
 		holds, isPublic      bool
 	}{
-		{"StringEquals", "AWS:UserName", `["bob", "alice"]`, true, false},
-		{"StringEquals", "aws:username", `"al*"`, false, false},
+		{"StringEquals", "AWS:UserName", `["bob", "alice"]`, true, true},
+		{"StringEquals", "aws:username", `"al*"`, false, true},
+		{"StringEquals", "aws:userid", `"a*"`, false, false},
+		{"StringEquals", "aws:userid", `["b1", "a1"]`, true, false},
 		{"StringEquals", "aws:username", `"${aws:username}"`, true, true},
 		{"StringEquals", "aws:userid", `"anonymous"`, false, true},
 		{"StringEqualsIfExists", "aws:username", `"bob"`, false, true},

@@ -83,13 +83,13 @@ func putBucketACL(r *request) error {
 	if err := r.authorizeGrants(r.makeAccess(), grants); err != nil {
 		return err
 	}
-	return r.server.control.SetBucketGrants(r.server.ctx, r.bucket.Bucket, grants)
+	return r.server.control.SetBucketGrants(r.makeChangeContext(), r.bucket.Bucket, grants)
 }
 
 // authorizeGrants requires that the needed access may replace an ACL by grants.
 func (r *request) authorizeGrants(needed access, grants []object.Grant) error {
 	needed.grants = grants
-	return cmp.Or(r.checkACLsEnabled(), r.authorizeAccess(needed))
+	return cmp.Or(checkACLsEnabled(r.bucket.Bucket), r.authorizeAccess(needed))
 }
 
 // readACL returns the grants of a request that gives them either in headers or

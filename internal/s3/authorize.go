@@ -1,8 +1,11 @@
 package s3
 
 import (
+	"context"
 	"errors"
 
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
@@ -43,11 +46,42 @@ func (r *request) makeAccess() access {
 
 // authorizeAccess requires an access to r.bucket, now and when a write to its key commits.
 func (r *request) authorizeAccess(needed access) error {
-	if !r.isAllowed(r.bucket, needed) {
-		return errAccessDenied
+	if err := r.checkAccess(r.bucket, needed); err != nil {
+		return err
 	}
 	r.granted = append(r.granted, needed)
 	return nil
+}
+
+// checkAccess returns an error unless bucket permits an access and the grants that it stores.
+func (r *request) checkAccess(bucket gateway.Bucket, needed access) error {
+	if !r.isAllowed(bucket, needed) {
+		return errAccessDenied
+	}
+	if hasOtherGrantee(needed.grants, bucket.Owner) {
+		return checkACLsEnabled(bucket.Bucket)
+	}
+	return nil
+}
+
+// makeChangeContext returns the context for a change of the request's bucket, which repeats the authorization when the change commits.
+func (r *request) makeChangeContext() context.Context {
+	authorizeChange := func(configuration *control.Configuration) error {
+		if r.bucket.Bucket == nil { // Any user may create a bucket.
+			return nil
+		}
+		current, err := configuration.FindBucket(r.bucket.GetReference())
+		if err != nil {
+			return err
+		}
+		for _, granted := range r.granted {
+			if err := r.checkAccess(gateway.Bucket{Bucket: current}, granted); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return controlrpc.WithRequester(r.server.ctx, controlrpc.Requester{AccessKeyID: r.identity.AccessKeyID, AuthorizeChange: authorizeChange})
 }
 
 func (r *request) resetGranted() {
@@ -58,8 +92,17 @@ func (r *request) resetGranted() {
 // ReauthorizeWrite implements gateway.Authorizer.
 func (r *request) ReauthorizeWrite(current gateway.Bucket, key string) error {
 	for _, granted := range r.granted {
-		if granted.key == key && !r.isAllowed(current, granted) {
-			return errAccessDenied
+		if granted.key != key {
+			continue
+		}
+		if err := r.checkAccess(current, granted); err != nil {
+			return err
+		}
+	}
+	for _, granted := range r.granted {
+		// The owner in the record was selected under r.bucket.
+		if granted.action == policy.PutObject && current.SelectOwner(r.identity.User, granted.grants) != r.bucket.SelectOwner(r.identity.User, granted.grants) {
+			return gateway.ErrBucketChanged
 		}
 	}
 	return nil
@@ -73,9 +116,6 @@ func (r *request) authorizeNewObject(headers auth.Fields, metadata gateway.Metad
 		err = r.authorizeAccess(needed)
 	}
 	if err != nil || !hasOtherGrantee(metadata.Grants, r.bucket.Owner) {
-		return err
-	}
-	if err := r.checkACLsEnabled(); err != nil {
 		return err
 	}
 	needed.action = policy.PutObjectACL

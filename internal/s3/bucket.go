@@ -38,7 +38,7 @@ func createBucket(r *request) error {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	err = r.server.control.CreateBucket(r.server.ctx, r.bucketName, r.identity.User, grants, ownership)
+	err = r.server.control.CreateBucket(r.makeChangeContext(), r.bucketName, r.identity.User, grants, ownership)
 	if errors.Is(err, control.ErrBucketOwned) && r.server.options.Region == defaultRegion {
 		err = r.confirmRepeatedCreation(grants, ownership)
 	}
@@ -72,7 +72,7 @@ func validateBucketName(name string) error {
 }
 
 func deleteBucket(r *request) error {
-	if err := r.server.gateway.DeleteBucket(r.server.ctx, r.bucket); err != nil {
+	if err := r.server.gateway.DeleteBucket(r.makeChangeContext(), r.bucket); err != nil {
 		return err
 	}
 	return r.sendNoContent()

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"crypto/md5"
 	"encoding/hex"
 	"strconv"
@@ -40,10 +39,18 @@ func completeUpload(r *request) error {
 		return err
 	}
 	completion.ComputeChecksum = func(upload *gateway.Upload, parts []gateway.UploadedPart) (object.Checksum, error) {
-		if err := cmp.Or(r.authorizeUpload(upload), r.verifyParts(document.Children, parts)); err != nil {
+		if err := r.verifyParts(document.Children, parts); err != nil {
 			return object.Checksum{}, err
 		}
 		return r.computeObjectChecksum(upload.Checksum, parts)
+	}
+	completion.AuthorizeUpload = r.authorizeUpload
+	completion.CheckRepetition = func(content *object.Content, parts []gateway.UploadedPart) error {
+		if !r.bucket.MayHaveWritten(r.identity.User, content.Owner) && r.identity.User != r.bucket.Owner {
+			return errAccessDenied
+		}
+		_, err := completion.ComputeChecksum(&gateway.Upload{Checksum: object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}}, parts)
+		return err
 	}
 	result, err := r.reportWrite(r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion))
 	if err != nil {

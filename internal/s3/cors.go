@@ -72,7 +72,7 @@ func (r *request) setCORSRules(rules []control.CORSRule) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
-	return r.server.control.SetBucketCORS(r.server.ctx, r.bucket.Bucket, rules)
+	return r.server.control.SetBucketCORS(r.makeChangeContext(), r.bucket.Bucket, rules)
 }
 
 func parseCORSRule(element *s3xml.Element) (control.CORSRule, error) {

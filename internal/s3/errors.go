@@ -45,6 +45,7 @@ var errorCodes = []struct {
 	{gateway.ErrUndrained, s3error.ServiceUnavailable},
 	{gateway.ErrUnavailable, s3error.ServiceUnavailable},
 
+	{control.ErrKeyRevoked, s3error.InvalidAccessKeyID},
 	{control.ErrNoSuchBucket, s3error.NoSuchBucket},
 	{control.ErrBucketExists, s3error.BucketAlreadyExists},
 	{control.ErrBucketOwned, s3error.BucketAlreadyOwnedByYou},
@@ -93,6 +94,9 @@ func (r *request) sendError(err error) {
 	r.errorCode = protocolError.Code
 	status := protocolError.Code.GetStatus()
 	r.http.SetStatusCode(status)
+	if status == fasthttp.StatusForbidden { // Only a key that exists is pulled.
+		r.pulls = gateway.PullRecorder{}
+	}
 	if status == fasthttp.StatusServiceUnavailable {
 		r.addHeader("Retry-After", "1")
 	}

@@ -48,7 +48,7 @@ func (r *request) setLifecycleRules(rules lifecycle.Rules) error {
 	if err := r.authorizeExpiry(rules); err != nil {
 		return err
 	}
-	configuration, err := r.server.control.SetBucketLifecycle(r.server.ctx, r.bucket.Bucket, rules)
+	configuration, err := r.server.control.SetBucketLifecycle(r.makeChangeContext(), r.bucket.Bucket, rules)
 	if err != nil {
 		return err
 	}
@@ -63,8 +63,8 @@ func (r *request) authorizeExpiry(rules lifecycle.Rules) error {
 	}
 	for _, prefix := range rules.ListPrefixes() {
 		for _, id := range []object.VersionID{object.CurrentVersionID, object.NullVersionID} {
-			if !r.isAllowed(r.bucket, access{action: policy.DeleteObject, key: prefix, versionID: id, isPrefix: true, isImplied: true}) {
-				return errAccessDenied
+			if err := r.authorizeAccess(access{action: policy.DeleteObject, key: prefix, versionID: id, isPrefix: true, isImplied: true}); err != nil {
+				return err
 			}
 		}
 	}

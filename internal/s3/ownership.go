@@ -53,7 +53,7 @@ func (r *request) setObjectOwnership(ownership control.ObjectOwnership) error {
 	if err := checkBucketGrants(r.bucket.Grants, r.bucket.Owner, ownership); err != nil {
 		return err
 	}
-	return r.server.control.SetObjectOwnership(r.server.ctx, r.bucket.Bucket, ownership)
+	return r.server.control.SetObjectOwnership(r.makeChangeContext(), r.bucket.Bucket, ownership)
 }
 
 // checkBucketGrants refuses an ownership setting that would silently void the grants of a bucket.
@@ -64,8 +64,8 @@ func checkBucketGrants(grants []object.Grant, owner object.UserID, ownership con
 	return nil
 }
 
-func (r *request) checkACLsEnabled() error {
-	if r.bucket.Ownership == control.BucketOwnerEnforced {
+func checkACLsEnabled(bucket *control.Bucket) error {
+	if bucket.Ownership == control.BucketOwnerEnforced {
 		return s3error.New(s3error.ACLNotSupported, "The bucket does not allow ACLs, because its object ownership is BucketOwnerEnforced.")
 	}
 	return nil

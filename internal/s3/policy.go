@@ -41,6 +41,9 @@ func putBucketPolicy(r *request) error {
 		return err
 	}
 	parsed, err := policy.Parse(document, r.bucketName, r.findUser)
+	if err == nil {
+		err = parsed.CheckSamePrincipals(r.bucket.Policy)
+	}
 	switch {
 	case err != nil:
 		return s3error.New(s3error.MalformedPolicy, "The policy is invalid: %v.", err)
@@ -60,7 +63,7 @@ func deleteBucketPolicy(r *request) error {
 }
 
 func (r *request) setBucketPolicy(replacement *policy.Policy) error {
-	if err := r.server.control.SetBucketPolicy(r.server.ctx, r.bucket.Bucket, replacement); err != nil {
+	if err := r.server.control.SetBucketPolicy(r.makeChangeContext(), r.bucket.Bucket, replacement); err != nil {
 		return err
 	}
 	return r.sendNoContent()

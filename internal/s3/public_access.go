@@ -54,5 +54,5 @@ func (r *request) setPublicAccessBlock(block control.PublicAccessBlock) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
-	return r.server.control.SetPublicAccessBlock(r.server.ctx, r.bucket.Bucket, block)
+	return r.server.control.SetPublicAccessBlock(r.makeChangeContext(), r.bucket.Bucket, block)
 }

@@ -39,7 +39,7 @@ func putBucketVersioning(r *request) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
-	configuration, err := r.server.control.SetBucketVersioning(r.server.ctx, r.bucket.Bucket, status)
+	configuration, err := r.server.control.SetBucketVersioning(r.makeChangeContext(), r.bucket.Bucket, status)
 	if err != nil {
 		return err
 	}

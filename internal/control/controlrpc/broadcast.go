@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -38,8 +40,29 @@ func (b *broadcaster) getRecipient(node topology.NodeID) *recipient {
 func (b *broadcaster) broadcastConfiguration(ctx context.Context, remote *Remote) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	target := remote.GetConfiguration()
-	CallNodes(target.ListNodeIDs(topology.Clusters[:]...), func(node topology.NodeID) error {
+	b.offerConfiguration(ctx, remote, remote.GetConfiguration())
+}
+
+// enforceConfiguration returns when every node of both clusters has adopted the current Configuration of remote, or after
+// LeaseExpiry. Any other node has then lost its lease, and refuses reads too if a renewal has told it of a revocation.
+func (b *broadcaster) enforceConfiguration(ctx context.Context, remote *Remote) error {
+	leases, cancel := context.WithTimeout(ctx, LeaseExpiry)
+	defer cancel()
+	for target := remote.GetConfiguration(); !b.offerConfiguration(leases, remote, target); {
+		if wait.Sleep(leases, RenewalInterval) != nil {
+			break
+		}
+	}
+	if ctx.Err() != nil {
+		return control.ErrOutcomeUnknown
+	}
+	return nil
+}
+
+// offerConfiguration reports whether every node of both clusters has adopted target or a later Configuration.
+func (b *broadcaster) offerConfiguration(ctx context.Context, remote *Remote, target *control.Configuration) bool {
+	nodes := target.ListNodeIDs(topology.Clusters[:]...)
+	confirmed := CallNodes(nodes, func(node topology.NodeID) error {
 		recipient := b.getRecipient(node)
 		if err := recipient.lock.Acquire(ctx, 1); err != nil {
 			return err
@@ -55,4 +78,5 @@ func (b *broadcaster) broadcastConfiguration(ctx context.Context, remote *Remote
 		}
 		return err
 	})
+	return len(confirmed) == len(nodes)
 }

@@ -167,6 +167,10 @@ func (r *Remote) submitOnce(ctx context.Context, command control.Command, epoch 
 	}
 	known := r.GetConfiguration()
 	request.Origin = control.Origin{Revision: known.Revision, CatalogRevision: known.CatalogRevision, Epoch: epoch}
+	if err := authorizeSubmission(ctx, &request, known); err != nil {
+		leaveWindow()
+		return nil, err
+	}
 	answer := callLeader[*control.Configuration](ctx, r, methodSubmit, request)
 	if leaveWindow(); answer.err != nil {
 		return nil, answer.err

@@ -148,6 +148,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	if s.client.Adopt(configuration) != nil {
 		return nil, control.ErrOutcomeUnknown
 	}
+	if request.ChangesPermissions() {
+		return configuration, s.broadcaster.enforceConfiguration(ctx, s.client.Remote)
+	}
 	s.broadcaster.broadcastConfiguration(ctx, s.client.Remote)
 	return configuration, nil
 }

@@ -32,10 +32,28 @@ func (c *Client) WaitForCatalog(ctx context.Context) error {
 	for {
 		state, now := c.lease.Load(), time.Now()
 		if state.hasUsableCatalog(now) {
-			return nil
+			return c.waitForRevocations(ctx)
 		}
 		if deadline := state.startedAt.Add(electionLapseTimeout); !now.Before(deadline) || waitForChangeUntil(ctx, state, deadline) != nil {
 			return errStaleCatalog
+		}
+	}
+}
+
+// waitForRevocations returns ErrUnavailable unless the node adopts, within lapseTimeout, the revocations that its last renewal announced.
+func (c *Client) waitForRevocations(ctx context.Context) error {
+	answer := c.renewal.Load()
+	if answer == nil {
+		return nil
+	}
+	announced, deadline := answer.response.Configuration, answer.sentAt.Add(lapseTimeout)
+	for {
+		state := c.lease.Load()
+		if known := state.configuration; state.allowsStaleReads || known.Revision >= announced.Revision || known.CatalogRevision >= announced.RevocationRevision {
+			return nil
+		}
+		if !time.Now().Before(deadline) || waitForChangeUntil(ctx, state, deadline) != nil {
+			return fmt.Errorf("%w, or this node cannot store the revocation at catalog revision %d", control.ErrUnavailable, announced.RevocationRevision)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package packing
 
 import (
 	"context"
+	"errors"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -19,11 +20,10 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 		return err
 	}
 	// Reclaiming precedes packing, because it frees space on a full cluster.
-	if _, err := w.reclaimer.runRound(ctx, aggressivePolicy, func() scheduler.Class { return scheduler.GetClass(ctx) }); err != nil {
-		return err
+	_, reclaimError := w.reclaimer.runRound(ctx, aggressivePolicy, func() scheduler.Class { return scheduler.GetClass(ctx) })
+	if errors.Is(reclaimError, errUnreadableBodies) {
+		reclaimError = nil // Nothing can move them, and the status reports their packs.
 	}
-	if _, _, err := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0); err != nil {
-		return err
-	}
-	return w.eraser.eraseNames(ctx)
+	_, _, packingError := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0)
+	return errors.Join(reclaimError, packingError, w.eraser.eraseNames(ctx, true))
 }

@@ -18,6 +18,8 @@ const (
 	erasureCheckInterval = 30 * time.Second
 	// erasuresPerDeadline leaves the rest of the deadline to the nodes, which then erase their files.
 	erasuresPerDeadline = 4
+	// retriesPerDeadline gives the share of the deadline for which a manifest that cannot be trimmed is retried.
+	retriesPerDeadline = 16
 	// manifestBatchBytes is the size at which trimmed manifests are written as a pack.
 	manifestBatchBytes = 8 << 20
 )
@@ -30,29 +32,53 @@ type eraser struct {
 
 func (e *eraser) eraseIfDue(ctx context.Context) error {
 	age := e.options.Now().Sub(time.UnixMilli(e.Shard.GetErasure().StartedAt))
+	deadline := e.options.GetConfiguration().Settings.GetErasureDeadline()
 	// A new leader has more urgent work. The age is negative after a step of the clock.
-	if time.Since(e.termStart) < erasureCheckInterval || age.Abs() < e.options.GetConfiguration().Settings.GetErasureDeadline()/erasuresPerDeadline {
+	if time.Since(e.termStart) < erasureCheckInterval || age.Abs() < deadline/erasuresPerDeadline {
 		return nil
 	}
-	return e.eraseNames(scheduler.WithClass(ctx, scheduler.ClassMaintenance))
+	isUrgent := age.Abs() >= deadline/erasuresPerDeadline+deadline/retriesPerDeadline
+	return e.eraseNames(scheduler.WithClass(ctx, scheduler.ClassMaintenance), isUrgent)
 }
 
-func (e *eraser) eraseNames(ctx context.Context) error {
+// eraseNames fails if a manifest cannot be read or replaced, unless isUrgent. It then discards that manifest.
+func (e *eraser) eraseNames(ctx context.Context, isUrgent bool) error {
 	if err := e.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer e.lock.Release(1)
 	command := &shard.FinishErasure{StartedAt: e.options.Now().UnixMilli()}
-	var outdated []*shard.PackUsage
-	err := e.scanUsages(ctx, func(usage *shard.PackUsage) {
+	outdated, err := e.listOutdatedPacks(ctx)
+	if err != nil {
+		return err
+	}
+	untrimmed, err := e.trimManifests(ctx, outdated)
+	if err != nil && isUrgent && ctx.Err() == nil {
+		e.Logger.Warn("discarding manifests that cannot be trimmed", "count", len(untrimmed), "error", err)
+		err = e.discardManifests(ctx, untrimmed)
+	}
+	if err != nil {
+		return err
+	}
+	return e.Commit(ctx, command)
+}
+
+func (e *eraser) listOutdatedPacks(ctx context.Context) (outdated []*shard.PackUsage, err error) {
+	err = e.scanUsages(ctx, func(usage *shard.PackUsage) {
 		if usage.IsManifestOutdated() {
 			outdated = append(outdated, usage)
 		}
 	})
-	if err := cmp.Or(err, e.trimManifests(ctx, outdated)); err != nil {
-		return err
+	return outdated, err
+}
+
+// discardManifests erases the keys of manifests. A rewrite of their packs then scans the rows.
+func (e *eraser) discardManifests(ctx context.Context, usages []*shard.PackUsage) error {
+	updates := make([]shard.ManifestUpdate, len(usages))
+	for index, usage := range usages {
+		updates[index] = shard.ManifestUpdate{Pack: usage.Number, IsLost: true}
 	}
-	return e.Commit(ctx, command)
+	return e.commitUpdates(ctx, updates)
 }
 
 // checkedManifest is a pack's manifest after its rows were looked up.
@@ -61,22 +87,26 @@ type checkedManifest struct {
 	trimmed shard.Manifest // Nil if no dead entry has an object's name.
 }
 
-// trimManifests continues after a manifest that cannot be read, and then returns its error.
-func (e *eraser) trimManifests(ctx context.Context, usages []*shard.PackUsage) (readError error) {
+// trimManifests continues after a failure. It returns the packs whose manifests remain, and the first error.
+func (e *eraser) trimManifests(ctx context.Context, usages []*shard.PackUsage) (untrimmed []*shard.PackUsage, firstError error) {
 	for len(usages) > 0 {
 		var batch []checkedManifest
 		for size := 0; len(usages) > 0 && size < manifestBatchBytes; usages = usages[1:] {
-			keys, bodies, err := e.listLiveBodies(ctx, usages[0])
-			if readError = cmp.Or(readError, err); err == nil {
+			if keys, bodies, err := e.listLiveBodies(ctx, usages[0]); err != nil {
+				untrimmed, firstError = append(untrimmed, usages[0]), cmp.Or(firstError, err)
+			} else {
 				trimmed := trimManifest(keys, bodies)
 				batch, size = append(batch, checkedManifest{usages[0], trimmed}), size+len(trimmed)
 			}
 		}
 		if err := e.commitManifests(ctx, batch); err != nil {
-			return err
+			firstError = cmp.Or(firstError, err)
+			for _, checked := range batch {
+				untrimmed = append(untrimmed, checked.usage)
+			}
 		}
 	}
-	return readError
+	return untrimmed, firstError
 }
 
 // trimManifest returns the manifest of liveBodies, or nil if it would have as many names as keys.
@@ -118,6 +148,10 @@ func (e *eraser) commitManifests(ctx context.Context, batch []checkedManifest) (
 			return err
 		}
 	}
+	return e.commitUpdates(ctx, updates)
+}
+
+func (e *eraser) commitUpdates(ctx context.Context, updates []shard.ManifestUpdate) error {
 	for step := range slices.Chunk(updates, shard.MaxRelocationsPerCommand) {
 		if result, err := e.CommitPackCommand(ctx, &shard.UpdateManifests{Updates: step}); err != nil {
 			return err

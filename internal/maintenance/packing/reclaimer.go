@@ -25,6 +25,9 @@ const (
 	scanStepLength, lookupStepLength = 1024, 128
 )
 
+// errUnreadableBodies reports a round that has moved every body that it could read.
+var errUnreadableBodies = errors.New("unreadable bodies stay in their packs")
+
 // reclaimer rewrites packs. It reads their counters and manifests, and scans the records only if a manifest is lost.
 type reclaimer struct {
 	*worker
@@ -151,7 +154,10 @@ func (r *reclaimer) rewritePacks(ctx context.Context, victims []*shard.PackUsage
 	if err := target.flushBodies(ctx); err != nil {
 		return err
 	}
-	return target.readError
+	if target.readError != nil {
+		return fmt.Errorf("%w: %w", errUnreadableBodies, target.readError)
+	}
+	return nil
 }
 
 // listLiveBodies returns the keys in a pack's manifest, and the bodies that their rows have in the pack, in its order.

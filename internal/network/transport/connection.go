@@ -33,6 +33,7 @@ type connection struct {
 	unsentReplyBytes atomic.Int64
 	// receivedPieces holds the incomplete requests of CallPaced by ID. Only the reader uses it.
 	receivedPieces map[string][][]byte
+	pieceMemory    int64 // The bytes that receivedPieces occupies.
 
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
@@ -147,6 +148,7 @@ func (c *connection) writeFrames(s *session) error {
 }
 
 func (c *connection) readFrames(s *session) error {
+	defer c.discardPieces()
 	reader := frameReader{source: s.tls}
 	for {
 		header, payload, err := reader.readFrame()

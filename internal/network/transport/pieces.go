@@ -19,6 +19,13 @@ const (
 	assemblePayloadSize = requestIDSize + 4 + 2
 )
 
+// The limits on the memory of incomplete requests. One connection cannot take all of a node's.
+const (
+	maxConnectionPieceMemory = 2 * MaxPayloadSize
+	maxNodePieceMemory       = 4 * MaxPayloadSize
+	pieceOverhead            = 512 // Exceeds the memory of an entry in connection.receivedPieces.
+)
+
 // Pacer decides when, and in which pieces, a request is sent.
 type Pacer interface {
 	// AdmitPiece waits until the next size of remainingSize bytes may be sent. onReceipt is called
@@ -87,9 +94,33 @@ func receivePiece(request *Request) {
 		request.sendRefusal(fmt.Errorf("a piece of %d bytes has no request ID", len(request.Payload)))
 		return
 	}
-	pieces, id := request.connection.receivedPieces, string(request.Payload[size:])
-	pieces[id] = append(pieces[id], request.Payload[:size])
+	c, id, piece := request.connection, string(request.Payload[size:]), request.Payload[:size]
+	if nodeMemory := c.addPieceMemory(getPieceMemory(piece)); nodeMemory > maxNodePieceMemory || c.pieceMemory > maxConnectionPieceMemory {
+		request.sendRefusal(fmt.Errorf("incomplete requests take %d bytes on the connection and %d on the node; the limits are %d and %d",
+			c.pieceMemory, nodeMemory, maxConnectionPieceMemory, maxNodePieceMemory))
+		c.discardPieces() // The peer may have abandoned any of them.
+		return
+	}
+	c.receivedPieces[id] = append(c.receivedPieces[id], piece)
 	request.Reply()
+}
+
+func getPieceMemory(pieces ...[]byte) (size int64) {
+	for _, piece := range pieces {
+		size += int64(cap(piece)) + pieceOverhead
+	}
+	return size
+}
+
+func (c *connection) addPieceMemory(size int64) (nodeMemory int64) {
+	c.pieceMemory += size
+	return c.transport.pieceMemory.Add(size)
+}
+
+// discardPieces drops every incomplete request, so that assembleRequest refuses it.
+func (c *connection) discardPieces() {
+	c.receivedPieces = map[string][][]byte{}
+	c.addPieceMemory(-c.pieceMemory)
 }
 
 // assembleRequest passes the received pieces of a request to its handler.
@@ -98,6 +129,7 @@ func (t *Transport) assembleRequest(request *Request) {
 	id := string(header[:min(requestIDSize, len(header))])
 	pieces := request.connection.receivedPieces[id]
 	delete(request.connection.receivedPieces, id)
+	request.connection.addPieceMemory(-getPieceMemory(pieces...))
 	if size := getPayloadSize(pieces); len(header) != assemblePayloadSize || int(binary.LittleEndian.Uint32(header[requestIDSize:])) != size {
 		request.sendRefusal(fmt.Errorf("the %d bytes received do not match the header %x", size, header))
 		return

@@ -19,7 +19,7 @@ func FuzzAssembleRequest(f *testing.F) {
 		receiver.handlers.Store(&map[Method]registration{})
 		receiver.SetRetiredNodes(nil)
 		receiver.HandleWithAccess(method, AccessAll, func(request *Request) { received, isHandled = request.Payload, true })
-		c := &connection{receivedPieces: map[string][][]byte{}}
+		c := newPieceReceiver(receiver)
 		for _, piece := range [][]byte{first, second} {
 			if data, hasID := bytes.CutSuffix(piece, header[:min(len(header), requestIDSize)]); hasID {
 				expected = append(expected, data...)

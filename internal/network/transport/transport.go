@@ -95,6 +95,7 @@ type Transport struct {
 	local    callTable // Calls to Options.Self.
 
 	unsentReplyBytes atomic.Int64 // The sum over all connections.
+	pieceMemory      atomic.Int64 // The sum over all connections.
 
 	// Copy-on-write maps: readers take no lock, writers hold mutex.
 	peers        atomic.Pointer[map[topology.NodeID]*peer]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math"
 )
 
 // Each tree has a body list for every segment: the rows that were given a body there. Packing and
@@ -36,6 +37,20 @@ func makeBodyListKey(segment uint32) []byte {
 
 func makeBodyPageKey(segment, index uint32) []byte {
 	return binary.BigEndian.AppendUint32(makeBodyListKey(segment), index)
+}
+
+// addListedSegments adds to segments those that have a body list in source.
+func addListedSegments(segments map[uint32]bool, source rowSource) error {
+	iterator, err := source.NewIterator([]byte(bodyListPrefix), makeBodyPageKey(math.MaxUint32, 0))
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; {
+		segment := binary.BigEndian.Uint32(iterator.Key()[len(bodyListPrefix):])
+		segments[segment] = true
+		isValid = iterator.SeekGE(makeBodyPageKey(segment, math.MaxUint32))
+	}
+	return iterator.Close()
 }
 
 // pageRange bounds the indexes of a list's pages. A page within it is absent if it is empty.

@@ -22,9 +22,29 @@ func (s *Store) CompactLog(ctx context.Context) error {
 	if err := s.discardExpiredStaging(time.Now().Add(stagingLifetime)); err != nil {
 		return err
 	}
-	// No removal of a segment prunes the list of absent bodies, which may name deleted rows.
-	pruneError := segmentIndex{s}.VisitBodies(ctx, absentSegment, func(uint32) bool { return true })
-	return errors.Join(pruneError, s.compactor.RemoveAll(ctx), s.log.SyncRemovals())
+	return errors.Join(s.pruneListsWithoutSegment(ctx), s.compactor.RemoveAll(ctx), s.log.SyncRemovals())
+}
+
+// pruneListsWithoutSegment removes the keys of deleted rows from the body lists that no removal
+// of a segment visits: that of absentSegment, and those of segments whose file is missing.
+func (s *Store) pruneListsWithoutSegment(ctx context.Context) error {
+	listed := map[uint32]bool{}
+	for _, table := range s.getTables() {
+		for _, tree := range table.getTrees() {
+			if err := s.options.Scheduler.RunSlice(ctx, func() error { return addListedSegments(listed, tree) }); ignoreClosed(err) != nil {
+				return err
+			}
+		}
+	}
+	for _, segment := range s.log.ListSegments() {
+		delete(listed, segment.ID)
+	}
+	for segment := range listed {
+		if err := (segmentIndex{s}).VisitBodies(ctx, segment, func(uint32) bool { return true }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EraseIndex removes every row that has been deleted or overwritten from the files of the index.

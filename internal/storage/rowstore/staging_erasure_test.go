@@ -21,3 +21,17 @@ func TestCompactLogDiscardsAbortedImportButNotRunningOne(t *testing.T) {
 		}
 	}
 }
+
+func TestCompactLogPrunesTheBodyListOfAMissingSegment(t *testing.T) {
+	r := newReplica(t)
+	r.putRows(map[string]string{"key": "first"})
+	missingSegment := r.getBody("key").Location.Segment
+	r.log.AppendBody(make([]byte, testSegmentSize))
+	r.putRows(map[string]string{"key": "second"})
+	require.NoError(t, r.store.Flush())
+	require.NoError(t, r.log.Remove(missingSegment))
+	require.NoError(t, r.store.CompactLog(t.Context()))
+	if hasList, err := r.table.hasBodyList(missingSegment); hasList || err != nil {
+		t.Errorf("segment %d has a body list: %t (error %v), expected none", missingSegment, hasList, err)
+	}
+}

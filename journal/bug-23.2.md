@@ -11,3 +11,5 @@ With `s3:*` allowed to everyone and a `Deny` on one prefix, an anonymous client 
 `isAllowed` treated the three policy actions like any other. They now belong to the bucket's owner alone.
 Lifecycle rules were a second way around a `Deny` of deletes, so `authorizeExpiry` refuses rules of other users that cover denied keys
 (`TestProtocol/LifecycleCannotBypassDeny`). `TestProtocol/PolicyActions` is the table of every operation's permissions, and fails for an operation without a row.
+
+Its case passes on real processes.

@@ -15,3 +15,5 @@ The uploader owned its object, and an owner has `FULL_CONTROL`, even after the p
 | The bucket's owner owns every object, and ACLs stay enabled | Chosen |
 
 `GetEffectiveOwner` decides on each request, so the rule covers existing objects. Records still name their writer, and `ObjectWriter` restores the old rule for all of them.
+
+Its case passes on real processes.

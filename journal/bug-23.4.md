@@ -10,3 +10,5 @@ A `Deny` on `s3:ExistingObjectTag/Classification` missed an object tagged `class
 
 The name in a tag condition now ignores case. If that selects several tags, a `Deny` needs one to match and an `Allow` all, so that
 `Classification=public` cannot mask `classification=secret`.
+
+Its case passes on real processes.

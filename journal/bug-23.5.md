@@ -11,3 +11,5 @@ The shard evaluated the condition for anyone who may write, and 404, 412 and 200
 Every write, delete and edit now takes its condition from `readWriteCondition`, which requires the permission to read the object. Where only the object's
 ACL or tags give it, the node compares the ETag before it takes the body. Otherwise a client could delay its body until a private object had replaced the public one.
 `If-None-Match: *` still tells a writer that a key exists, because upload-only clients need it.
+
+Its case passes on real processes.

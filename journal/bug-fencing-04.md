@@ -10,3 +10,5 @@ Anonymous deletes succeeded for 14 s after PutBucketAcl had returned. The leader
 
 From cluster version 3 a change of permissions raises `RevocationRevision`, as the removal of a key does, so no lease is extended without it. The leader answers once every node
 has the change or those leases have expired. A node whose renewal announces a revocation serves no request until it has adopted it.
+
+Its case passes on real processes.

@@ -10,3 +10,5 @@ A client held a PutBucketPolicy open, and finished it 70 s after `user revoke` h
 
 Every bucket change now carries a `Requester`. The submitter checks its key and permissions against the configuration that becomes the submission's `Origin`, on every attempt.
 From cluster version 3 the control group refuses the entry if the key is gone (`TestRevocationIsOrderedWithBucketChanges`), or if the bucket has changed since.
+
+Its case passes on real processes.

@@ -13,3 +13,5 @@
 - An error message is cut at 4 KiB.
 - A credential scope has at most 256 bytes, which bounds the signing-key cache (`TestLongScopeIsNotCached`).
 - GetObjectAttributes writes a repeated attribute once. Each `ObjectParts` added up to 1,000 parts (`TestProtocol/RepeatedAttributesAreWrittenOnce`).
+
+Its case passes on real processes.

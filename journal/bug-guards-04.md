@@ -10,3 +10,5 @@ Version 2 joins decoded parameters with `&` and `=`, so moving `&versionId=V` in
 
 `checkSeparatorsV2` refuses a value that holds the separator and a subresource's name, and a name that holds a separator. The same trick worked on `x-amz-*`
 parameters, which are signed as lines, so a line break in one is refused too.
+
+Its case passes on real processes.

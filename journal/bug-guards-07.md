@@ -10,3 +10,5 @@ The signature covered `Content-Length`, but the HTTP parser prefers `Transfer-En
 
 `openBody` refuses a request with both, unless it is aws-chunked with the same `x-amz-decoded-content-length`, which is enforced. An unsigned
 `x-amz-content-sha256: STREAMING-*` on a presigned URL could make the object shorter than the signed length, and is refused too.
+
+Its case passes on real processes.

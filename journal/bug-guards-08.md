@@ -9,3 +9,5 @@
 An upload stored a public grant after `BucketOwnerEnforced` was set, or kept its uploader as the owner after `BucketOwnerPreferred`.
 
 `ReauthorizeWrite` repeated only the policy and ACL check. It now shares `checkAccess` with the first authorization, and refuses a write whose owner would differ.
+
+Its case passes on real processes.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/disksearch"

@@ -10,3 +10,5 @@ Writing a policy back unchanged bound a deleted principal's name to the new user
 
 PutBucketPolicy now refuses a name that the current policy binds to another ID. Showing the ID in GetBucketPolicy instead would not protect clients that keep their own copy of the document.
 `aws:username` still matches by name, but no longer makes a policy non-public, so a public access block stops it.
+
+Its case is now refused at its first policy. A copy that expects that refusal passes on real processes.

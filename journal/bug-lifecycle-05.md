@@ -10,3 +10,5 @@
 The user is checked before any part, so the error no longer confirms a guessed MD5 of an open upload.
 
 Where ownership controls gave the object to the bucket's owner, its record does not name the initiator. Any user who may upload that key and knows every part's MD5 can still repeat that completion, which changes nothing.
+
+Its case passes on real processes.

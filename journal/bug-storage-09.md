@@ -8,3 +8,5 @@
 
 Only the removal of a segment pruned its body list, so the list of a missing file kept its row keys for good.
 `CompactLog` now finds the lists in the index, and prunes every one that has no segment.
+
+Its case passes on real processes.

@@ -2,25 +2,15 @@ package protocol
 
 import (
 	"io"
-	"net/http"
 	"strings"
-	"time"
-
-	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
-// putAcrossChange runs change after the node has authorized a PUT, and before it receives the body.
+// putAcrossChange sends a PUT, and runs change before the last byte of body.
 func (c client) putAcrossChange(change func(), target, body string, headers ...string) response {
-	request := c.newRequest("PUT", target, io.MultiReader(callbackReader(change), strings.NewReader(body)), headers...)
+	reader := io.MultiReader(strings.NewReader(body[:len(body)-1]), callbackReader(change), strings.NewReader(body[len(body)-1:]))
+	request := c.newRequest("PUT", target, reader, headers...)
 	request.ContentLength = int64(len(body))
-	request = c.signRequest(request, "UNSIGNED-PAYLOAD")
-	request.Header.Set("Expect", "100-continue")
-	transport := &http.Transport{ExpectContinueTimeout: time.Minute}
-	defer transport.CloseIdleConnections()
-	reply, err := transport.RoundTrip(request)
-	require.NoError(c.t, err)
-	defer reply.Body.Close()
-	return c.convertResponse("PUT "+target, reply)
+	return c.sendRequest(c.signRequest(request, "UNSIGNED-PAYLOAD"))
 }
 
 func checkRevokedKeyChangesNoSetting(c client) {
@@ -28,17 +18,19 @@ func checkRevokedKeyChangesNoSetting(c client) {
 	owner.bucket += "-owned"
 	owner.send("PUT", "", "").expectStatus(200)
 	revokeKey := func() { c.cluster.RunCommand("user", "revoke", owner.user.AccessKeyID) }
-	owner.putAcrossChange(revokeKey, "?policy", owner.formatPolicy(formatStatement("Allow", "*", "*", ". /*", ""))).expectError(403, "InvalidAccessKeyId")
+	padding := strings.Repeat(" ", 19<<10) // More than the node reads before it authenticates the request.
+	owner.putAcrossChange(revokeKey, "?policy", padding+owner.formatPolicy(formatStatement("Allow", "*", "*", ". /*", ""))).expectError(403, "InvalidAccessKeyId")
 	owner.withUser(user{}).send("GET", "", "").expectDenial()
 }
 
 func checkOwnershipChangeStopsUpload(c client) {
 	guest := c.withUser(issueKey(c.cluster, "create", "slow-uploader"))
 	c.setPolicy(formatStatement("Allow", guest.user.ID, "PutObject PutObjectAcl", "/*", ""))
+	content := generateContent(32 << 20) // More than the sockets buffer, so the node has authorized the request.
 	preferOwner := func() { c.setOwnership("BucketOwnerPreferred").expectStatus(200) }
-	guest.putAcrossChange(preferOwner, "key", "content", "x-amz-acl", "bucket-owner-full-control").expectError(503, "ServiceUnavailable")
+	guest.putAcrossChange(preferOwner, "key", content, "x-amz-acl", "bucket-owner-full-control").expectError(503, "ServiceUnavailable")
 	disableACLs := func() { c.setOwnership("BucketOwnerEnforced").expectStatus(200) }
-	guest.putAcrossChange(disableACLs, "key", "content", "x-amz-acl", "public-read").expectError(400, "AccessControlListNotSupported")
+	guest.putAcrossChange(disableACLs, "key", content, "x-amz-acl", "public-read").expectError(400, "AccessControlListNotSupported")
 	c.expectNoObject("key")
 }
 

@@ -47,7 +47,7 @@ def change_new_primary():
 def check_result():
     assert read_versions("overwritten") == [b"promoted", b"unshipped", b"replicated"]
     assert read_versions("removed") == [b"replicated"]
-    assert read_versions("captioned") == [b"unshipped", b"replicated"]
+    assert read_versions("captioned") == [b"unshipped", b"replicated", b"replicated"]  # The copy is directly above its source.
     assert bucket.Object("captioned").metadata == {"caption": "beach"}
     for key in ["private", "unseen"]:
         assert read_versions(key)[0] == b"unshipped"

@@ -221,7 +221,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [guards-06](bug-guards-06.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch), for the added version; none for the policy |
 | [guards-07](bug-guards-07.md) | SECURITY | fixed | `TestProtocol/PresignedLength` (test/protocol) |
 | [guards-08](bug-guards-08.md) | SECURITY | fixed | `TestProtocol/OwnershipChangeStopsUpload` (test/protocol) |
-| [guards-10](bug-guards-10.md) | SECURITY | fixed | `TestRequestsPullPhotosDuringByteBoundDrain` (test/scenario) |
+| [guards-10](bug-guards-10.md) | SECURITY | open | none yet |
 | [guards-11](bug-guards-11.md) | SECURITY | fixed | `TestProtocol/LaterUserInheritsNothing` (test/protocol) |
 | [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |

@@ -1,10 +1,11 @@
-# guards-10: during a drain, a 403 revealed which private keys exist
+# guards-10: during a drain, a 403 reveals which private keys exist
 
 - Class: SECURITY
-- State: fixed
-- Found by: an independent test of access control
-- Test: `TestRequestsPullPhotosDuringByteBoundDrain` (test/scenario)
+- State: open
+- Found by: an independent test of access
+- Test: none yet
 - Cost: none
+- Known issue: During a drain, `x-epochstore-pulled` in a 403 reveals that a private key exists.
 
-A 403 carried `x-epochstore-pulled` only for keys that exist. `sendError` now omits the header from every 403.
-The pull itself remains, because the decision needs the object's ACL, and so does its delay. In its case on real processes, 0 of 20 existing keys had the header.
+Only a key that exists is pulled. Commit d85694a removed the header from every 403, which broke the fix of [22.7](bug-22.7.md): the reader of a public upload in transit got 403 without `incomplete`.
+That change is undone. The header must depend on whether the pulled record allows the reader.

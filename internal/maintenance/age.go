@@ -11,8 +11,12 @@ import (
 // It returns control.ErrUnavailable while an epoch is undrained: an expiry would then supersede
 // unshipped changes, or delete a retained copy that nobody could restore yet.
 func (w *worker) readAgeClock(ctx context.Context, configuration *control.Configuration) (controlrpc.MajorityTime, error) {
-	if configuration.HasUndrainedEpoch() {
+	if !mayDeleteByAge(configuration) {
 		return controlrpc.MajorityTime{}, control.ErrUnavailable
 	}
 	return w.options.Control.ReadMajorityTime(ctx)
+}
+
+func mayDeleteByAge(configuration *control.Configuration) bool {
+	return !configuration.HasUndrainedEpoch()
 }

@@ -51,7 +51,7 @@ type lifecycleScanner struct {
 
 // mayExpire reports whether the shard holds the active epoch and has every change of the older ones.
 func (w *worker) mayExpire(configuration *control.Configuration) bool {
-	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && !configuration.HasUndrainedEpoch()
+	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && mayDeleteByAge(configuration)
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {

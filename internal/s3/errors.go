@@ -94,9 +94,6 @@ func (r *request) sendError(err error) {
 	r.errorCode = protocolError.Code
 	status := protocolError.Code.GetStatus()
 	r.http.SetStatusCode(status)
-	if status == fasthttp.StatusForbidden { // Only a key that exists is pulled.
-		r.pulls = gateway.PullRecorder{}
-	}
 	if status == fasthttp.StatusServiceUnavailable {
 		r.addHeader("Retry-After", "1")
 	}

@@ -14,7 +14,7 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 			"internal/control/force.go",
 			"next.SkipsEpochs = true",
 			"next.SkipsEpochs = false",
-		}, "TestSeededForcedFailoverPastUnknownEpochs", "although cluster b has not shipped"},
+		}, "TestSeededForcedFailoverPastUnknownEpochs", "wait until cluster a accepts writes"},
 		"a restore ignores collected deletes": {patch{
 			"internal/replication/restore/restore.go",
 			"len(collected.Deletes.Keys) > 0",

@@ -53,7 +53,7 @@ func TestShardTestsCatchDefectsOfPurgesAndUploads(t *testing.T) {
 			upload, "if !isCompletion(record) {", "if true {",
 		}, "TestUploadStaysOpenOnThePeerUntilItsObjectArrives", "expected open = true"},
 		"a merged object leaves its upload open": {patch{
-			upload, "content.Upload == nil ||", "content.Upload == nil || !isIssuedHere ||",
+			upload, "content.Upload == nil ||", "content.Upload == nil || true ||",
 		}, "TestCompletedObjectEndsItsUploadOnThePeer", "expected open = false"},
 		"blobs do not count references": {patch{
 			"internal/shard/blob.go", "blob.ExtraReferenceCount++", "",

@@ -89,9 +89,6 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 	for _, key := range slices.Concat(taggedKeys, keys[photoCount/2:]) { // The new uploads are private and have no tags.
 		response := f.sendToClusterB(http.MethodGet, key, false, nil)
 		requireCurrent(key, response, response.status == http.StatusForbidden)
-		if response.status == http.StatusForbidden && response.pulled != "" {
-			t.Errorf("the 403 for %q has x-epochstore-pulled: %s, which reveals that the key exists", key, response.pulled)
-		}
 	}
 	response := f.sendToClusterB(http.MethodGet, "purged/photo", true, http.Header{})
 	requireCurrent("purged/photo", response, response.status == http.StatusNotFound)

@@ -250,3 +250,13 @@ func (c *Client) pollSnapshot(ctx context.Context) (*snapshot, error) {
 	}
 	return c.takeSnapshot(ctx)
 }
+
+// waitForSnapshot polls until check accepts a snapshot, beginning with taken. After leaderTimeout it returns the error of check.
+func (c *Client) waitForSnapshot(ctx context.Context, taken *snapshot, check func(*snapshot) error) (_ *snapshot, err error) {
+	for start := time.Now(); err == nil; taken, err = c.pollSnapshot(ctx) {
+		if err := check(taken); err == nil || time.Since(start) >= leaderTimeout {
+			return taken, err
+		}
+	}
+	return nil, err
+}

@@ -39,7 +39,7 @@ type SupersededKey struct {
 	Registers []string `json:"registers"`
 }
 
-// findEpoch takes a snapshot in which every shard of the epoch's owner has answered.
+// findEpoch takes a snapshot in which every shard of the epoch's owner has answered, and waits leaderTimeout for that.
 // Epoch 0 selects the one before the current epoch, if there is one.
 func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, *control.EpochRecord, error) {
 	taken, err := c.takeSnapshot(ctx)
@@ -56,7 +56,8 @@ func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, 
 	if records[index].State == control.EpochAbandoned {
 		return nil, nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
 	}
-	return taken, &records[index], taken.requireAllShards(owner)
+	taken, err = c.waitForSnapshot(ctx, taken, func(polled *snapshot) error { return polled.requireAllShards(owner) })
+	return taken, &records[index], err
 }
 
 // GetDrainReport returns the report of epoch, as findEpoch selects it, with at most maxKeyCount superseded keys.

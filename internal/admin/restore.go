@@ -23,9 +23,17 @@ func (c *Client) RestoreObject(ctx context.Context, request gateway.Restoration)
 	if err != nil {
 		return gateway.WriteResult{}, err
 	}
-	primary := topology.GetOwner(taken.deployment.Epoch)
-	for _, state := range taken.shards[primary] { // Any leader is a reachable node.
-		return transport.CallJSON[gateway.WriteResult](ctx, c.transport, state.leader, transport.LaneRequest, methodRestoreObject, request)
+	var node topology.NodeID
+	_, err = c.waitForSnapshot(ctx, taken, func(polled *snapshot) error {
+		primary := topology.GetOwner(polled.deployment.Epoch)
+		for _, state := range polled.shards[primary] { // Any leader is a reachable node.
+			node = state.leader
+			return nil
+		}
+		return fmt.Errorf("no node of the primary, cluster %s, is reachable", primary)
+	})
+	if err != nil {
+		return gateway.WriteResult{}, err
 	}
-	return gateway.WriteResult{}, fmt.Errorf("no node of the primary, cluster %s, is reachable", primary)
+	return transport.CallJSON[gateway.WriteResult](ctx, c.transport, node, transport.LaneRequest, methodRestoreObject, request)
 }

@@ -218,6 +218,10 @@ func (r *replica) convergeLeadership() {
 		return
 	}
 	for _, node := range r.listTransferTargets() {
+		// Raft does not campaign with an unapplied membership change, and this leader would drop proposals until the transfer timed out.
+		if node != r.self && r.leader.getFollower(node).appliedIndex < r.leader.lastChangeIndex {
+			continue
+		}
 		if current := r.applied.membership; node != r.self && node != current.outgoing && current.isVoter(node) && r.isCaughtUp(node) {
 			r.leader.nextTransferTick = r.loop.tick + retryTicks
 			r.node.TransferLeader(uint64(node))

@@ -105,3 +105,19 @@ func TestOutgoingLeaderDoesNotLeaveTheJointConfiguration(t *testing.T) {
 		}
 	}
 }
+
+func TestMovingTheLeadersReplicaDoesNotStallWrites(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.start(node3)
+		c.waitForLeader(node0)
+		time.Sleep(time.Second)
+		c.assign(node3, node1, node2)
+		c.waitUntil("the replica has moved", func() bool {
+			start := time.Now()
+			if c.write(1); time.Since(start) > tickInterval {
+				t.Errorf("a write took %v, expected at most %v", time.Since(start), tickInterval)
+			}
+			return c.findLeader() == node3
+		})
+	})
+}

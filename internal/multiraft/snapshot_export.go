@@ -20,9 +20,9 @@ type exportSession struct {
 	appliedIndex uint64
 	lastUsed     time.Time // Guarded by exportRegistry.mutex.
 
-	// mutex is held exclusively to close export.
-	mutex  sync.RWMutex
-	export *rowstore.Export // Nil once closed.
+	// requests is no lock, because a request can wait for the network, and waiting for a mutex stops virtual time in tests.
+	requests sync.WaitGroup
+	export   *rowstore.Export
 }
 
 type exportRegistry struct {
@@ -42,13 +42,14 @@ func (e *exportRegistry) addExport(session *exportSession) uint64 {
 	return id
 }
 
-// renewExport returns the session with id, or nil, and restarts its timeout.
-func (e *exportRegistry) renewExport(id uint64) *exportSession {
+// beginRequest returns the session with id, or nil, and restarts its timeout. The caller must call requests.Done.
+func (e *exportRegistry) beginRequest(id uint64) *exportSession {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	session := e.sessions[id]
 	if session != nil {
 		session.lastUsed = time.Now()
+		session.requests.Add(1)
 	}
 	return session
 }
@@ -82,10 +83,8 @@ func (e *exportRegistry) removeIf(matches func(*exportSession) bool) []*exportSe
 // closeIf closes the matching sessions after their requests in progress.
 func (e *exportRegistry) closeIf(matches func(*exportSession) bool) {
 	for _, session := range e.removeIf(matches) {
-		session.mutex.Lock()
+		session.requests.Wait()
 		session.export.Close()
-		session.export = nil
-		session.mutex.Unlock()
 	}
 }
 
@@ -145,12 +144,9 @@ func (h *Host) openExport(payload []byte) ([]byte, error) {
 func (h *Host) readExport(payload []byte) ([]byte, error) {
 	input := decoder{remaining: payload}
 	id := input.readUvarint()
-	if session := h.exports.renewExport(id); session != nil {
-		session.mutex.RLock()
-		defer session.mutex.RUnlock()
-		if session.export != nil {
-			return session.export.Serve(input.remaining)
-		}
+	if session := h.exports.beginRequest(id); session != nil {
+		defer session.requests.Done()
+		return session.export.Serve(input.remaining)
 	}
 	return nil, fmt.Errorf("export %d has expired", id)
 }

@@ -124,8 +124,10 @@ func (r *Router) repeatAttempt(ctx context.Context, address Address, call attemp
 		if mayHaveEffect {
 			deadline = call.deadline
 		}
+		// Replication needs no outcome. It builds a new request, whereas a refused one may never succeed.
+		isFinal := call.sendPaced != nil || failure.isRefusal && call.lane == transport.LaneReplication
 		// The cause is formatted, not wrapped: it describes only the last attempt.
-		if call.sendPaced != nil || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
+		if isFinal || !r.waitBeforeRetry(ctx, attemptCount, deadline) {
 			if mayHaveEffect {
 				return nil, fmt.Errorf("%s: %w (%s: %s)", address, ErrOutcomeUnknown, call.node, err.Error())
 			}

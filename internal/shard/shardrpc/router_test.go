@@ -208,3 +208,20 @@ func TestRouterReportsWhetherRequestMayHaveHadEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalEndsReplicationCallOfUnknownOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasReplied atomic.Bool
+		shard := startScriptedShard(t, replicas[0], func(_ topology.NodeID, request *transport.Request) {
+			if hasReplied.Swap(true) {
+				request.ReplyError(errors.New("the layout names a lost disk"))
+			} else {
+				request.ReplyError(ErrOutcomeUnknown)
+			}
+		})
+		_, err := shard.router.Call(t.Context(), Address{Cluster: topology.ClusterA}, transport.LaneReplication, methodTest)
+		if !errors.Is(err, ErrOutcomeUnknown) || shard.requestCount.Load() != 2 {
+			t.Fatalf("the leader got %d requests and the error is %v, expected 2 and ErrOutcomeUnknown", shard.requestCount.Load(), err)
+		}
+	})
+}

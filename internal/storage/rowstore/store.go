@@ -146,6 +146,7 @@ func Open(options Options) (*Store, error) {
 		bodiesListed: make(chan struct{}),
 		exports:      map[*Export]struct{}{},
 	}
+	options.Log.TrackUnflushedBytes(trees.GetUnflushedBytes)
 	for _, id := range trees.ListTrees() {
 		s.OpenTable(getTableID(id))
 	}

@@ -35,8 +35,10 @@ type Space struct {
 	AvailableBytes uint64
 	ReserveBytes   uint64
 	// IndexBytes is the space that a compaction of the index may need. Uploads leave it free, besides the reserve.
-	IndexBytes  uint64
-	segmentSize uint64
+	IndexBytes uint64
+	// UnflushedBytes bounds the next flush of the index. Only that releases segments, so only deletes may take its space.
+	UnflushedBytes uint64
+	segmentSize    uint64
 }
 
 // getFloorBytes returns the space that only elections and flushes of the index may use.
@@ -46,7 +48,7 @@ func subtractOrZero(minuend, subtrahend uint64) uint64 { return minuend - min(mi
 
 // GetFreeBytes returns the space beyond the reserve.
 func (s Space) GetFreeBytes() uint64 {
-	return subtractOrZero(subtractOrZero(s.AvailableBytes, s.IndexBytes), s.ReserveBytes)
+	return subtractOrZero(subtractOrZero(s.AvailableBytes, s.IndexBytes+s.UnflushedBytes), s.ReserveBytes)
 }
 
 // GetCompactionBudget returns how much a copy may write before it frees the original.
@@ -57,18 +59,18 @@ func (s Space) GetCompactionBudget() uint64 {
 // HasRoomToCatchUp reports whether a replica may store byteCount bytes that its leader has accepted. It needs
 // them to reach later deletes, so it may use the reserve, except for the room to compact one segment.
 func (s Space) HasRoomToCatchUp(byteCount int) bool {
-	return s.GetCompactionBudget() >= s.segmentSize+uint64(byteCount)
+	return s.GetCompactionBudget() >= s.segmentSize+s.UnflushedBytes+uint64(byteCount)
 }
 
 // GetShortage returns the level of s. The levels that admit uploads divide the upper half of the reserve.
 func (s Space) GetShortage() Shortage {
-	deficit := subtractOrZero(s.ReserveBytes, subtractOrZero(s.AvailableBytes, s.IndexBytes))
+	deficit := subtractOrZero(s.ReserveBytes, subtractOrZero(s.AvailableBytes, s.IndexBytes+s.UnflushedBytes))
 	switch budget := s.GetCompactionBudget(); {
 	case deficit == 0:
 		return ShortageNone
 	case budget == 0:
 		return ShortageNoWrites
-	case budget < 2*s.segmentSize:
+	case budget < 2*s.segmentSize+s.UnflushedBytes:
 		return ShortageNoEdits
 	}
 	levelBytes := max(1, s.ReserveBytes/2/uint64(ShortageNoUploads-1))

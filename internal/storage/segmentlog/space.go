@@ -37,8 +37,9 @@ type spaceSample struct {
 // spaceMonitor caches the free space of the log's file system. It measures on
 // demand, so an idle log costs nothing.
 type spaceMonitor struct {
-	sample     atomic.Pointer[spaceSample]
-	indexBytes atomic.Uint64
+	sample            atomic.Pointer[spaceSample]
+	indexBytes        atomic.Uint64
+	getUnflushedBytes atomic.Pointer[func() uint64]
 
 	lock       chan struct{} // A semaphore that a measurement holds.
 	hasBallast bool
@@ -55,6 +56,7 @@ func (l *Log) GetSpace() Space {
 		AvailableBytes: subtractOrZero(sample.availableBytes, appendedBytes),
 		ReserveBytes:   sample.reserveBytes,
 		IndexBytes:     l.space.indexBytes.Load(),
+		UnflushedBytes: (*l.space.getUnflushedBytes.Load())(),
 		segmentSize:    uint64(l.options.SegmentSize),
 	}
 }
@@ -66,10 +68,16 @@ func (l *Log) IsFull() bool { return l.GetSpace().GetShortage() != ShortageNone 
 // SetIndexBytes sets Space.IndexBytes.
 func (l *Log) SetIndexBytes(byteCount uint64) { l.space.indexBytes.Store(byteCount) }
 
+// TrackUnflushedBytes sets the source of Space.UnflushedBytes, which can outgrow the reserve between two polls.
+func (l *Log) TrackUnflushedBytes(getByteCount func() uint64) {
+	l.space.getUnflushedBytes.Store(&getByteCount)
+}
+
 // openSpace takes the first measurement, which may release the ballast for the recovery, and limits the segment size.
 func (l *Log) openSpace() {
 	_, err := l.options.FS.Stat(l.getBallastPath())
 	l.space.lock, l.space.hasBallast = make(chan struct{}, 1), err == nil
+	l.TrackUnflushedBytes(func() uint64 { return 0 })
 	l.space.sample.Store(&spaceSample{availableBytes: math.MaxInt64})
 	l.measureSpace()
 	if reserveBytes := l.space.sample.Load().reserveBytes; reserveBytes > 0 {

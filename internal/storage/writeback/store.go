@@ -248,3 +248,6 @@ func (s *Store) Close() error {
 	s.readerOptions.CacheOpts.CacheHandle.Close()
 	return s.database.Close()
 }
+
+// GetUnflushedBytes returns the size of the memtables.
+func (s *Store) GetUnflushedBytes() uint64 { return uint64(s.unflushedBytes.Load()) }

@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// stallShards returns while no shard of cluster a has a quorum, which lasts for another second.
+func (f bucketFixture) stallShards() {
+	heal := f.cutRoutes(func(r route) bool {
+		return r.from.GetSite() == topology.ClusterA && r.to.GetSite() == topology.ClusterA
+	})
+	time.Sleep(time.Second)
+	time.AfterFunc(time.Second, heal)
+}
+
+func TestDrainReportWaitsForAStalledShard(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.stallShards()
+		_, err := f.admin.GetDrainReport(f.t.Context(), 1, 0)
+		require.NoError(f.t, err)
+	})
+}
+
+func TestRestoreWaitsForAStalledShard(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("", "versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		f.putResource("photo", "", "content")
+		f.stallShards()
+		_, err := f.admin.RestoreObject(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "photo", Epoch: 1, NewKey: "restored"})
+		require.NoError(f.t, err)
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodGet, Key: "restored"}, http.StatusOK, "the restored object")
+	})
+}

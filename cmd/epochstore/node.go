@@ -98,6 +98,9 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 		if err != nil {
 			return err
 		}
+		if err := operator.CheckStaying(configuration, added); err != nil {
+			return err
+		}
 		return printReport(command.OutOrStdout(), listMembers(configuration), false, formatMembers)
 	})
 }

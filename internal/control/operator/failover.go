@@ -95,14 +95,22 @@ func (o *Operator) waitUntilWritable(ctx context.Context, cluster topology.Site)
 		if err != nil {
 			return nil, fmt.Errorf("wait until cluster %s accepts writes: %w", cluster, err)
 		}
-		if configuration.GetPrimary() != cluster {
-			reason := configuration.Epochs[len(configuration.Epochs)-1].Reason
-			return nil, fmt.Errorf("%w: cluster %s is the primary, in epoch %d (%s)", control.ErrConflict, cluster.GetPeer(), configuration.Epoch, reason)
+		if err := checkPrimary(configuration, cluster); err != nil {
+			return nil, err
 		}
 		if o.waitForLeases(ctx, configuration.ListNodeIDs(cluster)) {
 			return configuration, nil
 		}
 	}
+}
+
+// checkPrimary returns ErrConflict unless cluster owns the active epoch of configuration.
+func checkPrimary(configuration *control.Configuration, cluster topology.Site) error {
+	if configuration.GetPrimary() == cluster {
+		return nil
+	}
+	reason := configuration.Epochs[len(configuration.Epochs)-1].Reason
+	return fmt.Errorf("%w: cluster %s is the primary, in epoch %d (%s)", control.ErrConflict, cluster.GetPeer(), configuration.Epoch, reason)
 }
 
 // waitForLeases waits for each reachable one of nodes to hold a lease, and reports whether any does.
@@ -141,11 +149,15 @@ func (o *Operator) Switchover(ctx context.Context, cluster topology.Site) (*cont
 	if _, err := o.waitUntilWritable(ctx, cluster); err != nil {
 		return nil, err
 	}
-	configuration, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Forwarding })
-	if err == nil {
-		o.Exchange(ctx, configuration.ListNodeIDs(cluster.GetPeer()), configuration)
+	configuration, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Forwarding && c.Pending == nil })
+	if err != nil {
+		return nil, err
 	}
-	return configuration, err
+	if err := checkPrimary(configuration, cluster); err != nil {
+		return nil, err
+	}
+	o.Exchange(ctx, configuration.ListNodeIDs(cluster.GetPeer()), configuration)
+	return configuration, nil
 }
 
 // prepareSwitchover waits until both clusters are complete, every node is connected

@@ -14,11 +14,33 @@ import (
 // ChangeNodes adds running nodes and starts to remove others. The coordinator
 // then moves replicas and votes, for which WaitUntilSettled waits.
 func (o *Operator) ChangeNodes(ctx context.Context, added []topology.Node, removed []topology.NodeID) error {
+	if index := slices.IndexFunc(added, func(node topology.Node) bool { return slices.Contains(removed, node.ID) }); index >= 0 {
+		return fmt.Errorf("%w: node %s cannot replace itself", control.ErrInvalid, added[index].ID)
+	}
+	configuration, err := o.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if err := CheckStaying(configuration, added); err != nil {
+		return err
+	}
 	if err := o.checkRunning(ctx, added); err != nil {
 		return err
 	}
-	_, err := o.submitIdempotent(ctx, control.ChangeNodes{Add: added, Remove: removed})
-	return err
+	if configuration, err = o.submitIdempotent(ctx, control.ChangeNodes{Add: added, Remove: removed}); err != nil {
+		return err
+	}
+	return CheckStaying(configuration, added)
+}
+
+// CheckStaying returns ErrConflict if one of nodes is leaving or retired in configuration.
+func CheckStaying(configuration *control.Configuration, nodes []topology.Node) error {
+	for _, node := range nodes {
+		if slices.Contains(configuration.Leaving, node.ID) || configuration.IsRetired(node.ID) {
+			return fmt.Errorf(`%w: node %s is leaving or retired, which cannot be undone; create a successor with "epochstore node create --succeed %[2]s"`, control.ErrConflict, node.ID)
+		}
+	}
+	return nil
 }
 
 // checkRunning waits until each of nodes answers at its address, which catches

@@ -1,9 +1,12 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/epochstore/epochstore/internal/storage/atomicfile"
 	"github.com/epochstore/epochstore/internal/storage/pack"
@@ -29,10 +32,18 @@ func (d *Disk) loadMarkers() (corrupt map[pack.FragmentID]bool, _ error) {
 }
 
 func (d *Disk) writeMarker(id pack.FragmentID) error {
+	defer d.operations.endOperation(d.operations.beginOperation())
 	if err := d.createDirectory(d.fs.PathJoin(d.directory, corruptDirectory)); err != nil {
 		return err
 	}
 	return atomicfile.Write(d.fs, d.getMarkerPath(id), nil)
+}
+
+// isInodeDamage reports whether err, from the lookup of a fragment's file, is caused by that file
+// and not by a permission, a limit of the process or a failure of the whole disk.
+func (d *Disk) isInodeDamage(err error) bool {
+	unrelated := []error{fs.ErrNotExist, fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN}
+	return err != nil && !slices.ContainsFunc(unrelated, func(cause error) bool { return errors.Is(err, cause) }) && d.CheckAttached(d.GetID()) == nil
 }
 
 // recordDamage returns cause as an ErrDamaged.

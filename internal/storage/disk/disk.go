@@ -48,7 +48,9 @@ type Disk struct {
 	lock      io.Closer         // Only the monitor uses it.
 
 	retiringIDs *atomic.Pointer[[]topology.DiskID] // Of the Set.
+	attachments *attachmentTable                   // Of the Set.
 
+	operations              operationTracker // All but the syncs of fragments; see measureSync.
 	readBytes, writtenBytes atomic.Uint64
 	readerCount             atomic.Int32
 
@@ -59,6 +61,7 @@ type Disk struct {
 	unsettled     map[pack.FragmentID]bool
 	unreported    map[pack.FragmentID]bool // See ListDamaged.
 	corrupt       map[pack.FragmentID]bool
+	undeletable   map[pack.FragmentID]bool // See Delete.
 }
 
 // GetID returns the identity of the disk, or zero if its stamp has not been read.
@@ -82,7 +85,7 @@ func (d *Disk) runOperation(ctx context.Context, byteCount int, operation func()
 	if err != nil {
 		return err
 	}
-	err = operation()
+	err = d.operations.trackOperation(operation)
 	credit.Release(err)
 	return d.observeError(err)
 }
@@ -91,23 +94,30 @@ func (d *Disk) runOperation(ctx context.Context, byteCount int, operation func()
 func (d *Disk) ListFragments(ctx context.Context, shard topology.ShardID) (ids []pack.FragmentID, err error) {
 	var names []string
 	err = d.runOperation(ctx, PieceSize, func() (err error) {
-		names, err = d.fs.List(d.getShardDirectory(shard))
+		directory := d.getShardDirectory(shard)
+		if names, err = d.fs.List(directory); ignoreNotExist(err) != nil {
+			d.updateHealth(func(h *health) { h.unlistedDirectory = directory })
+		}
 		return ignoreNotExist(err)
 	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for _, name := range names {
-		if id, err := pack.ParseFragmentID(name); err == nil && id.Pack.Shard == shard {
+		if id, err := pack.ParseFragmentID(name); err == nil && id.Pack.Shard == shard && !d.undeletable[id] {
 			ids = append(ids, id)
 		}
 	}
 	return ids, err
 }
 
-// GetFragmentSize returns the size that was passed to Write, or zero if the fragment is absent.
+// GetFragmentSize returns the size that was passed to Write, or zero if the fragment is absent or its inode is damaged.
 func (d *Disk) GetFragmentSize(ctx context.Context, id pack.FragmentID) (size int64, err error) {
 	err = d.runOperation(ctx, PieceSize, func() error {
 		info, err := d.fs.Stat(d.getFragmentPath(id))
 		if err == nil {
 			size = info.Size() - (info.Size()+blockSize-1)/blockSize*checksumSize
+		} else if d.isInodeDamage(err) {
+			return nil
 		}
 		return ignoreNotExist(err)
 	})
@@ -115,14 +125,9 @@ func (d *Disk) GetFragmentSize(ctx context.Context, id pack.FragmentID) (size in
 }
 
 // Delete removes a fragment, if it exists. A power loss may bring it back as an orphan.
+// A file with a damaged inode cannot be removed. It only leaves ListFragments, until the disk is next attached.
 func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
-	err := d.runOperation(ctx, PieceSize, func() error { return ignoreNotExist(d.fs.Remove(d.getFragmentPath(id))) })
-	if err == nil && d.IsCorrupt(id) { // The marker must outlast the file.
-		err = ignoreNotExist(atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard)))
-		if err == nil {
-			err = ignoreNotExist(d.fs.Remove(d.getMarkerPath(id)))
-		}
-	}
+	err := d.runOperation(ctx, PieceSize, func() error { return d.removeFragment(id) })
 	if err == nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
@@ -131,6 +136,27 @@ func (d *Disk) Delete(ctx context.Context, id pack.FragmentID) error {
 		delete(d.unsettled, id)
 	}
 	return err
+}
+
+func (d *Disk) removeFragment(id pack.FragmentID) error {
+	if err := ignoreNotExist(d.fs.Remove(d.getFragmentPath(id))); err != nil {
+		if _, statError := d.fs.Stat(d.getFragmentPath(id)); !d.isInodeDamage(statError) {
+			return err
+		}
+		d.options.Logger.Error("fragment has a damaged inode and cannot be deleted; check the file system", "path", d.getFragmentPath(id), "error", err.Error())
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.undeletable[id] = true
+		return nil
+	}
+	if !d.IsCorrupt(id) {
+		return nil
+	}
+	// The marker must outlast the file.
+	if err := ignoreNotExist(atomicfile.SyncDirectory(d.fs, d.getShardDirectory(id.Pack.Shard))); err != nil {
+		return err
+	}
+	return ignoreNotExist(d.fs.Remove(d.getMarkerPath(id)))
 }
 
 // AddUnsettled records fragments that no layout is known to contain. Write adds each new one.

@@ -18,7 +18,7 @@ import (
 
 const (
 	checkInterval = time.Second
-	// A disk is slow if its syncs take slowSyncDuration, and has failed if none ends for stallTimeout.
+	// A disk is slow if its syncs take slowSyncDuration, and has failed if none ends, or another operation blocks, for stallTimeout.
 	slowSyncDuration = time.Second
 	stallTimeout     = time.Minute
 	probeFile        = "probe"
@@ -28,7 +28,7 @@ const (
 
 var (
 	errOpening = errors.New("it has not answered since the node started")
-	errStalled = errors.New("it has not completed an operation for " + stallTimeout.String())
+	errStalled = errors.New("an operation has been blocked for " + stallTimeout.String())
 )
 
 // State summarizes the health of a disk.
@@ -73,6 +73,7 @@ type Status struct {
 	Scrub               ScrubState `json:"scrub"`
 
 	usableBytes uint64
+	writerCount int
 }
 
 // health is the mutable state of a Disk.
@@ -84,7 +85,7 @@ type health struct {
 	usableBytes                uint64 // The free space above the floor of the reserve.
 	damageCount                uint64
 	scrub                      ScrubState
-	checkStartedAt             time.Time // Zero between checks.
+	unlistedDirectory          string // The last directory of a shard that could not be listed. The probe tries it again.
 
 	writerCount  int
 	syncCount    int       // In progress.
@@ -92,13 +93,11 @@ type health struct {
 	syncDuration time.Duration
 }
 
-// getStallDuration returns the time for which a check or all syncs have been blocked.
-func (h *health) getStallDuration() (duration time.Duration) {
-	if h.syncCount > 0 {
-		duration = time.Since(h.syncProgress)
-	}
-	if !h.checkStartedAt.IsZero() {
-		duration = max(duration, time.Since(h.checkStartedAt))
+// getStallDuration returns the time for which all syncs, or any other operation, have been blocked. It needs d.mutex.
+func (d *Disk) getStallDuration() time.Duration {
+	duration := d.operations.getOldestAge()
+	if d.health.syncCount > 0 {
+		duration = max(duration, time.Since(d.health.syncProgress))
 	}
 	return duration
 }
@@ -108,7 +107,7 @@ func (d *Disk) GetStatus() Status {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	h := &d.health
-	stallDuration, failure := h.getStallDuration(), h.failure
+	stallDuration, failure := d.getStallDuration(), h.failure
 	if stallDuration >= stallTimeout {
 		failure = errStalled
 	}
@@ -116,7 +115,8 @@ func (d *Disk) GetStatus() Status {
 		ID: h.id, Directory: d.directory, State: StateHealthy,
 		TotalBytes: h.totalBytes, AvailableBytes: h.availableBytes, SyncSeconds: max(h.syncDuration, stallDuration).Seconds(),
 		ReadBytes: d.readBytes.Load(), WrittenBytes: d.writtenBytes.Load(), DamagedFragments: h.damageCount, Scrub: h.scrub,
-		IsInventoried: h.inventoryGeneration != 0 && len(d.unreported) == 0, InventoryGeneration: h.inventoryGeneration, usableBytes: h.usableBytes,
+		IsInventoried: h.inventoryGeneration != 0 && len(d.unreported) == 0, InventoryGeneration: h.inventoryGeneration,
+		usableBytes: h.usableBytes, writerCount: h.writerCount,
 	}
 	switch {
 	case errors.Is(failure, errNoStamp) || errors.Is(failure, fs.ErrNotExist):
@@ -213,14 +213,13 @@ func (d *Disk) runMonitor(ctx context.Context) {
 		case <-d.probeNow:
 			needsProbe = true
 		}
-		d.updateHealth(func(h *health) { h.checkStartedAt = time.Now() })
 		usage, err := d.checkDirectory(request.mayFormat, needsProbe)
 		reserveBytes, floorBytes := d.options.GetReserveBytes(usage.TotalBytes)
 		d.updateHealth(func(h *health) {
 			if err != nil || h.failure != nil {
 				h.inventoryGeneration = 0
 			}
-			h.failure, h.checkStartedAt = err, time.Time{}
+			h.failure = err
 			h.totalBytes, h.availableBytes = usage.TotalBytes, usage.AvailBytes-min(usage.AvailBytes, reserveBytes)
 			h.usableBytes = usage.AvailBytes - min(usage.AvailBytes, floorBytes)
 			h.syncDuration -= h.syncDuration / 8 // A disk that is avoided gets no new samples.
@@ -236,6 +235,7 @@ func (d *Disk) runMonitor(ctx context.Context) {
 }
 
 func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error) {
+	defer d.operations.endOperation(d.operations.beginOperation())
 	id, err := d.readStamp()
 	if errors.Is(err, errNoStamp) && mayFormat {
 		id, err = d.formatDirectory()
@@ -244,7 +244,7 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 		err = d.attachDirectory(id)
 	}
 	if err == nil && needsProbe {
-		err = cmp.Or(d.createSubdirectories(), atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, incomingDirectory, probeFile), make([]byte, blockSize)))
+		err = cmp.Or(d.retryListing(), d.createSubdirectories(), atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, incomingDirectory, probeFile), make([]byte, blockSize)))
 		if errors.Is(err, syscall.ENOSPC) {
 			err = nil // A full disk has not lost its fragments.
 		}
@@ -255,4 +255,16 @@ func (d *Disk) checkDirectory(mayFormat, needsProbe bool) (vfs.DiskUsage, error)
 	}
 	usage, _ := d.fs.GetDiskUsage(d.directory)
 	return cmp.Or(usage, vfs.DiskUsage{TotalBytes: unknownCapacity, AvailBytes: unknownCapacity}), nil
+}
+
+// retryListing fails the disk while the fragments of a shard can be neither inventoried nor scrubbed.
+func (d *Disk) retryListing() error {
+	d.mutex.Lock()
+	directory := d.health.unlistedDirectory
+	d.mutex.Unlock()
+	if directory == "" {
+		return nil
+	}
+	_, err := d.fs.List(directory)
+	return ignoreNotExist(err)
 }

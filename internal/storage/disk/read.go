@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +18,7 @@ import (
 // MaxReadSize is the largest range of one Read. It holds any photo or chunk.
 const MaxReadSize = 1 << 20
 
-// ErrDamaged reports that a block of a fragment is unreadable or has a wrong checksum.
+// ErrDamaged reports that a fragment cannot be opened, or that a block of it is unreadable or has a wrong checksum.
 var ErrDamaged = errors.New("the fragment is damaged")
 
 // blockBuffers holds buffers by the logarithm of their number of blocks. A range may start inside a block.
@@ -71,19 +72,29 @@ func (d *Disk) readFragmentBlocks(id pack.FragmentID, firstIndex int64, buffer [
 	if d.readerCount.Add(1) > maxOperationCount {
 		return nil, ErrOverloaded
 	}
-	file, err := d.fs.Open(d.getFragmentPath(id))
+	file, err := d.openFragment(id)
 	if err != nil {
-		return nil, d.observeError(err)
+		return nil, err
 	}
 	defer file.Close()
 	return d.readBlocks(id, file, firstIndex, buffer)
 }
 
+// openFragment records a file that cannot be opened on a working disk as damaged. That includes one without read permission.
+func (d *Disk) openFragment(id pack.FragmentID, options ...vfs.OpenOption) (vfs.File, error) {
+	defer d.operations.endOperation(d.operations.beginOperation())
+	file, err := d.fs.Open(d.getFragmentPath(id), options...)
+	if d.isInodeDamage(err) || errors.Is(err, fs.ErrPermission) && d.CheckAttached(d.GetID()) == nil {
+		err = d.recordDamage(id, err)
+	}
+	return file, d.observeError(err)
+}
+
 // Verify reads a whole fragment from the medium, not from the page cache, and checks every block.
 func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
-	file, err := d.fs.Open(d.getFragmentPath(id), vfs.SequentialReadsOption)
+	file, err := d.openFragment(id, vfs.SequentialReadsOption)
 	if err != nil {
-		return d.observeError(err)
+		return err
 	}
 	defer file.Close()
 	pagecache.EvictFile(file)
@@ -106,7 +117,9 @@ func (d *Disk) Verify(ctx context.Context, id pack.FragmentID) error {
 
 // readBlocks returns the data of the blocks from firstIndex on, until buffer is full or the fragment ends.
 func (d *Disk) readBlocks(id pack.FragmentID, file vfs.File, firstIndex int64, buffer []byte) ([][]byte, error) {
+	operation := d.operations.beginOperation()
 	size, err := file.ReadAt(buffer, firstIndex*blockSize)
+	d.operations.endOperation(operation)
 	if err != nil && err != io.EOF {
 		return nil, d.observeError(d.recordDamage(id, err))
 	}

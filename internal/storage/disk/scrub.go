@@ -138,6 +138,7 @@ func (d *Disk) publishScrubState(state ScrubState) {
 
 // saveScrubState ignores a failure, which at worst repeats a part of the pass.
 func (d *Disk) saveScrubState() {
+	defer d.operations.endOperation(d.operations.beginOperation())
 	if encoded, err := json.Marshal(d.GetStatus().Scrub); err == nil {
 		_ = d.observeError(atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, scrubFile), encoded))
 	}

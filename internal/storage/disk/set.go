@@ -57,6 +57,7 @@ type Options struct {
 type Set struct {
 	options     Options
 	retiringIDs atomic.Pointer[[]topology.DiskID]
+	attachments attachmentTable
 
 	mutex    sync.Mutex
 	disks    []*Disk // Copy-on-write.
@@ -70,7 +71,9 @@ type monitor struct {
 }
 
 // NewSet returns a set without disks.
-func NewSet(options Options) *Set { return &Set{options: options, monitors: map[*Disk]monitor{}} }
+func NewSet(options Options) *Set {
+	return &Set{options: options, monitors: map[*Disk]monitor{}, attachments: attachmentTable{owners: map[topology.DiskID]*Disk{}}}
+}
 
 // Open adds the disk in directory, unless the set has it, and returns why it is out of service. Such
 // a disk stays in the set and enters service when it works. If mayFormat is set, an empty
@@ -100,7 +103,7 @@ func (s *Set) addDisk(directory string) *Disk {
 	}
 	d := &Disk{
 		options: &s.options, fs: s.options.FS, directory: directory, resource: s.options.Scheduler.NewResource(), retiringIDs: &s.retiringIDs,
-		requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
+		attachments: &s.attachments, requests: make(chan checkRequest), probeNow: make(chan struct{}, 1), health: health{failure: errOpening},
 	}
 	if !s.isClosed {
 		ctx, stop := context.WithCancel(context.Background())
@@ -121,7 +124,17 @@ func (s *Set) addDisk(directory string) *Disk {
 func (s *Set) SetRetiring(ids []topology.DiskID) { s.retiringIDs.Store(&ids) }
 
 // Remove takes d out of the set and releases its directory, so that it can be unmounted.
+// It also removes the other paths to the disk, which would otherwise attach it again.
 func (s *Set) Remove(d *Disk) {
+	for _, other := range s.List() {
+		if other != d && other.isDuplicateOf(d) {
+			s.removeDirectory(other)
+		}
+	}
+	s.removeDirectory(d)
+}
+
+func (s *Set) removeDirectory(d *Disk) {
 	s.mutex.Lock()
 	running, found := s.monitors[d]
 	delete(s.monitors, d)
@@ -153,10 +166,11 @@ func (s *Set) List() []*Disk {
 	return s.disks
 }
 
-// Find returns the disk with the given ID, or nil.
+// Find returns the disk with the given ID, or nil. If it has been in several directories, the attached one has priority.
 func (s *Set) Find(id topology.DiskID) *Disk {
+	owner := s.attachments.findOwner(id)
 	for _, d := range s.List() {
-		if id != 0 && d.GetID() == id {
+		if id != 0 && d.GetID() == id && (owner == nil || owner == d) {
 			return d
 		}
 	}
@@ -201,7 +215,10 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 		case request.Disk != 0 && status.ID != request.Disk:
 		case status.State == StateFull && (!request.MayUseReserve || status.usableBytes < request.Size):
 			err = ErrFull
-		case status.State == StateFull || status.State.IsWritable():
+		case status.State != StateFull && !status.State.IsWritable():
+		case status.writerCount >= maxOperationCount:
+			err = ErrOverloaded
+		default:
 			slowness := max(status.SyncSeconds/normalSyncDuration.Seconds(), 1)
 			if key := rand.ExpFloat64() * slowness * slowness / float64(status.AvailableBytes+1); key < lowestKey {
 				chosen, lowestKey = d, key

@@ -100,6 +100,9 @@ func (d *Disk) claimDirectory(id topology.DiskID) error {
 // attachDirectory locks a directory whose stamp names id, and discards its incomplete files.
 func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	d.unlockDirectory()
+	if err := d.attachments.acquireID(id, d); err != nil {
+		return err
+	}
 	if err := d.claimDirectory(id); err != nil {
 		return err
 	}
@@ -112,7 +115,8 @@ func (d *Disk) attachDirectory(id topology.DiskID) (err error) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.corrupt = corrupt; d.health.id != id {
+	d.corrupt, d.undeletable = corrupt, map[pack.FragmentID]bool{}
+	if d.health.id != id {
 		d.health.id, d.health.inventoryGeneration, d.health.scrub = id, 0, ScrubState{}
 		d.unreported, d.unsettled = map[pack.FragmentID]bool{}, map[pack.FragmentID]bool{}
 	}
@@ -145,4 +149,5 @@ func (d *Disk) unlockDirectory() {
 		_ = d.lock.Close() // The descriptor is released even if the disk has failed.
 		d.lock = nil
 	}
+	d.attachments.releaseID(d)
 }

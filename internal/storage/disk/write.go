@@ -26,13 +26,16 @@ const writebackSize = 8 * PieceSize
 // absent or complete. The DamageUnit at each of damagedOffsets, which ascend, stays unreadable.
 func (d *Disk) Write(ctx context.Context, id pack.FragmentID, size int64, receivePiece func() ([]byte, error), damagedOffsets ...int64) error {
 	path := d.fs.PathJoin(d.directory, incomingDirectory, strconv.FormatUint(rand.Uint64(), 10))
+	operation := d.operations.beginOperation()
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	d.operations.endOperation(operation)
 	if err != nil {
 		return d.observeWriteError(err)
 	}
 	if err = d.writePieces(ctx, file, blockEncoder{newChecksumSeed(id), damagedOffsets}, size, receivePiece); err == nil {
 		err = d.observeWriteError(d.measureSync(func() error { return d.publishFile(file, path, id) }))
 	}
+	defer d.operations.endOperation(d.operations.beginOperation())
 	if scheduler.GetClass(ctx) != scheduler.ClassUser {
 		pagecache.EvictFile(file) // A drain or a repair would otherwise displace the index and the recent uploads.
 	}
@@ -73,6 +76,7 @@ func (d *Disk) writePieces(ctx context.Context, file vfs.File, encoder blockEnco
 func (d *Disk) writeBack(ctx context.Context, file vfs.File, start, end int64) error {
 	fileEnd := (end + blockDataSize - 1) / blockDataSize * blockSize
 	if scheduler.GetClass(ctx) == scheduler.ClassUser {
+		defer d.operations.endOperation(d.operations.beginOperation())
 		_, err := file.SyncTo(fileEnd)
 		return d.observeError(err)
 	}
@@ -102,6 +106,7 @@ func (d *Disk) writeBlocks(file vfs.File, encoder blockEncoder, blockIndex int64
 	if isLast && len(piece)%blockDataSize == 0 {
 		blocks = encoder.appendBlock(blocks, blockIndex, nil)
 	}
+	defer d.operations.endOperation(d.operations.beginOperation())
 	size, err := file.Write(blocks)
 	d.writtenBytes.Add(uint64(size))
 	return err

@@ -61,7 +61,7 @@ func (s *Store) handleRead(request *transport.Request) {
 		})
 		if errors.Is(err, fs.ErrNotExist) && d.CheckAttached(read.Disk) == nil {
 			d.RecordAbsence(read.Fragment) // The shard ignores it if the reader's layout was out of date.
-		} else if !errors.Is(err, disk.ErrDamaged) {
+		} else if !errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrPermission) { // A salvage must not give up an intact file.
 			return err
 		}
 		return fmt.Errorf("%w: %w", errRangeLost, err)

@@ -202,7 +202,12 @@ type Allocation struct {
 	Disk topology.DiskID // Zero permits any disk.
 	// MayUseReserve is set for a write that frees more space than it takes.
 	MayUseReserve bool
+	// KeepsHeadroom is set for a write that must leave GetHeadroomBytes available.
+	KeepsHeadroom bool
 }
+
+// GetHeadroomBytes returns the space above the reserve that repair leaves to uploads on a disk of totalBytes.
+func GetHeadroomBytes(totalBytes uint64) uint64 { return totalBytes / 10 }
 
 // Allocate chooses a disk at random, weighted by free space and against slow syncs. The
 // caller must call release when its Write has returned.
@@ -216,6 +221,8 @@ func (s *Set) Allocate(request Allocation) (chosen *Disk, release func(), err er
 		case status.State == StateFull && (!request.MayUseReserve || status.usableBytes < request.Size):
 			err = ErrFull
 		case status.State != StateFull && !status.State.IsWritable():
+		case request.KeepsHeadroom && status.AvailableBytes < GetHeadroomBytes(status.TotalBytes)+request.Size:
+			err = ErrFull
 		case status.writerCount >= maxOperationCount:
 			err = ErrOverloaded
 		default:

@@ -16,13 +16,14 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *candidate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.node))
 	o = msgp.AppendString(o, z.domain)
 	o = msgp.AppendUint64(o, uint64(z.disk))
 	o = msgp.AppendFloat64(o, z.sortKey)
 	o = msgp.AppendBool(o, z.mayUseReserve)
+	o = msgp.AppendBool(o, z.keepsHeadroom)
 	return
 }
 
@@ -83,6 +84,14 @@ func (z *candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.keepsHeadroom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "keepsHeadroom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -97,7 +106,7 @@ func (z *candidate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *candidate) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.domain) + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.domain) + msgp.Uint64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -474,8 +483,8 @@ func (z *readRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *repairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Layout.MarshalMsg(o)
 	if err != nil {
@@ -506,6 +515,7 @@ func (z *repairRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBool(o, z.KeepsHeadroom)
 	return
 }
 
@@ -638,6 +648,14 @@ func (z *repairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsHeadroom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsHeadroom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -663,14 +681,15 @@ func (z *repairRequest) Msgsize() (s int) {
 			s += z.Holders[za0003][za0004].Msgsize()
 		}
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Stream)
 	o = msgp.AppendUint8(o, uint8(z.Class))
 	o, err = z.Fragment.MarshalMsg(o)
@@ -685,6 +704,7 @@ func (z *writeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.DamagedOffsets {
 		o = msgp.AppendInt64(o, z.DamagedOffsets[za0001])
 	}
+	o = msgp.AppendBool(o, z.KeepsHeadroom)
 	return
 }
 
@@ -778,6 +798,14 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsHeadroom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsHeadroom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -792,6 +820,6 @@ func (z *writeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *writeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.DamagedOffsets) * (msgp.Int64Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + z.Fragment.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.DamagedOffsets) * (msgp.Int64Size)) + msgp.BoolSize
 	return
 }

@@ -41,7 +41,7 @@ func (v *View) selectDelegate(layout *pack.Layout, plan Plan) (topology.NodeID, 
 
 // delegateRepair has node execute plan. If the call fails, whatever node still writes is collected as orphans.
 func (s *Store) delegateRepair(ctx context.Context, node topology.NodeID, layout *pack.Layout, plan Plan, reservation uint64) (repaired pack.Layout, _ error) {
-	request := repairRequest{Class: scheduler.GetClass(ctx), Layout: *layout, Reservation: reservation, Indexes: plan.indexes}
+	request := repairRequest{Class: scheduler.GetClass(ctx), Layout: *layout, Reservation: reservation, Indexes: plan.indexes, KeepsHeadroom: plan.keepsHeadroom}
 	if plan.placement != nil {
 		request.Spares, request.Holders = plan.placement.spares, plan.placement.holders
 	}
@@ -65,6 +65,7 @@ func (s *Store) handleRepair(request *transport.Request) {
 		defer cancel()
 		defer context.AfterFunc(request.GetContext(), cancel)()
 		plan := Plan{indexes: repair.Indexes, placement: &placement{code: getCode(&repair.Layout), spares: repair.Spares, holders: repair.Holders}}
+		plan.keepsHeadroom = repair.KeepsHeadroom
 		repaired, err := s.executePlan(ctx, &repair.Layout, plan, repair.Reservation)
 		if err == nil {
 			request.Reply(codec.Encode(&repaired))

@@ -39,6 +39,7 @@ type writeRequest struct {
 
 	MayUseReserve  bool
 	DamagedOffsets []int64 // See disk.Disk.Write.
+	KeepsHeadroom  bool    // See disk.Allocation.
 }
 
 // repairRequest holds the arguments of Store.Repair.
@@ -49,6 +50,8 @@ type repairRequest struct {
 	Indexes     []int // See Plan.
 	Spares      []candidate
 	Holders     [][]candidate // See placement.
+
+	KeepsHeadroom bool // See Plan.
 }
 
 // candidate is a node that may receive a fragment.
@@ -59,6 +62,7 @@ type candidate struct {
 	sortKey float64
 
 	mayUseReserve bool
+	keepsHeadroom bool
 }
 
 type pieceHeader struct {

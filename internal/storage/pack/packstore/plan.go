@@ -115,11 +115,13 @@ type Plan struct {
 	indexes   []int // The fragments to replace. If there are none, the pack is encoded anew.
 	placement *placement
 	isSalvage bool // The pack is lost, so the fragments move with whatever damage they have.
+
+	keepsHeadroom bool // Of a new encoding. The candidates of placement have their own.
 }
 
 // PlanRepair plans to replace the fragments that are lost or belong elsewhere. If the cluster has
 // become too small for the pack's code, it plans a narrower one. It reports false if there is
-// nothing to replace or, for now, no node to replace it on.
+// nothing to replace or, for now, no node to replace it on. The loss of a disk or node never uses the others' headroom.
 func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	var indexes []int
 	reachableCount := 0
@@ -137,8 +139,11 @@ func (v *View) PlanRepair(layout *pack.Layout) (Plan, bool) {
 	if len(indexes) == 0 || reachableCount < int(layout.DataCount) {
 		return Plan{}, false
 	}
+	if v.hasGoneDisk(layout) {
+		v = v.subtractHeadroom(layout.Size)
+	}
 	if v.countPlaceable(layout, indexes, indexes, func(n *nodeView) bool { return n.hasRoom() && !n.isLost }) < len(indexes) && v.canHoldCode((*nodeView).isWritable) {
-		return Plan{}, true
+		return Plan{keepsHeadroom: v.keepsHeadroom}, true
 	}
 	slowCandidates := v.listCandidates(func(n *nodeView) bool { return n.isWritable() && n.isSlow })
 	candidates := append(v.listCandidates((*nodeView).isPreferred), slowCandidates...)

@@ -56,7 +56,7 @@ func (s *Store) executePlan(ctx context.Context, layout *pack.Layout, plan Plan,
 		return pack.Layout{}, err
 	}
 	if len(plan.indexes) == 0 {
-		return s.writePack(ctx, layout.ID, (*buffer)[:layout.Size], writeOptions{reservation: reservation})
+		return s.writePack(ctx, layout.ID, (*buffer)[:layout.Size], writeOptions{reservation: reservation, keepsHeadroom: plan.keepsHeadroom})
 	}
 	repaired := *layout
 	repaired.Revision, repaired.Fragments = reservation, slices.Clone(layout.Fragments)

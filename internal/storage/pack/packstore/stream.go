@@ -40,7 +40,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 	defer cancel(nil)
 	write := writeRequest{
 		Stream: rand.Uint64(), Class: scheduler.GetClass(ctx), Fragment: id,
-		Size: int64(len(cell)), Disk: target.disk, MayUseReserve: target.mayUseReserve, DamagedOffsets: damagedOffsets,
+		Size: int64(len(cell)), Disk: target.disk, MayUseReserve: target.mayUseReserve, KeepsHeadroom: target.keepsHeadroom, DamagedOffsets: damagedOffsets,
 	}
 	lane, replies := selectLane(write.Class, len(cell)), make(chan []byte, 1)
 	s.options.Transport.CallAsync(target.node, lane, methodWrite, maxStreamDuration, func(reply []byte, err error) {
@@ -121,7 +121,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		endStream := func() { s.incoming.endStream(write.Stream, errStreamEnded) }
 		defer endStream()
 		defer context.AfterFunc(request.GetContext(), endStream)()
-		d, release, err := s.options.Disks.Allocate(disk.Allocation{Size: uint64(write.Size), Disk: write.Disk, MayUseReserve: write.MayUseReserve})
+		d, release, err := s.options.Disks.Allocate(disk.Allocation{Size: uint64(write.Size), Disk: write.Disk, MayUseReserve: write.MayUseReserve, KeepsHeadroom: write.KeepsHeadroom})
 		if err != nil {
 			return translateDiskError(err)
 		}

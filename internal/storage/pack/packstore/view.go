@@ -15,6 +15,7 @@ type View struct {
 	retiringDisks []topology.DiskID
 	minCellSize   int
 	mayUseReserve bool
+	keepsHeadroom bool
 }
 
 type nodeView struct {
@@ -103,7 +104,7 @@ func (v *View) listCandidates(isSelected func(*nodeView) bool) []candidate {
 	for index := range v.nodes {
 		if n := &v.nodes[index]; isSelected(n) {
 			sortKey := rand.ExpFloat64() / float64(n.availableBytes+1)
-			candidates = append(candidates, candidate{node: n.id, domain: n.domain, sortKey: sortKey, mayUseReserve: v.mayUseReserve})
+			candidates = append(candidates, candidate{node: n.id, domain: n.domain, sortKey: sortKey, mayUseReserve: v.mayUseReserve, keepsHeadroom: v.keepsHeadroom})
 		}
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Compare(x.sortKey, y.sortKey) })

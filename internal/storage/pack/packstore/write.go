@@ -44,6 +44,7 @@ type writeOptions struct {
 	reservation   uint64
 	strength      pack.Strength
 	mayUseReserve bool
+	keepsHeadroom bool
 }
 
 func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options writeOptions) (pack.Layout, error) {
@@ -55,6 +56,9 @@ func (s *Store) writePack(ctx context.Context, id pack.ID, data []byte, options 
 	size, failures := int64(len(data)), map[topology.NodeID]error{}
 	for { // Each round excludes the nodes that failed in the last, and may choose a narrower code.
 		view, failureCount := s.newView(options.mayUseReserve), len(failures)
+		if options.keepsHeadroom {
+			view = view.subtractHeadroom(size)
+		}
 		placed, isComplete := view.placePack(size, failures)
 		if !isComplete && (options.strength == pack.FullStrength || view.isFull(failures)) {
 			return pack.Layout{}, view.explainWriteFailure(id, failures)

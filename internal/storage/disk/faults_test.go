@@ -99,8 +99,8 @@ func TestDiskFailsWhileAShardDirectoryCannotBeListed(t *testing.T) {
 }
 
 func TestDiskFailsWhileAnyOperationIsBlocked(t *testing.T) {
-	write := func(t *testing.T, d *Disk) { _, _ = writeFragment(d, newFragmentID(4), 10) }
-	read := func(t *testing.T, d *Disk) { _, _ = readRange(d, newFragmentID(0), 0, 1) }
+	write := func(_ *testing.T, d *Disk) { _, _ = writeFragment(d, newFragmentID(4), 10) }
+	read := func(_ *testing.T, d *Disk) { _, _ = readRange(d, newFragmentID(0), 0, 1) }
 	for name, test := range map[string]struct {
 		kind         errorfs.OpKind
 		runOperation func(*testing.T, *Disk)

@@ -31,11 +31,19 @@ type Bucket struct {
 	AccessKeyID string
 	// Authorizer, unless nil, is asked before a write commits if the bucket's settings have changed.
 	Authorizer Authorizer
+	// Client, unless nil, must still be connected for a write to commit in a later epoch than that of its arrival.
+	Client Client
 	// Pulls, unless nil, records the pulls for which operations on the bucket wait.
 	Pulls *PullRecorder
 
 	revision         uint64
 	namesNullVersion bool // The write being committed has versionId=null, which matters if versioning begins meanwhile.
+}
+
+// Client is the sender of a request.
+type Client interface {
+	// HasDisconnectedBefore reports whether the request arrived before epoch, and its client has since gone.
+	HasDisconnectedBefore(epoch object.Epoch) bool
 }
 
 // Authorizer repeats the authorization of a request.

@@ -118,6 +118,10 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 		return WriteResult{}, convertError(err)
 	}
 	defer g.control.ReleaseWrite()
+	// In this epoch, an abandoned write could supersede those that its client sent afterwards.
+	if bucket.Client != nil && bucket.Client.HasDisconnectedBefore(epoch) {
+		return WriteResult{}, fmt.Errorf("%w: the client closed its connection while the write waited for epoch %d", ErrUnavailable, epoch)
+	}
 
 	// The configuration is read after the lease, so it includes every deletion
 	// flag from before this epoch, for which the shard may hold no fence.

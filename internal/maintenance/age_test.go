@@ -40,3 +40,22 @@ func TestLeaderClockDoesNotDateMarkers(t *testing.T) {
 		f.requireVersions("k:marker")
 	})
 }
+
+func TestExpiryNeedsTheNewerVersionsThatTheScanSaw(t *testing.T) {
+	for retainedCount, expected := range []string{"k:3 k:1", "k:3 k:2 k:1"} {
+		runLifecycleTest(t, control.VersioningEnabled, func(f *lifecycleFixture) {
+			for size := range int64(retainedCount + 1) {
+				f.putObject("k", size+1)
+			}
+			marker := f.applyWrite("k", shard.Write{Operation: shard.OperationDelete}).Target.GetID()
+			f.onAcquire.Store(new(func() {
+				markerKey := object.Key{Bucket: f.bucket.ID, Name: "k"}.MakeVersionKey(marker)
+				f.applyWrite("k", shard.Write{Key: markerKey, Operation: shard.OperationDelete, Versioning: shard.VersioningExact})
+				f.putObject("k", 3)
+			}))
+			f.setRules(lifecycle.Rule{IsEnabled: true, NoncurrentDays: 1, RetainedVersionCount: retainedCount})
+			f.advanceToDay(2)
+			f.requireVersions(expected)
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 )
@@ -135,6 +136,11 @@ func (w *worker) commitExpiries(ctx context.Context, configuration *control.Conf
 	}
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
+	if configuration.ClusterVersion < release.VersionKeyUnits { // An older replica would ignore IfNewer.
+		for index := range expiries {
+			expiries[index].Condition.IfNewer = nil
+		}
+	}
 	// The date of a delete marker starts the age of the version beneath it.
 	command := &shard.ExpireObjects{Epoch: epoch, Revision: configuration.CatalogRevision, Time: now.Latest.UnixMilli(), MarkerOwner: bucket.Owner, Expiries: expiries}
 	command.ClusterVersion = configuration.ClusterVersion

@@ -18,11 +18,12 @@ type bucketScan struct {
 
 // scanPosition describes the versions of one object that a scan has examined.
 type scanPosition struct {
-	name          string
-	examinedCount int
-	lastPosition  object.VersionID
-	lastModified  int64
-	loneMarker    []shard.Expiry // What to expire if the object has no further version.
+	name           string
+	examinedCount  int
+	lastPosition   object.VersionID
+	lastModified   int64
+	loneMarker     []shard.Expiry // What to expire if the object has no further version.
+	highestVersion object.Version
 }
 
 var currentVersioning = map[control.VersioningStatus]shard.Versioning{
@@ -75,14 +76,15 @@ func (s *bucketScan) resumeCursor(cursor *shard.VersionCursor) (isValid bool) {
 func (s *bucketScan) examineVersion(key object.Key, record *object.Record, now int64) []shard.Expiry {
 	rules, newer := s.bucket.Lifecycle, s.position
 	s.position = scanPosition{name: key.Name, examinedCount: newer.examinedCount + 1, lastPosition: record.GetPosition(), lastModified: record.GetLastModified()}
+	s.position.highestVersion = object.MaxVersion(newer.highestVersion, record.Content.Version)
 	makeRemoval := func(condition shard.Condition) []shard.Expiry {
 		condition.IfVersions = new(record.GetVersions())
 		return []shard.Expiry{{Key: key.MakeVersionKey(record.GetVersionID()), Versioning: shard.VersioningExact, Condition: condition}}
 	}
 	switch {
 	case newer.examinedCount > 0:
-		if rules.FindNoncurrentExpiry(key.Name, record, newer.lastModified, newer.examinedCount-1).IsDue(now) {
-			return makeRemoval(shard.Condition{IfNoncurrent: true})
+		if expiry := rules.FindNoncurrentExpiry(key.Name, record, newer.lastModified, newer.examinedCount-1); expiry.IsDue(now) {
+			return makeRemoval(shard.Condition{IfNoncurrent: true, IfNewer: &shard.NewerVersions{Count: expiry.Rule.RetainedVersionCount + 1, Through: newer.highestVersion}})
 		}
 	case !record.HasContent():
 		if rules.FindMarkerExpiry(key.Name, record).IsDue(now) {

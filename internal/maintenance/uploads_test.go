@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -81,7 +82,7 @@ func startMaintainedShard(t *testing.T) *maintainedShard {
 }
 
 func (s *maintainedShard) setCatalog(revision uint64, buckets ...control.Bucket) {
-	s.configuration.Store(&control.Configuration{Epoch: 1, CatalogRevision: revision, Catalog: control.NewCatalog(buckets...)})
+	s.configuration.Store(&control.Configuration{Epoch: 1, ClusterVersion: release.MaxClusterVersion, CatalogRevision: revision, Catalog: control.NewCatalog(buckets...)})
 }
 
 func (s *maintainedShard) commitWrite(write shard.Write) {

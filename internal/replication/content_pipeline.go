@@ -105,7 +105,10 @@ func (w *worker) shipKey(ctx context.Context, key object.Key, entries []shard.De
 			return
 		}
 		for _, deferred := range entries {
-			w.settleDeferred(ctx, shard.SettledEntry{Priority: deferred.Priority, Position: deferred.Entry.Position, Result: w.Shard.ComputeResult(&deferred.Entry, record, outcome)})
+			w.settleDeferred(ctx, shard.SettledEntry{
+				Priority: deferred.Priority, Position: deferred.Entry.Position,
+				Result: w.Shard.ComputeResult(&deferred.Entry, record, outcome), Offered: w.getOfferedVersions(record),
+			})
 		}
 		if entries = w.shipments.endShipment(s.key); len(entries) == 0 || wait.AcquireSlot(ctx, slots) != nil {
 			return

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -239,8 +240,17 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 			w.addDeferred(command, deferEntry(entry, record))
 		} else {
 			command.AddResult(entry, w.Shard.ComputeResult(entry, record, outcome))
+			command.AddOffered(entry.Position, w.getOfferedVersions(record))
 		}
 	}
+}
+
+// getOfferedVersions returns nil if record is nil, or if a replica could be too old to use the result.
+func (w *worker) getOfferedVersions(record *object.Record) *object.Versions {
+	if record == nil || w.options.GetConfiguration().ClusterVersion < release.VersionKeyUnits {
+		return nil
+	}
+	return new(record.GetVersions())
 }
 
 // addDeferred makes command defer an entry, or clear it if an earlier one stands for its changes.

@@ -46,6 +46,7 @@ type request struct {
 	granted    []access // What authorizeAccess has allowed in this attempt.
 	// sawUndrained is set if an epoch was undrained at any step. The response reports the oldest state that the request read.
 	sawUndrained bool
+	presence     clientPresence
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.
@@ -56,6 +57,7 @@ type request struct {
 func (s *Server) acquireRequest(http *fasthttp.RequestCtx) *request {
 	r := s.requests.Get().(*request)
 	r.http, r.id, r.startedAt, r.operation = http, s.lastRequestID.Add(1), time.Now(), &unknownOperation
+	r.presence.epoch = s.control.GetConfiguration().Epoch
 	http.Response.Header.DisableNormalizing() // Clients expose the case of x-amz-meta-* names.
 	return r
 }

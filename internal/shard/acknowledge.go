@@ -5,7 +5,7 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-//msgp:vartuple Acknowledge EntryResult CoalescedEntry
+//msgp:vartuple Acknowledge EntryResult CoalescedEntry OfferedEntry
 
 // EntryResult says what became of the registers that a dirty entry stood for.
 type EntryResult struct {
@@ -89,6 +89,20 @@ type Acknowledge struct {
 	Coalesced []CoalescedEntry
 	// FirstDeferred is the oldest change of Deferred, or zero in a command of release 1.0.0.
 	FirstDeferred object.Version
+	Offered       []OfferedEntry // Set by AddOffered.
+}
+
+// OfferedEntry holds the versions of the record that was offered for the superseded entry at Position.
+type OfferedEntry struct {
+	Position uint64
+	Versions object.Versions
+}
+
+// AddOffered follows AddResult. offered is nil before release.VersionKeyUnits.
+func (a *Acknowledge) AddOffered(position uint64, offered *object.Versions) {
+	if offered != nil && decodeEntryResult(a.Results[position-a.From]).Superseded != 0 {
+		a.Offered = append(a.Offered, OfferedEntry{Position: position, Versions: *offered})
+	}
 }
 
 // CoalescedEntry says that the deferred entry at Into also stands for the changes of the entry at Position.
@@ -172,6 +186,10 @@ func (tx *transaction) moveDirtyPosition(coalesced CoalescedEntry) error {
 
 func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
 	var page []DirtyEntry // From a superseded entry to the end of its page.
+	offered := make(map[uint64]*object.Versions, len(a.Offered))
+	for _, entry := range a.Offered {
+		offered[entry.Position] = &entry.Versions
+	}
 	for index, encoded := range a.Results {
 		result, position := decodeEntryResult(encoded), a.From+uint64(index)
 		if result.Superseded == 0 || result == ResultOverwritten {
@@ -182,7 +200,7 @@ func (a *Acknowledge) retainSupersededEntries(tx *transaction) (err error) {
 				return err
 			}
 		}
-		if err := tx.retainSuperseded(&page[position-page[0].Position], result.Superseded); err != nil {
+		if err := tx.retainSuperseded(&page[position-page[0].Position], result.Superseded, offered[position]); err != nil {
 			return err
 		}
 	}

@@ -18,8 +18,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deferred)))
@@ -55,6 +55,17 @@ func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "FirstDeferred")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offered)))
+	for za0003 := range z.Offered {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Offered[za0003].Position)
+		o, err = z.Offered[za0003].Versions.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offered", za0003, "Versions")
+			return
+		}
 	}
 	return
 }
@@ -238,6 +249,57 @@ func (z *Acknowledge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offered")
+			return
+		}
+		if zb0008 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Offered) >= int(zb0008) {
+			z.Offered = (z.Offered)[:zb0008]
+		} else {
+			z.Offered = make([]OfferedEntry, zb0008)
+		}
+		for za0003 := range z.Offered {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offered", za0003)
+				return
+			}
+			for zb0009 > 0 {
+				z.Offered[za0003].Position, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offered", za0003, "Position")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Offered[za0003].Versions.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Offered", za0003, "Versions")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -260,7 +322,10 @@ func (z *Acknowledge) Msgsize() (s int) {
 	for za0002 := range z.Coalesced {
 		s += 1 + z.Coalesced[za0002].Key.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += z.FirstDeferred.Msgsize()
+	s += z.FirstDeferred.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Offered {
+		s += 1 + msgp.Uint64Size + z.Offered[za0003].Versions.Msgsize()
+	}
 	return
 }
 
@@ -1207,8 +1272,8 @@ func (z *CommitPack) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.IfAbsent)
 	o = msgp.AppendBool(o, z.IfPresent)
 	o = msgp.AppendString(o, z.IfETag)
@@ -1228,6 +1293,18 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IfNoncurrent)
 	o = msgp.AppendBool(o, z.IfOnlyVersion)
+	if z.IfNewer == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt(o, z.IfNewer.Count)
+		o, err = z.IfNewer.Through.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IfNewer", "Through")
+			return
+		}
+	}
 	return
 }
 
@@ -1307,6 +1384,51 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.IfNewer = nil
+		} else {
+			if z.IfNewer == nil {
+				z.IfNewer = new(NewerVersions)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IfNewer")
+				return
+			}
+			for zb0002 > 0 {
+				z.IfNewer.Count, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IfNewer", "Count")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.IfNewer.Through.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IfNewer", "Through")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1328,6 +1450,11 @@ func (z *Condition) Msgsize() (s int) {
 		s += z.IfVersions.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize
+	if z.IfNewer == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.IntSize + z.IfNewer.Through.Msgsize()
+	}
 	return
 }
 
@@ -3439,6 +3566,63 @@ func (z *Merge) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *NewerVersions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Count)
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NewerVersions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NewerVersions) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.Through.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -3571,6 +3755,63 @@ func (z *Offer) Msgsize() (s int) {
 	} else {
 		s += z.CurrentVersion.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OfferedEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position)
+	o, err = z.Versions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Versions")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OfferedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Versions.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OfferedEntry) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Versions.Msgsize()
 	return
 }
 
@@ -4760,14 +5001,11 @@ func (z *SettleDeferred) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Priority))
-		o = msgp.AppendUint64(o, z.Entries[za0001].Position)
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Applied))
-		o = msgp.AppendUint8(o, uint8(z.Entries[za0001].Result.Superseded))
+		o, err = z.Entries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.IsLegacy)
 	return
@@ -4798,82 +5036,10 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Entries = make([]SettledEntry, zb0002)
 		}
 		for za0001 := range z.Entries {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Entries", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				{
-					var zb0004 uint8
-					zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Entries", za0001, "Priority")
-						return
-					}
-					z.Entries[za0001].Priority = Priority(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Entries[za0001].Position, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Position")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Entries", za0001, "Result")
-					return
-				}
-				for zb0005 > 0 {
-					{
-						var zb0006 uint8
-						zb0006, bts, err = msgp.ReadUint8Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Entries", za0001, "Result", "Applied")
-							return
-						}
-						z.Entries[za0001].Result.Applied = object.Registers(zb0006)
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					{
-						var zb0007 uint8
-						zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Entries", za0001, "Result", "Superseded")
-							return
-						}
-						z.Entries[za0001].Result.Superseded = object.Registers(zb0007)
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					for ; zb0005 > 0; zb0005-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4901,21 +5067,34 @@ func (z *SettleDeferred) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettleDeferred) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Entries) * (26 + msgp.Uint8Size + msgp.Uint64Size + 20 + msgp.Uint8Size + msgp.Uint8Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Entries {
+		s += z.Entries[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *SettledEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Priority))
 	o = msgp.AppendUint64(o, z.Position)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, uint8(z.Result.Applied))
 	o = msgp.AppendUint8(o, uint8(z.Result.Superseded))
+	if z.Offered == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Offered.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Offered")
+			return
+		}
+	}
 	return
 }
 
@@ -4990,6 +5169,25 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Offered = nil
+		} else {
+			if z.Offered == nil {
+				z.Offered = new(object.Versions)
+			}
+			bts, err = z.Offered.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offered")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5005,6 +5203,11 @@ func (z *SettledEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SettledEntry) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Uint64Size + 1 + msgp.Uint8Size + msgp.Uint8Size
+	if z.Offered == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Offered.Msgsize()
+	}
 	return
 }
 

@@ -48,6 +48,7 @@ type SettledEntry struct {
 	Priority Priority
 	Position uint64
 	Result   EntryResult
+	Offered  *object.Versions // Of the record that Result is about. It is nil before release.VersionKeyUnits.
 }
 
 func (s *SettleDeferred) apply(tx *transaction) (any, error) {
@@ -84,7 +85,7 @@ func (s *SettleDeferred) apply(tx *transaction) (any, error) {
 		if tx.state.hasEnded(entry.GetEpoch()) && settled.Result != (EntryResult{}) {
 			drained = append(drained, DrainedKey{Key: entry.Key, Since: entry.OldestChange.Version, Result: settled.Result})
 		}
-		if err := tx.retainSuperseded(&entry, settled.Result.Superseded); err != nil {
+		if err := tx.retainSuperseded(&entry, settled.Result.Superseded, settled.Offered); err != nil {
 			return nil, err
 		}
 	}

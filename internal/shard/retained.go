@@ -130,7 +130,8 @@ func (tx *transaction) mayHaveLastEntry(row *recordRow, epoch object.Epoch) (boo
 
 // retainSuperseded retains the record of entry, whose given registers the peer reported as
 // superseded. If a merge has overwritten them here already, it has retained them.
-func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Registers) error {
+// offered, unless nil, holds the versions of the record that the peer answered about.
+func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Registers, offered *object.Versions) error {
 	if superseded == 0 || entry.GetEpoch() == 0 || !entry.Key.IsObjectOrVersion() {
 		return nil
 	}
@@ -140,6 +141,13 @@ func (tx *transaction) retainSuperseded(entry *DirtyEntry, superseded object.Reg
 	}
 	wasRetained, stored := row.IsRetained, row.Record
 	row.Record.RemoveDerivedEdits()
+	if offered != nil && offered[0] != row.Record.Content.Version {
+		for index, version := range row.Record.GetVersions() {
+			if version != offered[index] {
+				superseded &^= 1 << index
+			}
+		}
+	}
 	err = tx.retainRecord(row, superseded&findRegistersOfEpoch(&row.Record, entry.GetEpoch()))
 	if row.Record = stored; row.IsRetained && !wasRetained {
 		tx.setRow(row.rowKey, &row.storedRecord, row.body)

@@ -136,6 +136,9 @@ func (c *Condition) evaluateHistory(tx *transaction, row *recordRow) (WriteStatu
 	if c == nil || !c.IfNoncurrent && !c.IfOnlyVersion {
 		return StatusApplied, nil
 	}
+	if c.IfNewer != nil {
+		return c.IfNewer.evaluate(tx, row)
+	}
 	highestOther, err := tx.findHighestOtherVersion(row)
 	if c.IfNoncurrent && highestOther.Compare(row.Record.GetPosition()) <= 0 || c.IfOnlyVersion && highestOther != (object.VersionID{}) {
 		return StatusRecordChanged, err

@@ -95,6 +95,8 @@ type Condition struct {
 	// With VersioningExact, IfNoncurrent requires a higher version of the object, and
 	// IfOnlyVersion that it has no other. They fail with StatusRecordChanged.
 	IfNoncurrent, IfOnlyVersion bool
+	// IfNewer, unless nil, narrows IfNoncurrent. It needs release.VersionKeyUnits.
+	IfNewer *NewerVersions
 }
 
 // WriteStatus says whether a Write took effect, and if not, why.

@@ -120,6 +120,13 @@ func (e *endpoint) rewriteRequest(request *http.Request, target *backend, body *
 	outbound.Body = body.open()
 	clientHost, _, _ := net.SplitHostPort(request.RemoteAddr) // The server has set it.
 	outbound.Header.Add("X-Forwarded-For", clientHost)
+	// net/http repeats a request after a broken connection if it finds these names in their canonical case.
+	for _, name := range []string{"Idempotency-Key", "X-Idempotency-Key"} {
+		if values, found := outbound.Header[name]; found {
+			delete(outbound.Header, name)
+			outbound.Header[strings.ToLower(name)] = values
+		}
+	}
 	if _, found := outbound.Header["User-Agent"]; !found {
 		outbound.Header.Set("User-Agent", "")
 	}

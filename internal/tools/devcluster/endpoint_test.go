@@ -95,3 +95,27 @@ func TestEndpointDoesNotRepeatOtherFailures(t *testing.T) {
 		}
 	}
 }
+
+func TestIdempotencyKeyDoesNotRepeatADelete(t *testing.T) {
+	var deleteCount atomic.Int32
+	url := startTestEndpoint(t, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete {
+			deleteCount.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+	})
+	sendPut(t, url+"/bucket/key", 1) // net/http repeats a request only on a connection that it has reused.
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, url+"/bucket/key", http.NoBody)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Idempotency-Key", "1")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if count := deleteCount.Load(); count != 1 {
+		t.Errorf("the node got %d deletes, expected 1", count)
+	}
+}

@@ -1,0 +1,43 @@
+package s3
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// disconnectProbeTimeout is how long a write that has outlasted its epoch reads from its connection.
+const disconnectProbeTimeout = 25 * time.Millisecond
+
+// clientPresence records in which epoch a request's client was last known to wait for the response.
+type clientPresence struct {
+	mutex           sync.Mutex // The writes of DeleteObjects are concurrent.
+	epoch           object.Epoch
+	hasDisconnected bool
+}
+
+// HasDisconnectedBefore implements gateway.Client.
+func (r *request) HasDisconnectedBefore(epoch object.Epoch) bool {
+	presence := &r.presence
+	presence.mutex.Lock()
+	defer presence.mutex.Unlock()
+	if epoch > presence.epoch && !presence.hasDisconnected {
+		presence.epoch, presence.hasDisconnected = epoch, r.probeDisconnect()
+	}
+	return presence.hasDisconnected
+}
+
+// probeDisconnect reports whether the client has closed its connection. The handler must have read what it needs of the body.
+func (r *request) probeDisconnect() bool {
+	connection := r.http.Conn()
+	_ = connection.SetReadDeadline(time.Now().Add(disconnectProbeTimeout)) // If it fails, so does the read.
+	discardedSize, err := io.Copy(io.Discard, connection)
+	if discardedSize > 0 { // A client repeats pipelined requests on a new connection.
+		r.http.SetConnectionClose()
+	}
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}

@@ -1,9 +1,13 @@
-# clients-01: a reload of HAProxy sends reads to the standby
+# clients-01: a reload of HAProxy sent reads to the standby
 
 - Class: WRONG
 - State: fixed
-- Found by: an independent test
+- Found by: an independent test of the clients
 - Test: `TestNewProxySendsNothingToTheStandby` (internal/deploy)
-- Cost: the HAProxy files must be generated again
+- Cost: requests wait for the first health check after a reload, and HAProxy logs every server as down when it starts
 
-A new HAProxy process counted the standby's nodes as up until their first check. It now sends them nothing, and relays no read that was answered without a lease. No rerun of the original case is recorded.
+Each reload gave 404s, replaced bytes and revoked objects, because a new HAProxy process counts every server as up.
+
+The Lua file now marks every node down at the start. A node that has just lost its lease is also up until its checks fail, so a read whose `x-epochstore-role` is not `primary` becomes a 503 (`TestReadWithoutLeaseIsNotRelayed`).
+
+Its case passes: 1,146 reads returned the latest write.

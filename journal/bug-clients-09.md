@@ -1,9 +1,11 @@
-# clients-09: a multipart copy that is guarded by a date joins two contents
+# clients-09: a multipart copy that was guarded by a date joined two contents
 
 - Class: WRONG
 - State: fixed
-- Found by: an independent test
+- Found by: an independent test of the clients
 - Test: `TestPartCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation)
-- Cost: such a part copy is refused
+- Cost: a ranged part copy gets 412 for a date that could name another content
 
-A date also validated an unshipped upload that arrived between two parts. A part copy now refuses that date. No rerun of the original case is recorded.
+Stale content is older than the date of an unshipped upload, so the condition held for both. A ranged part copy now validates the date as a ranged GET does. The dates in conditions of ACL and tag edits are not validated in this way.
+
+Its case passes: the copy equals the new content.

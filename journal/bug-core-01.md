@@ -1,10 +1,11 @@
-# core-01: a node applies an abandoned write in the next epoch
+# core-01: a node applied an abandoned write in the next epoch
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: an independent test of the core
-- Test: none yet
-- Cost: none
-- Known issue: A write that a node holds during a switchover is applied even if its client has timed out, and can replace or delete a later upload.
+- Test: `TestSwitchoverDropsAbandonedWrite` (internal/tools/simulation)
+- Cost: a write that crosses an epoch takes 25 ms longer, and gets 503 if its client has half-closed the connection
 
-`AcquireWrite` waits through the switchover whether or not the client is connected. A held DELETE removed 28 and 42 of 60 later uploads. The wait must end with the connection.
+Deletes that timed out while a switchover held them removed 28 and 42 of 60 later uploads. Nothing told a waiting write that its client had gone.
+
+Before a write commits in a later epoch than that of its arrival, the node now reads from the connection, and drops the write if that is closed.

@@ -1,9 +1,11 @@
-# drain-03: a fenced cluster aborts uploads
+# drain-03: a fenced cluster aborted uploads by age
 
 - Class: LOSS
 - State: fixed
-- Found by: an independent test
+- Found by: an independent test of the drain
 - Test: `TestUploadTimeoutNeedsTheLeaseAndTheMajorityClock` (internal/maintenance)
-- Cost: uploads do not expire while an epoch is undrained
+- Cost: none
 
-The upload timeout ran without a lease, and its aborts drained into the primary. Deleting by age now needs a lease, drained epochs and the majority's clock. No rerun of the original case is recorded.
+The default timeout of uploads needed no lease, so an isolated cluster aborted them under replaced rules, and the aborts drained into the primary. It now commits like a lifecycle rule: under the lease, and fenced by the catalog revision.
+
+Its case passes: 0 of 6 uploads were aborted.

@@ -1,9 +1,9 @@
-# record-22: a wrong clock misdates a delete marker
+# record-22: a leader's clock misdated the delete markers of lifecycle rules
 
-- Class: LOSS
+- Class: WRONG
 - State: fixed
-- Found by: an independent test
+- Found by: a review of the project's records
 - Test: `TestLeaderClockDoesNotDateMarkers` (internal/maintenance)
 - Cost: none
 
-A lifecycle rule's marker had the date of the leader's clock. It now has the majority's. No rerun of the original case is recorded.
+A marker took the later of the majority's time and the leader's, so the version beneath it could stay for years. It now takes the majority's upper bound; see [drain-K10](bug-drain-K10.md). It has no case on real processes.

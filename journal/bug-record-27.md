@@ -1,9 +1,11 @@
-# record-27: HAProxy holds requests for 63 s if the primary freezes
+# record-27: requests to a frozen primary waited for a minute behind HAProxy
 
 - Class: HANG
 - State: fixed
-- Found by: an independent test
+- Found by: a review of the project's records
 - Test: `TestRequestToFrozenNodeEnds` (internal/deploy)
-- Cost: that of clients-01
+- Cost: a node whose health checks time out for 5 s loses its requests in progress
 
-Requests to a frozen node waited for the server timeout. They now end once the node is marked down. No rerun of the original case is recorded.
+The kernel of a paused node answers TCP keepalives, so only `timeout server` ended its requests.
+
+A Lua task now closes the sessions of a node whose health checks have timed out for 5 s. `on-marked-down shutdown-sessions` would also have broken requests during planned restarts. The test runs the real HAProxy before a mock node; there is no case with real nodes.

@@ -148,3 +148,14 @@ func checkExpectContinue(c client) {
 	c.readResponse(refused).expectError(403, "AccessDenied")
 	c.expectObject("key", "content")
 }
+
+func checkHalfClosedWrite(c client) {
+	for _, size := range []int{100, 2 * object.ChunkSize} {
+		content := generateContent(size)
+		connection := c.sendHead("PUT", "key", int64(size))
+		c.writeRaw(connection, content)
+		_ = connection.CloseWrite() // If it fails, so does the read.
+		c.readResponse(connection).expectStatus(200)
+		c.expectObject("key", content)
+	}
+}

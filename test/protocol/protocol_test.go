@@ -36,6 +36,7 @@ func TestProtocol(t *testing.T) {
 		{"MultipartChecksums", checkMultipartChecksums},
 		{"Checksums", checkChecksums},
 		{"BadBodies", checkBadBodies},
+		{"HalfClosedWrite", checkHalfClosedWrite},
 		{"Limits", checkLimits},
 		{"ExpectContinue", checkExpectContinue},
 		{"MissingLength", checkMissingLength},

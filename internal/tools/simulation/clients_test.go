@@ -125,8 +125,8 @@ func (d *deployment) waitUntilServing(driver *workload.Driver) error {
 		if err := chaos.CheckReplicated(status); err != nil {
 			return err
 		}
-		for node := range d.listMachines(status.Primary) {
-			if operation := driver.Execute(workload.Request{Kind: history.Put, Cluster: status.Primary, Node: node}); !operation.IsAcknowledgedWrite() {
+		for _, m := range d.listMachines(status.Primary) {
+			if operation := driver.Execute(workload.Request{Kind: history.Put, Cluster: status.Primary, Node: m.id.GetIndex()}); !operation.IsAcknowledgedWrite() {
 				return fmt.Errorf("the primary failed a write: %v", &operation)
 			}
 		}

@@ -26,6 +26,8 @@ type injector struct {
 	*deployment
 	random *rand.Rand
 	shape  layout
+
+	preferredSite topology.Site // Of drawRunningMachines.
 }
 
 type fault func(*injector)

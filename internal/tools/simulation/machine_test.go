@@ -89,10 +89,17 @@ func (m *machine) start() {
 		MemoryBytes:  nodeMemoryBytes,
 		MinCellSize:  minCellSize,
 	})
+	if m.isRemovedBy(err) {
+		return
+	}
 	if err != nil {
 		panic(fmt.Sprintf("%s: start %s: %v", d.t.Name(), m.id, err)) // The faults cannot continue without it.
 	}
 	p.node, m.process = started, p
+}
+
+func (m *machine) isRemovedBy(err error) bool {
+	return m.isLeaving.Load() && errors.Is(err, controlrpc.ErrRetired)
 }
 
 // stop crashes the process, unless it has crashed already, and releases its
@@ -134,8 +141,7 @@ func (p *process) handleFatalError(err error) {
 	if p.hasCrashed() {
 		return
 	}
-	isRemoved := p.machine.isLeaving.Load() && errors.Is(err, controlrpc.ErrRetired)
-	if !errors.Is(err, errorfs.ErrInjected) && !isRemoved {
+	if !errors.Is(err, errorfs.ErrInjected) && !p.machine.isRemovedBy(err) {
 		p.machine.deployment.t.Errorf("node %s stopped on its own: %v", p.machine.id, err)
 	}
 	p.failOnce.Do(func() { close(p.failed) })

@@ -4,11 +4,11 @@
 - State: fixed
 - Found by: a review of access control
 - Test: `TestProtocol/TagConditionsIgnoreCase` (test/protocol)
-- Cost: an `Allow` on a tag also matches other spellings of its name
+- Cost: none
 
 A `Deny` on `s3:ExistingObjectTag/Classification` missed an object tagged `classification`, because `findValue` compared names exactly.
 
-The name in a tag condition now ignores case. If that selects several tags, a `Deny` needs one to match and an `Allow` all, so that
+A tag whose name differs only in case now counts too, but only against the user ([s3-03](bug-s3-03.md)). So
 `Classification=public` cannot mask `classification=secret`.
 
 Its case passes on real processes.

@@ -1,10 +1,11 @@
 # s3-02: BucketOwnerPreferred returns objects to their uploader
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: a review of the access fixes
-- Test: none yet
+- Test: `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol)
 - Cost: none
-- Known issue: Setting `BucketOwnerPreferred` gives uploaders control of objects that they had uploaded with `bucket-owner-full-control`.
 
-`SelectOwner` honours that ACL only if the bucket already has the setting, but `GetEffectiveOwner` applies it to earlier uploads.
+Without ownership controls, a record named its uploader although the bucket's owner owned it. `BucketOwnerPreferred` and `ObjectWriter` then put that name in force, also for an upload with `bucket-owner-full-control`.
+
+`SelectOwner` now stores the owner that is in force at the upload. As in Amazon S3, both settings keep the owner that an object got then. For an object of 1.1.0 that is its uploader, whom the upgrade step for [23.3](bug-23.3.md) restores on purpose.

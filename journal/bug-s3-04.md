@@ -1,10 +1,10 @@
 # s3-04: lifecycle rules bypass a Deny
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: a review of the access fixes
-- Test: none yet
+- Test: `TestProtocol/LifecycleCannotBypassDenyOfAbortsOrVersions` (test/protocol)
 - Cost: none
-- Known issue: A user who may set lifecycle rules can add rules that abort uploads, or that expire versions once versioning is enabled, although a Deny forbids those actions.
 
-`authorizeExpiry` omits abort rules, and the version action in an unversioned bucket.
+A user who could set lifecycle rules could abort uploads despite a Deny, and add a rule that removes protected versions once versioning is enabled.
+`authorizeExpiry` omitted abort rules, and the version action in an unversioned bucket. It now checks each action of each enabled rule.

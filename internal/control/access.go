@@ -10,7 +10,7 @@ import (
 )
 
 // ObjectOwnership is S3's name for the ownership controls of a bucket. Without any, it is
-// empty: ACLs are enabled, and the owner of the bucket owns every object.
+// empty: ACLs are enabled, and an upload that only the policy allows belongs to the owner of the bucket.
 type ObjectOwnership string
 
 // The settings of ObjectOwnership.
@@ -47,25 +47,36 @@ func (b *Bucket) GetEffectiveGrants(grants []object.Grant) []object.Grant {
 
 // GetEffectiveOwner returns the owner of an object whose record names storedOwner.
 func (b *Bucket) GetEffectiveOwner(storedOwner object.UserID) object.UserID {
-	if b.Ownership == ObjectWriter || b.Ownership == BucketOwnerPreferred {
-		return storedOwner
-	}
-	return b.Owner
-}
-
-// SelectOwner returns the owner to store in a new object that writer uploads with grants. Without
-// ownership controls that is writer, which takes effect only once the bucket has ObjectWriter or BucketOwnerPreferred.
-func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object.UserID {
-	if b.Ownership == BucketOwnerEnforced ||
-		b.Ownership == BucketOwnerPreferred && slices.Equal(grants, []object.Grant{{Grantee: b.Owner, Permission: object.PermissionFullControl}}) {
+	if b.Ownership == BucketOwnerEnforced || b.RequiresGrantForOwnership() && !b.grantsWrite(storedOwner) {
 		return b.Owner
 	}
-	return writer
+	return storedOwner
+}
+
+// RequiresGrantForOwnership reports whether a user owns objects only while it has WRITE on the bucket. Records of
+// release 1.1.0 name their uploader even if only a policy allowed the upload, which needs a bucket that has had one.
+func (b *Bucket) RequiresGrantForOwnership() bool {
+	return b.Ownership == "" && (b.Policy != nil || b.Revisions.Policy != 0)
+}
+
+// grantsWrite reports whether the ACL of the bucket gives WRITE to the authenticated user.
+func (b *Bucket) grantsWrite(user object.UserID) bool {
+	return slices.ContainsFunc(b.GetEffectiveGrants(b.Grants), func(grant object.Grant) bool {
+		return grant.Permission&object.PermissionWrite != 0 && (grant.Grantee == user || grant.IsPublic())
+	})
+}
+
+// SelectOwner returns the owner to store in a new object that writer uploads with grants.
+func (b *Bucket) SelectOwner(writer object.UserID, grants []object.Grant) object.UserID {
+	if b.Ownership == BucketOwnerPreferred && slices.Equal(grants, []object.Grant{{Grantee: b.Owner, Permission: object.PermissionFullControl}}) {
+		return b.Owner
+	}
+	return b.GetEffectiveOwner(writer)
 }
 
 // MayHaveWritten reports whether SelectOwner can return storedOwner for writer.
 func (b *Bucket) MayHaveWritten(writer, storedOwner object.UserID) bool {
-	return storedOwner == writer || storedOwner == b.Owner && (b.Ownership == BucketOwnerEnforced || b.Ownership == BucketOwnerPreferred)
+	return storedOwner == writer || storedOwner == b.Owner && (b.Ownership == BucketOwnerPreferred || b.GetEffectiveOwner(writer) == b.Owner)
 }
 
 // HasSamePermissions reports whether two states of a bucket have the same ACL, policy, public access block and ownership controls.

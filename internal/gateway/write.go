@@ -69,7 +69,11 @@ func (g *Gateway) commitPut(ctx context.Context, bucket Bucket, write *pendingWr
 // could still arrive. An edit of the headers does not write an ACL whose grants it only restates.
 func (g *Gateway) EditObject(ctx context.Context, bucket Bucket, name string, edit Edit, condition Condition) (WriteResult, error) {
 	write := g.newWrite(shard.OperationEdit, bucket, name, condition)
-	record := Metadata{Owner: bucket.GetEffectiveOwner(""), Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
+	var storedOwner object.UserID // If it stays empty, the shard uses that of its record.
+	if condition.Observed != nil {
+		storedOwner = condition.Observed.Content.Owner
+	}
+	record := Metadata{Owner: bucket.GetEffectiveOwner(storedOwner), Headers: edit.Headers, Tags: edit.Tags, Grants: edit.Grants}.makeRecord()
 	write.Record = &record
 	write.edit, write.found = edit, condition.Observed
 	return g.commitToVersion(ctx, bucket, write, edit.VersionID)

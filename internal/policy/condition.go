@@ -65,26 +65,30 @@ func (c *condition) setOperator(name string) (operator, error) {
 
 // holdsFor evaluates the condition in a statement with the given effect.
 func (c *condition) holdsFor(request *Request, effect Decision) bool {
-	var values []string
-	switch key := c.key; {
+	key := c.key
+	switch {
 	case key.actions&request.Action == 0:
+		return c.acceptsValues(request, nil)
 	case key.isDeferrable && request.IsPreliminary:
 		return effect == Allow
 	case key.isUnknown != nil && key.isUnknown(request):
 		return effect == Deny
-	default:
-		values = key.getValues(request)
 	}
-	needsAllValues := c.needsAllValues
-	if c.key.isTag { // An ambiguous tag is resolved against the user.
-		needsAllValues = effect == Allow
+	// A tag whose name is in another case can only count against the user.
+	if isDeny := effect == Deny; key.listCaseVariants != nil &&
+		slices.ContainsFunc(key.listCaseVariants(request), func(value string) bool { return c.acceptsValues(request, []string{value}) == isDeny }) {
+		return isDeny
 	}
+	return c.acceptsValues(request, key.getValues(request))
+}
+
+func (c *condition) acceptsValues(request *Request, values []string) bool {
 	switch {
 	case c.testsAbsence:
 		return c.acceptsValue(request, strconv.FormatBool(len(values) == 0))
 	case len(values) == 0:
 		return c.holdsIfAbsent
-	case needsAllValues:
+	case c.needsAllValues:
 		return !slices.ContainsFunc(values, func(value string) bool { return !c.acceptsValue(request, value) })
 	}
 	return slices.ContainsFunc(values, func(value string) bool { return c.acceptsValue(request, value) })

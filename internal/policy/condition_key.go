@@ -25,8 +25,8 @@ type conditionKey struct {
 	isUnknown        func(*Request) bool // May be nil.
 	isDeferrable     bool                // See Request.IsPreliminary.
 	identifiesClient bool
-	// isTag marks a key that has several values only if the names of tags differ in case alone.
-	isTag bool
+	// listCaseVariants returns the values of the tags whose names differ from the key's only in case. It may be nil.
+	listCaseVariants func(*Request) []string
 }
 
 // conditionKeys has lower-case names.
@@ -76,24 +76,26 @@ var conditionKeys = map[string]*conditionKey{
 	"s3:requestobjecttagkeys":     {valueType: typeString, actions: taggingActions, isDeferrable: true, getValues: listTagNames},
 }
 
-// findConditionKey returns the named key for a statement with the given actions. Case is ignored, also in the name of a tag.
+// findConditionKey returns the named key for a statement with the given actions. Case is ignored, except in the name of a tag.
 func findConditionKey(name string, actions Action) (*conditionKey, error) {
 	key := conditionKeys[strings.ToLower(name)]
 	switch family, tag, _ := strings.Cut(name, "/"); {
 	case tag == "":
 	case strings.EqualFold(family, "s3:RequestObjectTag"):
 		key = &conditionKey{
-			valueType: typeString, actions: taggingActions, isDeferrable: true, isTag: true,
-			getValues: func(r *Request) []string { return listTagValues(r.Tags, tag) },
+			valueType: typeString, actions: taggingActions, isDeferrable: true,
+			getValues:        func(r *Request) []string { return findValue(r.Tags, tag) },
+			listCaseVariants: func(r *Request) []string { return listCaseVariants(r.Tags, tag) },
 		}
 	case strings.EqualFold(family, "s3:ExistingObjectTag"):
 		if actions&recordlessActions != 0 {
 			return nil, errors.New("the key cannot govern uploads or deletes, which the statement's actions include")
 		}
 		key = &conditionKey{
-			valueType: typeString, actions: objectActions, isDeferrable: true, isTag: true,
-			getValues: func(r *Request) []string { return listTagValues(r.Record.Tags.Values, tag) },
-			isUnknown: func(r *Request) bool { return r.Record == nil },
+			valueType: typeString, actions: objectActions, isDeferrable: true,
+			getValues:        func(r *Request) []string { return findValue(r.Record.Tags.Values, tag) },
+			listCaseVariants: func(r *Request) []string { return listCaseVariants(r.Record.Tags.Values, tag) },
+			isUnknown:        func(r *Request) bool { return r.Record == nil },
 		}
 	}
 	switch {
@@ -129,9 +131,9 @@ func listTagNames(r *Request) (names []string) {
 	return names
 }
 
-func listTagValues(tags []object.Pair, name string) (values []string) {
+func listCaseVariants(tags []object.Pair, name string) (values []string) {
 	for _, tag := range tags {
-		if strings.EqualFold(tag.Name, name) {
+		if tag.Name != name && strings.EqualFold(tag.Name, name) {
 			values = append(values, tag.Value)
 		}
 	}

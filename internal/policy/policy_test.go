@@ -120,7 +120,8 @@ func TestConditions(t *testing.T) {
 		{"NumericGreaterThan", "aws:EpochTime", "1893542399", true, true},
 		{"NumericNotEquals", "aws:EpochTime", "1893542400", false, true},
 		{"StringEquals", "s3:ExistingObjectTag/Owner", `"${aws:username}"`, true, true},
-		{"StringEquals", "s3:ExistingObjectTag/owner", `"alice"`, true, true},
+		{"StringEquals", "s3:ExistingObjectTag/owner", `"alice"`, false, true},
+		{"StringNotEquals", "s3:ExistingObjectTag/owner", `"alice"`, false, true},
 	} {
 		parsed := requirePolicy(t, addCondition(test.operator, test.key, test.value))
 		if decision := parsed.EvaluateRequest(new(makeAliceRequest())); (decision == Allow) != test.holds || parsed.IsPublic() != test.isPublic {

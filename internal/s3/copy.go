@@ -72,7 +72,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	sourceAccess := access{action: policy.GetObject, key: r.key}
-	if r.bucket.Policy != nil || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+	if r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)

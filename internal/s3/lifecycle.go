@@ -55,20 +55,38 @@ func (r *request) setLifecycleRules(rules lifecycle.Rules) error {
 	return r.server.gateway.FenceSettings(r.server.ctx, r.bucket, configuration)
 }
 
-// authorizeExpiry refuses rules that could delete what a Deny forbids the user to delete.
+// authorizeExpiry refuses rules that could delete or abort what a Deny protects from the user.
 // The owner of the bucket is exempt, because it can remove the Deny.
 func (r *request) authorizeExpiry(rules lifecycle.Rules) error {
 	if r.identity.User == r.bucket.Owner {
 		return nil
 	}
-	for _, prefix := range rules.ListPrefixes() {
-		for _, id := range []object.VersionID{object.CurrentVersionID, object.NullVersionID} {
-			if err := r.authorizeAccess(access{action: policy.DeleteObject, key: prefix, versionID: id, isPrefix: true, isImplied: true}); err != nil {
+	for _, rule := range rules {
+		for _, needed := range listRuleAccesses(&rule) {
+			needed.key, needed.isPrefix, needed.isImplied = rule.Filter.Prefix, true, true
+			if err := r.authorizeAccess(needed); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// listRuleAccesses returns the deletes and aborts that rule performs.
+func listRuleAccesses(rule *lifecycle.Rule) (accesses []access) {
+	if !rule.IsEnabled {
+		return nil
+	}
+	if rule.HasExpiration() || rule.NoncurrentDays != 0 {
+		accesses = append(accesses, access{action: policy.DeleteObject}, access{action: policy.DeleteObject, versionID: object.NullVersionID})
+	}
+	if rule.RemovesLoneMarkers || rule.NoncurrentDays != 0 { // Also in an unversioned bucket, because versioning can begin later.
+		accesses = append(accesses, access{action: policy.DeleteObjectVersion})
+	}
+	if rule.UploadDays != 0 {
+		accesses = append(accesses, access{action: policy.AbortMultipartUpload})
+	}
+	return accesses
 }
 
 func addLifecycleRules(xml *s3xml.Writer, rules lifecycle.Rules) {

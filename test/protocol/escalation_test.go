@@ -25,9 +25,12 @@ func checkOnlyOwnerManagesPolicy(c client) {
 	}
 }
 
+func formatLifecycleRule(prefix, action string) string {
+	return "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><Prefix>" + prefix + "</Prefix></Filter>" + action + "</Rule></LifecycleConfiguration>"
+}
+
 func formatExpiryRule(prefix string) string {
-	return "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter><Prefix>" + prefix +
-		"</Prefix></Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+	return formatLifecycleRule(prefix, "<Expiration><Days>1</Days></Expiration>")
 }
 
 func checkLifecycleCannotBypassDeny(c client) {
@@ -37,6 +40,20 @@ func checkLifecycleCannotBypassDeny(c client) {
 	other.send("PUT", "?lifecycle", formatExpiryRule("originals/2020/")).expectDenial()
 	other.send("PUT", "?lifecycle", formatExpiryRule("previews/")).expectStatus(200)
 	c.send("PUT", "?lifecycle", formatExpiryRule("")).expectStatus(200)
+}
+
+func checkLifecycleCannotBypassDenyOfAbortsOrVersions(c client) {
+	other := c.withUser(user{})
+	for ruleAction, deniedAction := range map[string]string{
+		"<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload>": "AbortMultipartUpload",
+		"<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>":                 "DeleteObjectVersion",
+		"<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>":                          "DeleteObjectVersion",
+	} {
+		c.setPolicy(formatStatement("Allow", "*", "*", ". /*", ""), formatStatement("Deny", "*", deniedAction, "/originals/*", ""))
+		other.send("PUT", "?lifecycle", formatLifecycleRule("", ruleAction)).expectDenial()
+		other.send("PUT", "?lifecycle", formatLifecycleRule("previews/", ruleAction)).expectStatus(200)
+		other.send("PUT", "?lifecycle", formatExpiryRule("")).expectStatus(200)
+	}
 }
 
 func checkUploadGrantsNothing(c client) {
@@ -53,7 +70,7 @@ func checkUploadGrantsNothing(c client) {
 
 func checkTagConditionsIgnoreCase(c client) {
 	anonymous := c.withUser(user{})
-	c.putObject("public", "content", "x-amz-tagging", "CLASSIFICATION=public")
+	c.putObject("public", "content", "x-amz-tagging", "Classification=public&CLASSIFICATION=public")
 	c.putObject("secret", "content", "x-amz-tagging", "classification=secret")
 	c.putObject("both", "content", "x-amz-tagging", "Classification=public&classification=secret")
 	allowAll := formatStatement("Allow", "*", "GetObject", "/*", "")
@@ -69,6 +86,26 @@ func checkTagConditionsIgnoreCase(c client) {
 	}
 	c.setPolicy(formatStatement("Deny", "*", "PutObject", "/*", `"StringEquals": {"s3:RequestObjectTag/Classification": "public"}`))
 	c.send("PUT", "new", "content", "x-amz-tagging", "Classification=secret&classification=public").expectDenial()
+}
+
+func checkTagInAnotherCaseGrantsNothing(c client) {
+	anonymous := c.withUser(user{})
+	c.putObject("scanned", "content", "x-amz-tagging", "scan=clean")
+	allowUploads := formatStatement("Allow", "*", "PutObject PutObjectTagging", "/*", "")
+	reserveTag := formatStatement("Deny", "*", "PutObject PutObjectTagging", "/*", `"ForAnyValue:StringEquals": {"s3:RequestObjectTagKeys": "scan"}`)
+	allowReads := formatStatement("Allow", "*", "GetObject", "/*", "")
+	for _, statements := range [][]string{
+		{formatStatement("Allow", "*", "GetObject", "/*", `"StringEquals": {"s3:ExistingObjectTag/scan": "clean"}`)},
+		{formatStatement("Allow", "*", "GetObject", "/*", `"Null": {"s3:ExistingObjectTag/scan": "false"}`)},
+		{allowReads, formatStatement("Deny", "*", "GetObject", "/*", `"StringNotEquals": {"s3:ExistingObjectTag/scan": "clean"}`)},
+		{allowReads, formatStatement("Deny", "*", "GetObject", "/*", `"Null": {"s3:ExistingObjectTag/scan": "true"}`)},
+	} {
+		c.setPolicy(append(statements, allowUploads, reserveTag)...)
+		anonymous.send("PUT", "unscanned", "content", "x-amz-tagging", "scan=clean").expectDenial()
+		anonymous.putObject("unscanned", "content", "x-amz-tagging", "SCAN=clean")
+		anonymous.send("GET", "unscanned", "").expectDenial()
+		anonymous.expectObject("scanned", "content")
+	}
 }
 
 // listConditionalStatuses sends every kind of write to key with If-Match, and returns the statuses.

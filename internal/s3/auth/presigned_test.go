@@ -53,6 +53,17 @@ func TestFieldsOfVersion2CannotBeJoined(t *testing.T) {
 	}
 }
 
+// botocore signs the trimmed value, and puts the original in the query. HTTP trims the header.
+func TestPresignedMetadataMayHaveSurroundingWhitespace(t *testing.T) {
+	source := newHTTPRequest("key", nil)
+	source.Header = http.Header{"X-Amz-Meta-Title": {"sunset"}}
+	signed := signers["v2 query"](*source)
+	signed.URL.RawQuery += "&x-amz-meta-title=%20sunset%20%09"
+	if _, err := newTestVerifier(0, new(testSecret)).Authenticate(convertRequest(signed)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLongScopeIsNotCached(t *testing.T) {
 	verifier := newTestVerifier(0, new(testSecret))
 	request := convertRequest(signer.PreSignV4(*newHTTPRequest("key", nil), testKeyID, testSecret, "", strings.Repeat("r", 10_000), 60))

@@ -3,6 +3,7 @@
 package auth
 
 import (
+	"net/textproto"
 	"net/url"
 	"slices"
 	"strings"
@@ -107,7 +108,7 @@ func (r *Request) copyQueryToHeaders() error {
 		case !found:
 			r.Headers = append(r.Headers, object.Pair{Name: name, Value: parameter.Value})
 		case name == payloadHashHeader && parameter.Value == unsignedPayload: // The header can only add a check.
-		case value != parameter.Value:
+		case textproto.TrimString(value) != textproto.TrimString(parameter.Value): // HTTP trims a header.
 			return s3error.New(s3error.AccessDenied, "The query parameter %q differs from the header of the same name.", parameter.Name)
 		}
 	}

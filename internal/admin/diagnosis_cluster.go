@@ -27,7 +27,7 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	})
 	switch {
 	case cluster.State == ClusterDown:
-		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s", d.status.DescribeUnshipped(site))
+		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s %s", d.status.DescribeUnshipped(site), d.status.DescribeUnshipped(site.GetPeer()))
 	case cluster.ReachableNodes == 0:
 		d.addProblem(problem.ClusterUnreachable, site, "None of its nodes answers here, but the control group has not found it down.")
 	default:

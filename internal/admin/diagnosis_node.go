@@ -47,7 +47,10 @@ func (d *diagnoser) checkNodes(site topology.Site) {
 		return symptomDescriptions[d.status.Clusters[site].GetSymptom(node.ID)]
 	})
 	d.addNodeProblem(problem.LostBodies, site, func(node *NodeStatus) string { return formatIf(node.LostBodies > 0, "%d lost", node.LostBodies) })
-	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFailed, disk.StateMissing) })
+	d.addNodeProblem(problem.PackDiskLost, site, func(node *NodeStatus) string {
+		disks, packs := describeDisks(node, disk.StateFailed, disk.StateMissing), d.status.Clusters[site].Packs
+		return disks + formatIf(disks != "" && packs != nil && packs.IsAtFullStrength, ", whose data has been rebuilt on other disks")
+	})
 	d.addNodeProblem(problem.PackDiskFull, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateFull) })
 	d.addNodeProblem(problem.PackDiskSlow, site, func(node *NodeStatus) string { return describeDisks(node, disk.StateSlow) })
 	d.addNodeProblem(problem.DamageFound, site, describeDamage)

@@ -127,7 +127,16 @@ func TestDiagnosis(t *testing.T) {
 		}, kinds{problem.PacksUnreadable, problem.PacksWithoutRedundancy, problem.PacksDegraded}, "1 of 9 packs"},
 		"pack disks": {func(s reportSet) {
 			s.reports["b1"].Usage.Disks = []disk.Status{{Directory: "/disk1", State: disk.StateFailed}, {State: disk.StateFull, DamagedFragments: 1}, {State: disk.StateSlow}, {State: disk.StateRetiring}}
-		}, kinds{problem.PackDiskLost, problem.PackDiskFull, problem.DamageFound, problem.PackDiskSlow, problem.Evacuating}, "/disk1 (failed): b1"},
+		}, kinds{problem.PackDiskLost, problem.PackDiskFull, problem.DamageFound, problem.PackDiskSlow, problem.Evacuating}, "/disk1 (failed), whose data has been rebuilt on other disks: b1"},
+		"a failed disk that still has fragments": {func(s reportSet) {
+			s.reports["b1"].Usage.Disks = []disk.Status{{ID: 1, Directory: "/disk1", State: disk.StateFailed}}
+			s.reports["b0"].Shards[0].Packs.Disks = []topology.DiskID{1}
+		}, kinds{problem.PackDiskLost, problem.PacksDegraded}, "/disk1 (failed): b1"},
+		"the standby is down beside a backlog": {func(s reportSet) {
+			s.removeReports("b0", "b1", "b2")
+			s.b.Health.UnavailableShards = allShards
+			s.addBacklog(replication.Progress{}, 20)
+		}, kinds{problem.ClusterDown}, "Unshipped on a: 5 objects"},
 		"a log disk": {func(s reportSet) {
 			s.reports["a1"].Usage.LostBodies, s.reports["a1"].Usage.IsDiskFull = 2, true
 			s.a.Health.NodesWithoutSpace = s.a.Placement[0]

@@ -9,10 +9,10 @@ import (
 // DrainedObject says what a drain did to one object, and what each cluster stores now.
 type DrainedObject struct {
 	*Inspection
-	// Drain is nil if the drain has not shipped a change of the object, or if its list has expired.
-	Drain          *DrainedKey `json:"drain"`
-	BacklogObjects int64       `json:"backlog_objects"`
-	HasExpired     bool        `json:"has_expired"`
+	// Changes has an entry for each version of which the drain has shipped a change, until its list expires.
+	Changes        []DrainedKey `json:"changes"`
+	BacklogObjects int64        `json:"backlog_objects"`
+	HasExpired     bool         `json:"has_expired"`
 }
 
 // LookUpDrainedObject omits the object's owner, headers, tags and grants, which a monitoring password must not reveal.
@@ -26,9 +26,7 @@ func (c *Client) LookUpDrainedObject(ctx context.Context, epoch object.Epoch, bu
 	}
 	result := &DrainedObject{Inspection: inspection}
 	summary, err := c.ListDrainedKeys(ctx, DrainQuery{Epoch: epoch, Bucket: bucket, Prefix: key, IsExactKey: true}, func(drained DrainedKey) error {
-		if result.Drain == nil || result.Drain.VersionID == "" { // Versions follow the null version, newest first.
-			result.Drain = &drained
-		}
+		result.Changes = append(result.Changes, drained)
 		return nil
 	})
 	result.BacklogObjects, result.HasExpired = summary.BacklogObjects, summary.HasExpired

@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -36,12 +34,10 @@ func (g *Gateway) storeBody(ctx context.Context, key object.Key, body Body, allo
 		return stored, ErrBodyTooLarge
 	}
 	source := chunkSource{body: body}
-	budget, err := g.admission.reserveBuffer(ctx, source.getNextSize())
-	if err != nil {
-		return stored, err
-	}
-	first, chunk, err := source.readFirstChunk(g.admission, budget)
+	first, chunk, err := source.readFirstChunk(ctx, g.admission)
 	switch {
+	case first == nil:
+		return stored, err
 	case err != nil:
 		g.admission.freeBuffer(first)
 	case source.isComplete && allowsInline:
@@ -92,9 +88,16 @@ func (s *chunkSource) getRemainingSize(limit int) int {
 	return int(min(s.body.Size-s.offset, int64(limit)))
 }
 
-// readFirstChunk is readChunk into a new buffer, which is reserved in budget. It takes one of
-// the largest size only after object.MaxSmallBodySize bytes, so a client that stalls early occupies little memory.
-func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (target *buffer, chunk []byte, err error) {
+// readFirstChunk is readChunk into a new buffer, which the caller frees unless it is nil. It takes one of the
+// largest size only after object.MaxSmallBodySize bytes, so a client that stalls early occupies little memory.
+func (s *chunkSource) readFirstChunk(ctx context.Context, a *admission) (target *buffer, chunk []byte, err error) {
+	if s.body.Size == UnknownSize {
+		return s.readFirstChunkOfUnknownSize(ctx, a)
+	}
+	budget, err := a.reserveBuffer(ctx, s.getNextSize())
+	if err != nil {
+		return nil, nil, err
+	}
 	class, start := findSizeClass(s.getNextSize()), time.Now()
 	var prefix []byte
 	if class == findSizeClass(object.ChunkSize) {
@@ -105,6 +108,33 @@ func (s *chunkSource) readFirstChunk(a *admission, budget *semaphore.Weighted) (
 	target = a.getPooledBuffer(class, budget)
 	if chunk = target.data[:copy(target.data, prefix)]; err == nil {
 		chunk, err = s.extendChunk(chunk, s.getNextSize())
+	}
+	chunk, err = s.finishChunk(chunk, start, err)
+	return target, chunk, err
+}
+
+// readFirstChunkOfUnknownSize counts the body as a small upload until it has exceeded object.MaxSmallBodySize.
+func (s *chunkSource) readFirstChunkOfUnknownSize(ctx context.Context, a *admission) (target *buffer, chunk []byte, err error) {
+	budget, err := a.reserveBuffer(ctx, object.MaxSmallBodySize)
+	if err != nil {
+		return nil, nil, err
+	}
+	target, start := a.getPooledBuffer(findSizeClass(object.MaxSmallBodySize), budget), time.Now()
+	var nextByte []byte
+	if chunk, err = s.extendChunk(target.data[:0], object.MaxSmallBodySize); err == nil {
+		nextByte, err = s.extendChunk(make([]byte, 0, 1), 1)
+	}
+	if len(nextByte) > 0 {
+		budget, refusal := a.reserveBuffer(ctx, object.ChunkSize)
+		if refusal != nil {
+			return target, nil, refusal
+		}
+		small := target
+		target = a.getPooledBuffer(findSizeClass(object.ChunkSize), budget)
+		chunk = append(append(target.data[:0], chunk...), nextByte...)
+		if a.freeBuffer(small); err == nil {
+			chunk, err = s.extendChunk(chunk, object.ChunkSize)
+		}
 	}
 	chunk, err = s.finishChunk(chunk, start, err)
 	return target, chunk, err

@@ -84,7 +84,7 @@ func TestUploadsListByKeyAndStartTime(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var expected, actual []string
 		for _, name := range []string{"a", "a", "a", "ab", "b/1", "b/2", "c"} {
-			id := require.Value(h.CreateUpload(h.ctx, h.bucket, name, Metadata{}, object.Checksum{}, Condition{}))
+			id := require.Value(h.CreateUpload(h.ctx, h.bucket, name, Metadata{}, object.Checksum{}, Condition{})).UploadID
 			expected = append(expected, fmt.Sprint(name, id))
 			time.Sleep(time.Millisecond)
 		}

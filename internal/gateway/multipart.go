@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,18 +20,15 @@ import (
 
 // CreateUpload starts a multipart upload. The upload and its parts replicate like objects.
 // The IfMatch and IfAbsent of condition must hold now, and again at the completion.
-func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum, condition Condition) (object.UploadID, error) {
+func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum, condition Condition) (WriteResult, error) {
 	write := g.newWrite(shard.OperationCreateUpload, bucket, name, condition)
 	metadata.Headers = appendUploadCondition(metadata.Headers, condition)
 	record := metadata.makeRecord()
 	record.Content.Checksum = checksum
-	// 48 bits of time, so that the uploads of a key list by start time, then 80 random bits.
-	var id object.UploadID
-	binary.BigEndian.PutUint64(id[:], uint64(write.Time)<<16)
-	_, _ = rand.Read(id[6:]) // It never fails.
-	write.Record, write.UploadID = &record, &id
-	_, err := g.commitWrite(ctx, bucket, write, nil)
-	return id, err
+	write.Record, write.UploadID = &record, new(generateUploadID(write.Time, metadata.Owner))
+	result, err := g.commitWrite(ctx, bucket, write, nil)
+	result.UploadID = *write.UploadID
+	return result, err
 }
 
 // GetUpload returns an upload in progress, or ErrNoSuchUpload.
@@ -42,10 +38,10 @@ func (g *Gateway) GetUpload(ctx context.Context, bucket Bucket, name string, id 
 }
 
 // UploadPart stores one part, replacing any part with the same number.
-func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id object.UploadID, number uint16, body Body) (UploadedPart, error) {
+func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id object.UploadID, number uint16, body Body) (WriteResult, error) {
 	stored, err := g.storeBody(ctx, bucket.makeKey(name), body, false)
 	if err != nil {
-		return UploadedPart{}, err
+		return WriteResult{}, err
 	}
 	defer g.releaseBody(&stored)
 	write := g.newWrite(shard.OperationPutPart, bucket, name, Condition{})
@@ -56,9 +52,10 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 
 		HasUndrainedSource: body.HasUndrainedSource && g.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits,
 	}
-	_, err = g.commitWrite(ctx, bucket, write, &stored)
+	result, err := g.commitWrite(ctx, bucket, write, &stored)
 	g.discardBlob(ctx, write.Key, &stored, err)
-	return convertPart(write.Part), err
+	result.Part = new(convertPart(write.Part))
+	return result, err
 }
 
 // ListParts returns up to limit parts whose number is above afterNumber.
@@ -79,11 +76,10 @@ func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id 
 }
 
 // AbortUpload discards an upload and its parts.
-func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) error {
+func (g *Gateway) AbortUpload(ctx context.Context, bucket Bucket, name string, id object.UploadID) (WriteResult, error) {
 	write := g.newWrite(shard.OperationAbortUpload, bucket, name, Condition{})
 	write.UploadID = &id
-	_, err := g.commitWrite(ctx, bucket, write, nil)
-	return err
+	return g.commitWrite(ctx, bucket, write, nil)
 }
 
 // CompleteUpload publishes an upload. Repeating it succeeds while the object

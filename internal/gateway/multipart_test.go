@@ -11,9 +11,9 @@ import (
 
 func TestMultipartUpload(t *testing.T) {
 	runHarness(t, func(h *harness) {
-		id := require.Value(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}, Condition{}))
+		id := require.Value(h.CreateUpload(h.ctx, h.bucket, "key", Metadata{Tags: []object.Pair{{Name: "a", Value: "b"}}}, object.Checksum{}, Condition{})).UploadID
 		uploadPart := func(number uint16, data []byte) PartReference {
-			return PartReference{Number: number, MD5: require.Value(h.UploadPart(h.ctx, h.bucket, "key", id, number, newBody(data, nil))).MD5}
+			return PartReference{Number: number, MD5: require.Value(h.UploadPart(h.ctx, h.bucket, "key", id, number, newBody(data, nil))).Part.MD5}
 		}
 		complete := func(parts ...PartReference) (WriteResult, error) {
 			computeChecksum := func(*Upload, []UploadedPart) (object.Checksum, error) { return object.Checksum{}, nil }
@@ -36,7 +36,7 @@ func TestMultipartUpload(t *testing.T) {
 			t.Fatalf("completion gives %+v and then %+v, expected equal results for two parts", result, repeated)
 		}
 		h.requireError(getError(complete(first)), ErrNoSuchUpload)
-		h.requireError(h.AbortUpload(h.ctx, h.bucket, "key", id), ErrNoSuchUpload)
+		h.requireError(getError(h.AbortUpload(h.ctx, h.bucket, "key", id)), ErrNoSuchUpload)
 
 		data := slices.Concat(firstData, lastData)
 		h.requireRange("key", data, 0, len(data))

@@ -63,7 +63,7 @@ func TestPartIsCopiedToNewPrimary(t *testing.T) {
 		part := require.Value(h.UploadPart(h.ctx, h.bucket, key.Name, id, 1, newBody(data, func() error {
 			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
 			return getError(h.control.Refresh(h.ctx))
-		})))
+		}))).Part
 		if stored := require.Value(h.ListParts(h.ctx, h.bucket, key.Name, id, 0, 1)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
 			t.Fatalf("the new primary has the parts %+v, expected %+v", stored, part)
 		}

@@ -131,13 +131,14 @@ func (g *Gateway) readRetained(ctx context.Context, versionKey object.Key, epoch
 // restoreParts repeats a multipart upload, which keeps the ETag and allows any size.
 func (g *Gateway) restoreParts(ctx context.Context, bucket Bucket, name string, retained *Object, metadata Metadata, condition Condition) (result WriteResult, err error) {
 	content := &retained.Record.Content
-	id, err := g.CreateUpload(ctx, bucket, name, metadata, object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}, Condition{})
+	created, err := g.CreateUpload(ctx, bucket, name, metadata, object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}, Condition{})
 	if err != nil {
 		return result, err
 	}
+	id := created.UploadID
 	defer func() {
 		if err != nil {
-			_ = g.AbortUpload(ctx, bucket, name, id) // Otherwise it expires.
+			_, _ = g.AbortUpload(ctx, bucket, name, id) // Otherwise it expires.
 		}
 	}()
 	completion := Completion{Condition: condition, ComputeChecksum: func(*Upload, []UploadedPart) (object.Checksum, error) { return content.Checksum, nil }}
@@ -145,7 +146,9 @@ func (g *Gateway) restoreParts(ctx context.Context, bucket Bucket, name string, 
 	for _, part := range content.Parts {
 		err := retained.copyRange(ctx, offset, part.Size, object.Checksum{Algorithm: content.Checksum.Algorithm, Digest: part.Checksum}, func(body Body) error {
 			uploaded, err := g.UploadPart(ctx, bucket, name, id, part.Number, body)
-			completion.Parts = append(completion.Parts, PartReference{Number: uploaded.Number, MD5: uploaded.MD5})
+			if err == nil {
+				completion.Parts = append(completion.Parts, PartReference{Number: part.Number, MD5: uploaded.Part.MD5})
+			}
 			return err
 		})
 		if err != nil {

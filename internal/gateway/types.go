@@ -95,6 +95,8 @@ type WriteResult struct {
 	ModifiedAt int64               // Unix milliseconds; set if the write replaced the headers.
 	Versions   object.Versions     // Of the record after an edit.
 	Target     *object.VersionInfo // The version that a put, delete or edit affected; nil in an unversioned bucket.
+	UploadID   object.UploadID     // Set by CreateUpload.
+	Part       *UploadedPart       // Set by UploadPart.
 }
 
 // Deletion names one object of DeleteObjects.

@@ -162,3 +162,18 @@ func TestUploadsBeyondMemoryBudgetAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.admission.largeUploads.TryAcquire(largeUploadBudget)
+		defer h.admission.largeUploads.Release(largeUploadBudget)
+		for size, expected := range map[int]error{0: nil, 1000: nil, object.MaxSmallBodySize: nil, object.MaxSmallBodySize + 1: ErrOverloaded} {
+			data := makeData(size)
+			body := newBody(data, nil)
+			body.Size = UnknownSize
+			if h.requireError(getError(h.PutObject(h.ctx, h.bucket, "key", body, Metadata{}, Condition{})), expected); expected == nil {
+				h.requireRange("key", data, 0, size)
+			}
+		}
+	})
+}

@@ -98,6 +98,13 @@ func (m *progressMeter) beginTransfer(deferred *shard.DeferredEntry, size int64,
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	// What the peer already had is no part of the current rate.
+	resumedBytes := max(0, size) - max(0, m.transfers[deferred.Entry.Position].stagedBytes)
+	for _, sample := range m.samples {
+		adjusted := sample.epochs[deferred.Entry.GetEpoch()]
+		adjusted.stagedBytes += resumedBytes
+		sample.epochs[deferred.Entry.GetEpoch()] = adjusted
+	}
 	m.transfers[deferred.Entry.Position] = chunkTransfer{deferred, size}
 }
 

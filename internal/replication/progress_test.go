@@ -33,3 +33,18 @@ func TestProgressCountsEachByteOfATransferOnce(t *testing.T) {
 		expectProgress(2*time.Second, EpochProgress{Shipping: Rate{0.25, 200}, Shrinkage: Rate{0.25, 200}})
 	})
 }
+
+func TestResumedTransferDoesNotRaiseTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, deferred := newProgressMeter(), &shard.DeferredEntry{Entry: shard.DirtyEntry{Position: 7, Size: 1000}}
+		counters := []shard.EpochCounters{{Epoch: deferred.Entry.GetEpoch(), BacklogObjects: 1, BacklogBytes: 1000}}
+		isDeferred := func(shard.Priority, uint64, object.Key) bool { return true }
+		meter.addSample(counters, meter.sumStagedBytes(isDeferred))
+		meter.beginTransfer(deferred, 1000, []missingChunk{{size: 100}, {size: 100}})
+		meter.addStagedBytes(deferred, 100)
+		time.Sleep(time.Second)
+		if actual := meter.measureProgress(counters, meter.sumStagedBytes(isDeferred)).Epochs[counters[0].Epoch]; actual.StagedBytes != 900 || actual.Shipping.Bytes != 100 {
+			t.Errorf("the progress is %+v, expected 900 staged bytes and 100 bytes a second", actual)
+		}
+	})
+}

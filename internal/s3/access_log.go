@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// logAccess adds the request to the access log. It omits the query and the
-// headers, which hold signatures.
-func (r *request) logAccess(latency time.Duration) {
+// makeAccessLine returns the request's line of the access log, without sent_bytes. It omits
+// the query and the headers, which hold signatures.
+func (r *request) makeAccessLine(latency time.Duration) slog.Record {
 	record := slog.NewRecord(r.server.options.Now().UTC(), slog.LevelInfo, "request", 0)
 	record.AddAttrs(
 		slog.String("request_id", string(r.appendID(r.scratch[:0]))),
@@ -20,8 +20,7 @@ func (r *request) logAccess(latency time.Duration) {
 		slog.Int("status", r.http.Response.StatusCode()),
 		slog.String("error", string(r.errorCode)),
 		slog.Int64("received_bytes", r.body.size),
-		slog.Int64("sent_bytes", r.getResponseSize()),
 		slog.Int64("latency_microseconds", latency.Microseconds()),
 	)
-	_ = r.server.accessLog.Handle(r.server.ctx, record) // An accesslog.Writer never fails.
+	return record
 }

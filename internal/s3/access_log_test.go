@@ -13,8 +13,9 @@ func BenchmarkLogAccess(b *testing.B) {
 		b.Fatal(err)
 	}
 	r.server.options.Now, r.server.accessLog = time.Now, slog.NewJSONHandler(io.Discard, nil)
+	var counters operationCounters
 	b.ReportAllocs()
 	for b.Loop() {
-		r.logAccess(time.Millisecond)
+		r.server.recordSentBytes(&counters, new(r.makeAccessLine(time.Millisecond)), 0)
 	}
 }

@@ -26,11 +26,12 @@ type bodyReader struct {
 	isStarted    bool
 	isAtEnd      bool
 
-	md5         hash.Hash // Nil if unused.
-	expectedMD5 []byte
-	claim       checksumClaim
-	checksum    hash.Hash // Of claim.algorithm, if any.
-	digests     gateway.Digests
+	md5               hash.Hash // Nil if unused.
+	expectedMD5       []byte
+	claim             checksumClaim
+	checksum          hash.Hash // Of claim.algorithm, if any.
+	digests           gateway.Digests
+	checkHTTPTrailers func() error // Nil unless the body has HTTP chunking.
 
 	// These are here only so that they are pooled.
 	socket      socketReader
@@ -65,6 +66,9 @@ func (r *request) openBody() error {
 	if declared, found := r.Headers.Lookup("content-length"); found && length == gateway.UnknownSize &&
 		(b.payload.Size == gateway.UnknownSize || declared != strconv.FormatInt(b.payload.Size, 10)) {
 		return s3error.New(s3error.InvalidRequest, "The request has both Content-Length and Transfer-Encoding.")
+	}
+	if length == gateway.UnknownSize {
+		b.checkHTTPTrailers = r.checkHTTPTrailers
 	}
 	b.source, b.expectedSize = &b.payload, b.payload.Size
 	return nil
@@ -132,6 +136,11 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 func (b *bodyReader) Finish() (gateway.Digests, error) {
 	for !b.isAtEnd {
 		if _, err := b.Read(b.probe[:]); err != nil && !b.isAtEnd {
+			return gateway.Digests{}, err
+		}
+	}
+	if b.checkHTTPTrailers != nil {
+		if err := b.checkHTTPTrailers(); err != nil {
 			return gateway.Digests{}, err
 		}
 	}

@@ -46,7 +46,7 @@ func completeUpload(r *request) error {
 	}
 	completion.AuthorizeUpload = r.authorizeUpload
 	completion.CheckRepetition = func(content *object.Content, parts []gateway.UploadedPart) error {
-		if !r.bucket.MayHaveWritten(r.identity.User, content.Owner) && r.identity.User != r.bucket.Owner {
+		if !r.bucket.MayHaveInitiated(r.identity.User, content) && r.identity.User != r.bucket.Owner {
 			return errAccessDenied
 		}
 		_, err := completion.ComputeChecksum(&gateway.Upload{Checksum: object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}}, parts)

@@ -21,6 +21,9 @@ func (r *request) checkConstraints() error {
 			return err
 		}
 	}
+	if err := r.checkHTTPTrailers(); err != nil {
+		return err
+	}
 	if r.operation.verifiesDigests() {
 		return nil
 	}
@@ -49,6 +52,17 @@ func (r *request) checkCondition(header object.Pair) error {
 	}
 	if _, isDate := parseSeconds(header.Value); header.Value == "" || strings.HasSuffix(header.Name, "-since") && !isDate {
 		return s3error.New(s3error.InvalidArgument, "The condition %s has the invalid value %q.", header.Name, header.Value)
+	}
+	return nil
+}
+
+// checkHTTPTrailers refuses a digest among the fields that the Trailer header declares and, at the end of a chunked body,
+// among those that have arrived. It admits the one that x-amz-trailer names, which the aws-chunked trailer must hold too.
+func (r *request) checkHTTPTrailers() error {
+	for _, field := range r.http.Request.Header.PeekTrailerKeys() {
+		if name := strings.ToLower(string(field)); isDigestHeader(object.Pair{Name: name}) && !strings.EqualFold(name, r.Headers.Get("x-amz-trailer")) {
+			return s3error.New(s3error.MalformedTrailer, "%s is not supported in an HTTP trailer. Use a header, or the trailer of an aws-chunked body.", name)
+		}
 	}
 	return nil
 }

@@ -155,18 +155,18 @@ func copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	var part gateway.UploadedPart
+	var result gateway.WriteResult
 	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
-		part, err = r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body)
+		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	xml := r.startXML("CopyPartResult")
-	xml.AddTime("LastModified", part.ModifiedAt)
-	xml.AddString("ETag", quoteETag(getPartETag(&part)))
-	r.addDigestElement(upload.Checksum.Algorithm, part.Checksum)
+	xml.AddTime("LastModified", result.Part.ModifiedAt)
+	xml.AddString("ETag", quoteETag(getPartETag(result.Part)))
+	r.addDigestElement(upload.Checksum.Algorithm, result.Part.Checksum)
 	return r.sendXML()
 }
 
@@ -227,7 +227,7 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 func parseCopySource(headers auth.Fields) (copySource, error) {
 	header := headers.Get(copySourceHeader)
 	rawPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
-	path, err := url.PathUnescape(rawPath)
+	path, err := url.QueryUnescape(rawPath) // As in Amazon S3, "+" is a space.
 	source := copySource{conditions: parseReadConditions(headers, copySourceHeader+"-if-"), versionID: versionID, hasVersionID: hasVersionID}
 	source.bucketName, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucketName == "" || source.key == "" {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -73,8 +74,12 @@ func (s *Server) handleParseError(http *fasthttp.RequestCtx, cause error) {
 		err = s3error.New(s3error.IncompleteBody, "The body ends early.")
 	}
 	getConnection(http).hasUnreadBody.Store(err.Code != s3error.RequestTimeout)
+	if len(http.Request.Header.RawHeaders()) > 0 { // The head is complete, so the log can name the object.
+		_ = r.parseHead()
+	}
 	r.sendError(err)
 	r.addCommonHeaders()
+	r.recordResponse()
 }
 
 func (r *request) serveRequest() (err error) {
@@ -165,18 +170,33 @@ func (r *request) finishResponse(err error) {
 	if strings.HasPrefix(r.Path, healthPathPrefix) && r.HostBucket == "" {
 		return
 	}
-	latency := time.Since(r.startedAt)
-	r.server.counters[r.operation].recordRequest(r.http.Response.StatusCode(), latency, r.body.size, r.getResponseSize())
-	if r.server.accessLog != nil {
-		r.logAccess(latency)
+	r.recordResponse()
+}
+
+// recordResponse adds the request to the counters and the access log. A streamed body counts once it has ended.
+func (r *request) recordResponse() {
+	server, counters, latency := r.server, r.server.counters[r.operation], time.Since(r.startedAt)
+	counters.recordRequest(r.http.Response.StatusCode(), latency, r.body.size)
+	var line *slog.Record
+	if server.accessLog != nil {
+		line = new(r.makeAccessLine(latency))
+	}
+	if stream, isStreamed := r.http.Response.BodyStream().(*download); isStreamed {
+		stream.reportResult = func(sentBytes int64) { server.recordSentBytes(counters, line, sentBytes) }
+	} else if r.http.IsHead() {
+		server.recordSentBytes(counters, line, 0)
+	} else {
+		server.recordSentBytes(counters, line, int64(len(r.http.Response.Body())))
 	}
 }
 
-func (r *request) getResponseSize() int64 {
-	if r.http.Response.IsBodyStream() {
-		return int64(r.http.Response.Header.ContentLength())
+// recordSentBytes completes and writes line, unless that is nil.
+func (s *Server) recordSentBytes(counters *operationCounters, line *slog.Record, sentBytes int64) {
+	counters.sentBytes.Add(uint64(sentBytes))
+	if line != nil {
+		line.AddAttrs(slog.Int64("sent_bytes", sentBytes))
+		_ = s.accessLog.Handle(s.ctx, *line) // An accesslog.Writer never fails.
 	}
-	return int64(len(r.http.Response.Body()))
 }
 
 // answerHealthCheck serves load balancers, without authentication.

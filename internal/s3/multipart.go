@@ -35,7 +35,7 @@ func createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	id, err := r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum, condition)
+	result, err := r.reportWrite(r.server.gateway.CreateUpload(r.server.ctx, r.bucket, r.key, metadata, checksum, condition))
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func createUpload(r *request) error {
 	xml := r.startXML("InitiateMultipartUploadResult")
 	xml.AddString("Bucket", r.bucketName)
 	xml.AddString("Key", r.key)
-	xml.AddString("UploadId", formatUploadID(id))
+	xml.AddString("UploadId", formatUploadID(result.UploadID))
 	return r.sendXML()
 }
 
@@ -65,11 +65,11 @@ func uploadPart(r *request) error {
 			return err
 		}
 	}
-	part, err := r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body)
+	result, err := r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
 	if err != nil {
 		return err
 	}
-	r.addETagHeader(getPartETag(&part))
+	r.addETagHeader(getPartETag(result.Part))
 	r.addDigestHeader(r.body.digests.Checksum.Algorithm, encodeDigest(r.body.digests.Checksum.Digest))
 	return nil
 }
@@ -79,7 +79,7 @@ func abortUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.server.gateway.AbortUpload(r.server.ctx, r.bucket, r.key, upload.ID); err != nil {
+	if _, err := r.reportWrite(r.server.gateway.AbortUpload(r.server.ctx, r.bucket, r.key, upload.ID)); err != nil {
 		return err
 	}
 	return r.sendNoContent()

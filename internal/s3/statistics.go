@@ -57,7 +57,7 @@ func newOperationCounters() map[*operation]*operationCounters {
 	return counters
 }
 
-func (c *operationCounters) recordRequest(status int, latency time.Duration, receivedBytes, sentBytes int64) {
+func (c *operationCounters) recordRequest(status int, latency time.Duration, receivedBytes int64) {
 	switch {
 	case status < http.StatusBadRequest:
 		c.successes.Add(1)
@@ -72,7 +72,6 @@ func (c *operationCounters) recordRequest(status int, latency time.Duration, rec
 	c.latencyCounts[index].Add(1)
 	c.latencySum.Add(int64(latency))
 	c.receivedBytes.Add(uint64(receivedBytes))
-	c.sentBytes.Add(uint64(sentBytes))
 }
 
 // GetStatistics returns the current counters.

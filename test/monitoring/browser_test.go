@@ -107,13 +107,16 @@ func TestDrainShowsItsProblemsAndWhatItSuperseded(t *testing.T) {
 	tab.waitForText("Node b1", "Pack disk /", "Certificate expires", "2 of 3 copies", "Cluster a down Nodes reachable 0 / 3", "a → b unknown as last reported", "41 objects", "b → a blocked")
 	tab.checkLayout("outage")
 
+	evaluateScript[bool](tab, `(import("/assets/drain.js").then((drain) => drain.showDrainReport("1")), true)`)
+	tab.waitForText("have no reachable leader")
 	f.RequireNoError(f.StartNode(dead))
 	f.BootCluster(clusterA)
 	f.expectDiagnosis([]*consoleTab{tab})
+	tab.waitForText("Shipped since the epoch began 41") // A report that was opened earlier follows the drain.
 	tab.waitForText("All 7 nodes are healthy", "Epoch 1 · cluster a drained", "8 superseded")
 	f.requireContains(f.RunCommand("status"), "8 superseded")
 	tab.runActions(chromedp.Click(chromedp.CSS(`[data-epoch="1"]`)))
-	tab.waitForText("Shipped objects 41 With a superseded part 8", "photos/key6", "photos/"+markupKey)
+	tab.waitForText("Shipped since the epoch began 41 With a superseded part 8", "photos/key6", "photos/"+markupKey)
 	for _, lookup := range [][2]string{
 		{"photos/key20", "Applied: content, headers, tags, acl. Now on cluster a 3 B"},
 		{"photos/key", "It had no unshipped change when epoch 1 ended. Now on cluster a absent"},

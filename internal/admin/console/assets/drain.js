@@ -1,19 +1,21 @@
-// The report of one drain and the lookup of one object. Both read every shard, so they load only on request.
+// The report of one drain and the lookup of one object. Both read every shard, so they load only on request,
+// and an open report again while its epoch is undrained.
 
 import { fetchJSON } from "./api.js";
 import { createElement, createFigures, updateContent } from "./dom.js";
 import { formatBytes, formatCount, formatDateTime, formatTime } from "./format.js";
 
 const REQUEST_TIMEOUT_MILLISECONDS = 120_000;
+const REFRESH_INTERVAL_MILLISECONDS = 2000;
 
 const latestRequests = new Map();
 let selectedEpoch;
+let refreshTimer;
 
 // Shows the result of the latest request for the element id, or its error.
 async function loadContent(id, path, renderResult) {
   const request = fetchJSON(path, REQUEST_TIMEOUT_MILLISECONDS).then(renderResult, (error) => [createElement("p", { class: "error" }, error.message)]);
   latestRequests.set(id, request);
-  updateContent(id, ["Loading"]);
   const children = await request;
   if (latestRequests.get(id) === request) updateContent(id, children);
 }
@@ -23,7 +25,7 @@ function renderReport(report) {
   return [
     createElement("h2", {}, `Drain of epoch ${report.epoch}`, createElement("span", { class: "muted" }, `${report.state} as of ${formatTime(Date.now())}`)),
     createFigures({
-      "Shipped objects": formatCount(report.settled_objects),
+      "Shipped since the epoch began": formatCount(report.settled_objects),
       "With a superseded part": formatCount(report.superseded_objects),
       Unshipped: formatCount(report.backlog_objects),
     }),
@@ -35,14 +37,16 @@ function renderReport(report) {
   ];
 }
 
-function describeDrainResult({ drain, backlog_objects: backlogCount, has_expired: hasExpired }, epoch) {
-  if (drain) {
-    return [
-      drain.applied && `Applied: ${drain.applied.join(", ")}.`,
-      drain.superseded && `Superseded by a later write: ${drain.superseded.join(", ")}.`,
-      drain.is_retained && `A copy is retained for "epochstore restore --epoch ${epoch}".`,
-    ].filter(Boolean).join(" ");
-  }
+function describeChange(change, epoch) {
+  return [
+    change.version_id && `Version ${change.version_id}.`,
+    change.applied && `Applied: ${change.applied.join(", ")}.`,
+    change.superseded && `Superseded by a later write: ${change.superseded.join(", ")}.`,
+    change.is_retained && `A copy is retained for "epochstore restore --epoch ${epoch}".`,
+  ].filter(Boolean).join(" ");
+}
+
+function describeAbsentChange({ backlog_objects: backlogCount, has_expired: hasExpired }, epoch) {
   if (hasExpired) return `The result is unknown: the list of epoch ${epoch} has expired.`;
   return backlogCount > 0 ? "The drain is still running, and has shipped no change of this object so far." : `It had no unshipped change when epoch ${epoch} ended.`;
 }
@@ -51,9 +55,20 @@ function renderObject(result, epoch) {
   const describeRecord = (record) => (record.state !== "present" ? record.state :
     `${formatBytes(record.size)}, version ${record.versions.content}, modified ${formatDateTime(record.last_modified)}, ETag ${record.etag}`);
   return [
-    createElement("p", {}, describeDrainResult(result, epoch)),
+    ...(result.changes?.map((change) => describeChange(change, epoch)) ?? [describeAbsentChange(result, epoch)]).map((text) => createElement("p", {}, text)),
     createFigures(Object.fromEntries(Object.entries(result.clusters).map(([site, record]) => [`Now on cluster ${site}`, describeRecord(record)])), "compact"),
   ];
+}
+
+async function refreshReport(epoch) {
+  let isFinal = false;
+  await loadContent("drain-report", `drains/${epoch}`, (report) => {
+    isFinal = report.state === "drained";
+    return renderReport(report);
+  });
+  if (epoch !== selectedEpoch) return;
+  clearTimeout(refreshTimer);
+  if (!isFinal) refreshTimer = setTimeout(refreshReport, REFRESH_INTERVAL_MILLISECONDS, epoch);
 }
 
 export async function showDrainReport(epoch) {
@@ -61,11 +76,14 @@ export async function showDrainReport(epoch) {
   latestRequests.delete("lookup-result");
   updateContent("lookup-result", []);
   const panel = Object.assign(document.getElementById("drain"), { hidden: false });
-  await loadContent("drain-report", `drains/${epoch}`, renderReport);
+  updateContent("drain-report", ["Loading"]);
+  clearTimeout(refreshTimer);
+  await refreshReport(epoch);
   panel.scrollIntoView({ block: "nearest" });
 }
 
 export function showObject(path) {
   const epoch = selectedEpoch;
+  updateContent("lookup-result", ["Loading"]);
   return loadContent("lookup-result", `drains/${epoch}/object?${new URLSearchParams({ path })}`, (result) => renderObject(result, epoch));
 }

@@ -74,6 +74,9 @@ func (o *Options) applyDefaults() {
 	if o.ListenClient == nil {
 		o.ListenClient = transport.ListenTCP
 	}
+	if o.DialPeer == nil {
+		o.DialPeer = transport.DialTCP
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}

@@ -34,6 +34,9 @@ func (w *worker) advanceRetention(ctx context.Context, period shard.RetentionPer
 	case err != nil:
 		return err
 	case period.StartedAt == 0:
+		if err := w.removeImplicitVersions(ctx, configuration, period.Epoch); err != nil {
+			return err
+		}
 		return w.Commit(ctx, &shard.StartRetention{Epoch: period.Epoch, Time: now.Latest.UnixMilli()})
 	case !hasRetentionEnded(configuration, period, now.Earliest):
 		return nil

@@ -36,5 +36,5 @@ func TestServerCommandConvertsADirectoryOfTheFirstRelease(t *testing.T) {
 		}
 	}
 	require.NoError(t, server.Process.Kill())
-	<-exited
+	t.Log("the server ended with", <-exited)
 }

@@ -10,16 +10,14 @@ import (
 
 // readChunk returns the requested range of a chunk, in buffer unless it came with the
 // leader's reply. It reads a packed chunk straight from the nodes of its fragments.
-func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest, buffer []byte, triesLocalReplica bool) ([]byte, error) {
+func (g *Gateway) readChunk(ctx context.Context, address shardrpc.Address, request shardrpc.ChunkRequest, buffer []byte) ([]byte, error) {
 	defer g.admission.beginChunkRead(ctx, int64(request.Length))()
-	if triesLocalReplica {
-		data, packed, found := g.server.LocateLocalChunk(address, request, buffer)
-		if packed != nil {
-			data, _ = packed.Read(ctx, g.packs, buffer) // The replica may lag, so the leader decides after a failure.
-		}
-		if found && data != nil {
-			return data, nil
-		}
+	data, packed, found := g.server.LocateLocalChunk(address, request, buffer)
+	if packed != nil {
+		data, _ = packed.Read(ctx, g.packs, buffer) // The replica may lag, so the leader decides after a failure.
+	}
+	if found && data != nil {
+		return data, nil
 	}
 	var located *pack.Address
 	data, err := pack.FetchBody(ctx, g.packs, buffer, func() (data []byte, packed *pack.Address, err error) {

@@ -67,7 +67,7 @@ func TestLongLocalReadKeepsItsReplacedBlobOnTheLeader(t *testing.T) {
 		reader := require.Value(require.Value(h.GetObject(h.ctx, h.bucket, "video")).OpenRange(h.ctx, 0, int64(len(data))))
 		defer reader.Close()
 		require.Value(h.DeleteObject(h.ctx, h.bucket, "video", Condition{}))
-		time.Sleep(leaderReadInterval)
+		time.Sleep(shard.BlobRenewalInterval * 3 / 2)
 		if !bytes.Equal(require.Value(io.ReadAll(reader)), data) {
 			t.Error("the body differs from the stored one")
 		}

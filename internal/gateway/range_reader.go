@@ -3,16 +3,12 @@ package gateway
 import (
 	"context"
 	"io"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 )
 
 const (
-	// leaderReadInterval is how often a reader asks the leader for a chunk although a local
-	// replica knows it. The leader keeps a replaced blob only while it sees reads.
-	leaderReadInterval = time.Second
 	// streamBufferSize is the memory that a stream owns. It is small, so that many slow clients fit.
 	streamBufferSize = 64 << 10
 	// maxReadAheadChunks is the number of chunks that one stream overlaps.
@@ -28,7 +24,7 @@ type rangeReader struct {
 	address shardrpc.Address
 	anchor  object.BlobID
 
-	lastLeaderRead time.Time
+	stopRenewal func() // Lets the leader drop the blobs if the object has been replaced.
 
 	parts     []object.Part // From the one that holds the next byte to request.
 	offset    int64         // Of that byte in parts[0].
@@ -54,7 +50,8 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 	if err := g.admission.reserveMemory(ctx, g.admission.streams, streamBufferSize, memoryTimeout); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2, lastLeaderRead: time.Now()}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2}
+	r.stopRenewal = g.router.StartBlobRenewal(address, r.anchor)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fillBuffer(); err != nil {
 		_ = r.Close()
@@ -93,6 +90,7 @@ func (r *rangeReader) Close() error {
 		return nil
 	}
 	r.cancel()
+	r.stopRenewal()
 	admission := r.gateway.admission
 	for _, abandoned := range r.fetches {
 		go func() {
@@ -156,14 +154,10 @@ func (r *rangeReader) startFetch(target *buffer, length int64) {
 		Offset: uint32(r.offset % object.ChunkSize), Length: uint32(length),
 	}
 	r.offset, r.remaining = r.offset+length, r.remaining-length
-	triesLocalReplica := time.Since(r.lastLeaderRead) < leaderReadInterval
-	if !triesLocalReplica {
-		r.lastLeaderRead = time.Now()
-	}
 	started := &fetch{buffer: target, done: make(chan struct{})}
 	r.fetches = append(r.fetches, started)
 	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
 		defer close(started.done)
-		started.data, started.err = g.readChunk(ctx, address, request, target.data, triesLocalReplica)
+		started.data, started.err = g.readChunk(ctx, address, request, target.data)
 	}(r.ctx, r.gateway, r.address)
 }

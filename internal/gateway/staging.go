@@ -76,7 +76,7 @@ func (g *Gateway) restageBlob(ctx context.Context, key object.Key, body *storedB
 				return newUnavailableError(err)
 			}
 			length := uint32(min(body.size-int64(index)*object.ChunkSize, object.ChunkSize))
-			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index, Length: length}, nil, false)
+			chunk, err := g.readChunk(ctx, from, shardrpc.ChunkRequest{Anchor: body.blob, Blob: body.blob, Index: index, Length: length}, nil)
 			if err != nil {
 				return err
 			}

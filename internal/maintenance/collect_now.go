@@ -11,9 +11,9 @@ import (
 )
 
 // CollectNow has shorter timeouts than releasedBlobTimeout and stagedBlobTimeout. A gateway renews the
-// blob of a running upload even while its client pauses, and the other cluster sends dropped chunks again.
+// blob of a running upload or download even while its client pauses, and the other cluster sends dropped chunks again.
 const (
-	shortReleasedBlobTimeout = 3 * time.Second
+	shortReleasedBlobTimeout = 5 * shard.BlobRenewalInterval / 2
 	shortStagedBlobTimeout   = 5 * shard.BlobRenewalInterval
 	shortBlobInterval        = 500 * time.Millisecond
 )

@@ -26,7 +26,9 @@ const (
 	bulkSliceSize      = 256 << 10
 	bulkSlotsPerThread = 2
 	lingerTimeout      = 2 * time.Second
-	acceptBackoff      = 100 * time.Millisecond
+	// writeRetryTimeout is the duration of the write that measures a client's progress after a timeout.
+	writeRetryTimeout = 100 * time.Millisecond
+	acceptBackoff     = 100 * time.Millisecond
 )
 
 // clientListener wraps accepted connections and bounds their number.
@@ -86,15 +88,25 @@ func (c *clientConnection) Write(data []byte) (int, error) {
 	}
 	for total := 0; ; {
 		c.lastUse.Store(c.set.clock.Load())
-		if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
-			return total, err
+		count, err := c.writeWithTimeout(data[total:], c.timeout)
+		if count < progressSize && errors.Is(err, os.ErrDeadlineExceeded) {
+			// The kernel wakes a blocked write only once a third of the send buffer is free. A new write takes any free space.
+			var retriedCount int
+			retriedCount, err = c.writeWithTimeout(data[total+count:], writeRetryTimeout)
+			count += retriedCount
 		}
-		count, err := c.Conn.Write(data[total:])
 		total += count
 		if count < progressSize || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return total, err
 		}
 	}
+}
+
+func (c *clientConnection) writeWithTimeout(data []byte, timeout time.Duration) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
 }
 
 // Close first discards input for a moment if the client may still be sending.

@@ -16,7 +16,7 @@ import (
 // unreferenced blobs that have been idle for a while, which lets a read of
 // replaced content finish.
 
-// BlobRenewalInterval is how often a gateway tells the leader that the upload of a blob continues.
+// BlobRenewalInterval is how often a gateway tells the leader that the upload or download of a blob continues.
 const BlobRenewalInterval = 2 * time.Second
 
 type blobState struct {

@@ -10,12 +10,12 @@ import (
 	"github.com/epochstore/epochstore/internal/shard"
 )
 
-// StartBlobRenewal keeps a staged blob from becoming idle until stop is called.
+// StartBlobRenewal keeps a staged or replaced blob from becoming idle until stop is called.
 func (r *Router) StartBlobRenewal(address Address, blob object.BlobID) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		for wait.Sleep(ctx, shard.BlobRenewalInterval) == nil {
-			_, _ = r.Call(ctx, address, transport.LaneRequest, methodRenewBlob, blob[:]) // If the blob is dropped, its write is refused.
+			_, _ = r.Call(ctx, address, transport.LaneRequest, methodRenewBlob, blob[:]) // If the blob is dropped, its write or read fails.
 		}
 	}()
 	return stop

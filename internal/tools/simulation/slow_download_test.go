@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -43,6 +42,6 @@ func TestCompactSparesSteadyDownloadOfReplacedObject(t *testing.T) {
 		time.Sleep(time.Second)
 		f.putObject(largeObject.name, 1)
 		f.runCompact()
-		knownbug.ExpectFailure(f.t, "21.9", <-downloaded)
+		require.NoError(f.t, <-downloaded)
 	})
 }

@@ -1,10 +1,11 @@
 # 22.12: a re-created bucket answers 304 for other bytes
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of failovers
-- Test: none yet
-- Cost: none
-- Known issue: After a bucket is deleted and created again, a date from a clock that was ahead can give 304 for other bytes. Validate by ETag.
+- Test: `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control)
+- Cost: applies from cluster version 3; in a re-created bucket, the dates of the first 32 minutes after the deletion give 200
 
-The new bucket's key hashes to a shard that never saw the old dates. No fix has been tried, for lack of time.
+The new bucket's keys hash to shards that never saw the old dates. The control group now keeps a hash of the name and a last possible date for each of
+the latest 1,024 deletions, and one bound for all earlier ones. A new bucket validates no date up to its predecessor's. A forced failover can lose
+such an entry, so no date near one validates.

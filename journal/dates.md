@@ -22,8 +22,9 @@ the date of the content that lost. Three cases gave a wrong 304:
   writes share a second only under one ID. A step of the wall clock changes the ID.
 - **Collection keeps the date.** The shard stores the latest date that it has collected. It waits until its clock has passed that date,
   so with correct clocks the bound moves no other key's date.
-- **A date that an undrained epoch may have issued does not validate.** Only this rule depends on the bound of 30 s. The standby
-  cannot tell when it has all the dates that the primary replaced, so it asks the primary about the few that it issued near the failover.
+- **A date that an undrained epoch may have issued does not validate.** The standby cannot tell when it has all the dates that
+  the primary replaced, so it asks the primary about those that it issued itself.
+- **A shared second never validates.** See [record-9](bug-record-9.md).
 
 ## Options that lost
 

@@ -30,6 +30,8 @@ type Bucket struct {
 	Revisions SettingRevisions `json:"revisions,omitzero"`
 	// OriginalName is the name that the bucket had in a replaced control group, if that was in use at the merge.
 	OriginalName string `json:"original_name,omitempty"`
+	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if all precede this bucket's.
+	PredecessorDate int64 `json:"predecessor_date,omitempty"`
 
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.

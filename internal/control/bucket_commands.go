@@ -51,7 +51,10 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	return c.putBucket(Bucket{ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership})
+	return c.putBucket(Bucket{
+		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
+		PredecessorDate: c.RecentDeletions.findLastDate(b.Name, now),
+	})
 }
 
 // SetBucketGrants replaces a bucket's ACL.
@@ -124,7 +127,7 @@ type DeleteBucket struct {
 	Unfenced         topology.Site `json:",omitempty"`
 }
 
-func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
+func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 	bucket, err := c.FindBucket(d.Bucket)
 	if err != nil {
 		return err
@@ -133,7 +136,10 @@ func (d DeleteBucket) apply(c *Configuration, _ time.Time) error {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
-	c.removeRevived(bucket)
+	if c.ClusterVersion >= release.VersionKeyUnits {
+		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, now)
+	}
+	c.removeRevived(bucket, now)
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
 		cluster.UnfencedDeletions.addRange(DeletionRange{First: d.DeletionRevision, Last: d.DeletionRevision})
 	}

@@ -67,6 +67,8 @@ type Configuration struct {
 	RecoveredBuckets []object.BucketID `json:"recovered_buckets,omitempty"`
 	// RevivedBuckets lists the buckets that a replaced control group had deleted.
 	RevivedBuckets []RevivedBucket `json:"revived_buckets,omitempty"`
+	// RecentDeletions is kept from cluster version 3.
+	RecentDeletions RecentDeletions `json:"recent_deletions,omitzero"`
 	// MergedRevisions and MergedCatalogRevisions say how much of each replaced control group this one includes.
 	MergedRevisions        RevisionVector `json:"merged_revisions,omitempty"`
 	MergedCatalogRevisions RevisionVector `json:"merged_catalog_revisions,omitempty"`

@@ -8,14 +8,14 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// A record accounts for every date that its cluster has seen. But a client may hold a date from
-// an epoch that has not drained into that cluster, and two clocks can give the same second at different times.
+// A record accounts for every date that its cluster has seen. While the peer may have given other dates, only one that the peer
+// itself issued or confirms is valid, whatever the clocks show. The margins serve only for dates that no record accounts for any more.
 
 const (
-	// clockOffsetMargin is twice the tolerated offset between any two wall clocks.
-	clockOffsetMargin = time.Minute
-	// lateDateMargin bounds how far an epoch's dates are after its end. It covers the clock offset, the delay of a write and the lead of a key.
-	lateDateMargin = 2*time.Minute + object.MaxDateLead*time.Millisecond
+	// clockOffsetMargin exceeds the offset between any two wall clocks. It follows from the offset at which a node refuses signatures.
+	clockOffsetMargin = object.MaxDateLead*time.Millisecond + time.Minute
+	// lateDateMargin bounds how far the dates of earlier writes are after an event. It covers the clock offset, the delay of a write and the lead of a key.
+	lateDateMargin = clockOffsetMargin + time.Minute + object.MaxDateLead*time.Millisecond
 )
 
 // DateValidator decides whether a client's date can only have been given for the content that a read returned.
@@ -24,9 +24,9 @@ type DateValidator struct {
 	Cluster       topology.Site  // That served the read.
 	Now           time.Time
 	// IsEpochActive reports whether Configuration.Epoch was still active after the read.
-	// Otherwise a later epoch may have begun at any time since ConfirmedAt.
 	IsEpochActive bool
-	ConfirmedAt   time.Time
+	// PredecessorDate is that of the key's Bucket.
+	PredecessorDate int64
 	// SelectsAmongVersions is set for a read of the current version in a versioned bucket.
 	SelectsAmongVersions bool
 	// ReadPrimary repeats the read on the primary. It returns nil if that fails.
@@ -37,26 +37,44 @@ type DateValidator struct {
 func (v *DateValidator) IdentifiesContent(record *object.Record, seconds int64) bool {
 	c, issued, date := v.Configuration, record.GetDate(), time.Unix(seconds, 0)
 	isExact := seconds == issued.Time/1000
-	if seconds < issued.Time/1000 || seconds <= issued.Conflict/1000 || v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact) {
+	switch {
+	case seconds < issued.Time/1000, isExact && issued.IsShared, seconds <= max(issued.Conflict/1000, v.PredecessorDate),
+		v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact),
+		c.mayLackCollectedDate(issued.Epoch, date), c.mayHaveLostDate(issued.Epoch, date, isExact):
 		return false
-	}
-	if c.mayLackCollectedDate(issued.Epoch, date) {
+	case isExact && topology.GetOwner(issued.Epoch) != v.Cluster: // The issuer of a date has seen its own cluster's earlier ones.
+		return true
+	case slices.ContainsFunc(c.Epochs, v.isUndrainedPeerEpoch):
 		return false
+	case c.GetPrimary() != v.Cluster:
+		return isExact && haveSameContentAndDate(record, v.ReadPrimary())
 	}
-	// The issuer of a date has seen its own cluster's earlier ones.
-	isFromPeer := isExact && topology.GetOwner(issued.Epoch) != v.Cluster
-	for index, epoch := range c.Epochs {
-		isLost := epoch.State == EpochAbandoned && (!isExact || epoch.Epoch != issued.Epoch)
-		isUnseen := epoch.State != EpochDrained && topology.GetOwner(epoch.Epoch) != v.Cluster && !isFromPeer
-		if (isLost || isUnseen) && c.mayHaveIssued(index, date) {
-			return isExact && epoch.State == EpochActive && haveSameContentAndDate(record, v.ReadPrimary())
-		}
-	}
-	return isFromPeer || !v.mayBelongToUnknownEpoch(date)
+	return v.IsEpochActive
 }
 
-func (v *DateValidator) mayBelongToUnknownEpoch(date time.Time) bool {
-	return !v.IsEpochActive && !date.Before(v.ConfirmedAt.Add(-clockOffsetMargin))
+func (v *DateValidator) isUndrainedPeerEpoch(epoch EpochRecord) bool {
+	return epoch.State == EpochUndrained && (epoch.Reason == ReasonSkipped || topology.GetOwner(epoch.Epoch) != v.Cluster)
+}
+
+// mayHaveLostDate reports whether date may belong to an object of an abandoned epoch, or of a bucket
+// that only a replaced control group knew by this name. issuer is the epoch of the record's own date.
+func (c *Configuration) mayHaveLostDate(issuer object.Epoch, date time.Time, isExact bool) bool {
+	for index, epoch := range c.Epochs {
+		if epoch.State == EpochAbandoned && (!isExact || epoch.Epoch != issuer) && c.mayHaveIssued(index, date) {
+			return true
+		}
+		followsSkipped := index > 0 && c.Epochs[index-1].Reason == ReasonSkipped
+		if followsSkipped && (epoch.isNearActivation(date) || !isExact && date.Before(epoch.ActivatedAt)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isNearActivation reports whether writes before and after the activation of e can both have date.
+func (e *EpochRecord) isNearActivation(date time.Time) bool {
+	offset := date.Sub(e.ActivatedAt)
+	return -clockOffsetMargin <= offset && offset <= lateDateMargin
 }
 
 // mayHaveIssued reports whether date is within the period of Epochs[index]. A skipped epoch lies anywhere between its neighbors.
@@ -89,13 +107,12 @@ func haveSameContentAndDate(record, other *object.Record) bool {
 // date. Around a failover, both clusters date versions without knowing of each other's, and no merge compares those.
 func (v *DateValidator) mayBelongToOtherVersion(record *object.Record, date time.Time, isExact bool) bool {
 	if !isExact {
-		return date.Sub(v.Now) <= clockOffsetMargin
+		return date.Sub(v.Now) <= lateDateMargin
 	}
 	if record.ExplicitDate != nil && record.GetVersionID() == object.NullVersionID { // A merge may have issued it, at any time.
 		return true
 	}
-	return v.mayBelongToUnknownEpoch(date) || slices.ContainsFunc(v.Configuration.Epochs[1:], func(epoch EpochRecord) bool {
-		offset := date.Sub(epoch.ActivatedAt)
-		return epoch.Reason != ReasonSwitchover && epoch.Reason != ReasonAborted && -clockOffsetMargin <= offset && offset <= lateDateMargin
+	return !v.IsEpochActive || slices.ContainsFunc(v.Configuration.Epochs[1:], func(epoch EpochRecord) bool {
+		return epoch.Reason != ReasonSwitchover && epoch.Reason != ReasonAborted && epoch.isNearActivation(date)
 	})
 }

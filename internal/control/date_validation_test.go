@@ -40,14 +40,14 @@ func TestDateIdentifiesContentUnlessThePeerMayHaveGivenIt(t *testing.T) {
 		"undrained primary, old primary's own": {primary, EpochUndrained, 1, failoverAt - 5, failoverAt - 5, true},
 		"undrained primary, near failover":     {primary, EpochUndrained, 2, failoverAt + 29, failoverAt + 29, false},
 		"undrained primary, a hot key's lead":  {primary, EpochUndrained, 2, failoverAt + 1020, failoverAt + 1020, false},
-		"undrained primary, long after":        {primary, EpochUndrained, 2, failoverAt + 1021, failoverAt + 1021, true},
+		"undrained primary, long after":        {primary, EpochUndrained, 2, failoverAt + 90_000, failoverAt + 90_000, false},
 		"lost cluster, later date":             {primary, EpochAbandoned, 1, 5000, 6000, false},
 		"lost cluster, its own date":           {primary, EpochAbandoned, 1, 5000, 5000, true},
 		"lost cluster, near failover":          {standby, EpochAbandoned, 2, failoverAt + 5, failoverAt + 5, false},
 		"standby, later date":                  {standby, EpochDrained, 2, failoverAt + 100, failoverAt + 101, false},
 		"standby, primary's own":               {standby, EpochDrained, 2, failoverAt + 100, failoverAt + 100, true},
 		"standby, own date near failover":      {standby, EpochUndrained, 1, failoverAt + 20, failoverAt + 20, false},
-		"standby, own old date":                {standby, EpochUndrained, 1, 5000, 5000, true},
+		"standby, own old date":                {standby, EpochUndrained, 1, 5000, 5000, false},
 	} {
 		if actual := newDateValidator(test.cluster, test.firstEpoch).IdentifiesContent(newDatedRecord(test.epoch, test.modifiedAt), test.date); actual != test.expected {
 			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
@@ -64,7 +64,8 @@ func TestDateThatACopyMayLackDoesNotValidate(t *testing.T) {
 		"original cluster":            {Cluster{Incarnation: 1}, failoverAt + 29, true},
 		"rebuilt cluster":             {Cluster{Incarnation: 2}, failoverAt + 29, false},
 		"restored shard":              {Cluster{Incarnation: 1, Restores: map[topology.ShardID]ShardRestore{0: {}}}, failoverAt + 29, false},
-		"rebuilt cluster, later date": {Cluster{Incarnation: 2}, failoverAt + 61, true},
+		"rebuilt cluster, later date": {Cluster{Incarnation: 2}, failoverAt + 961, true},
+		"rebuilt cluster, slow clock": {Cluster{Incarnation: 2}, failoverAt + 900, false},
 	} {
 		validator := newDateValidator(topology.ClusterB, EpochDrained)
 		validator.Configuration.Clusters = map[topology.Site]*Cluster{topology.ClusterB: &test.primary}
@@ -77,9 +78,9 @@ func TestDateThatACopyMayLackDoesNotValidate(t *testing.T) {
 func TestDateNearAForcedFailoverDoesNotValidate(t *testing.T) {
 	validator := newDateValidator(topology.ClusterB, EpochUndrained)
 	validator.Configuration = &Configuration{Epoch: 1002, Epochs: []EpochRecord{
-		{Epoch: 1, State: EpochUndrained}, {Epoch: 2, State: EpochUndrained, Reason: ReasonSkipped}, {Epoch: 1002, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
+		{Epoch: 1, State: EpochDrained}, {Epoch: 2, State: EpochDrained, Reason: ReasonSkipped}, {Epoch: 1002, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
 	}}
-	for seconds, expected := range map[int64]bool{failoverAt + 5: false, failoverAt + 1021: true} {
+	for seconds, expected := range map[int64]bool{failoverAt + 5: false, failoverAt + 1920: false, failoverAt + 1921: true} {
 		if actual := validator.IdentifiesContent(newDatedRecord(1002, seconds), seconds); actual != expected {
 			t.Errorf("IdentifiesContent(%d) = %t, expected %t", seconds, actual, expected)
 		}
@@ -96,9 +97,9 @@ func TestDateOfOtherVersionDoesNotValidateTheCurrentOne(t *testing.T) {
 		"drained version with the same date": {failoverAt + 1, failoverAt + 1, false},
 		"drained version with a later date":  {failoverAt + 1, failoverAt + 25, false},
 		"deleted version":                    {failoverAt + 100, failoverAt + 1000, false},
-		"own date within a hot key's lead":   {failoverAt + 1020, failoverAt + 1020, false},
-		"own date long after the failover":   {failoverAt + 1021, failoverAt + 1021, true},
-		"date in the future":                 {failoverAt + 1, failoverAt + 3600, true},
+		"own date within a hot key's lead":   {failoverAt + 1920, failoverAt + 1920, false},
+		"own date long after the failover":   {failoverAt + 1921, failoverAt + 1921, true},
+		"date in the future":                 {failoverAt + 1, failoverAt + 7200, true},
 	} {
 		if actual := validator.IdentifiesContent(newDatedRecord(2, test.modifiedAt), test.date); actual != test.expected {
 			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)

@@ -73,12 +73,13 @@ func (k KeepRevivedBucket) apply(c *Configuration, _ time.Time) error {
 
 // removeRevived runs after a bucket's deletion. If that repeats the deletion by a replaced control
 // group, the bucket that this group then created under the same name gets the name back.
-func (c *Configuration) removeRevived(deleted *Bucket) {
+func (c *Configuration) removeRevived(deleted *Bucket, now time.Time) {
 	if revived := c.findRevived(deleted.ID); revived != nil && !revived.IsKept {
 		for successor := range c.IterateBuckets() {
 			if successor.OriginalName == deleted.Name {
 				renamed := *successor
 				renamed.Name, renamed.OriginalName = deleted.Name, ""
+				renamed.PredecessorDate = max(renamed.PredecessorDate, c.RecentDeletions.findLastDate(deleted.Name, now))
 				c.changeCatalog(newTombstone(kindBucket, successor.Name))
 				c.changeCatalog(newBucketRow(renamed))
 				break

@@ -5,7 +5,8 @@ package object
 
 // Clients validate cached and partly downloaded bodies by Last-Modified, in whole seconds. Only the shard
 // that holds an epoch issues dates. Each is for one content, stays with it in every merge, and is in a later
-// second than the dates of all other contents that the shard has seen. Only overwrites within one second share a date.
+// second than the dates of all other contents that the shard has seen. Only a date that is marked IsShared is given to several contents,
+// and it validates none of them.
 
 const (
 	millisecondsPerSecond = 1000
@@ -21,6 +22,8 @@ type Date struct {
 	Epoch Epoch // That issued Time.
 	// Conflict is the latest date of another content of the key, or zero if that is in an earlier second than Time.
 	Conflict int64
+	// IsShared is set, from cluster version 3, if other contents may get the second of Time.
+	IsShared bool
 }
 
 // ClockReading is a reading of a shard leader's wall clock.
@@ -70,15 +73,22 @@ func (r *Record) IssueDate(epoch Epoch, now, previous int64) {
 	r.SetDate(date)
 }
 
-// ShareDate gives r, which a write at Headers.ModifiedAt made from previous, the second of previous if the two writes were
-// within one second. One clock must have timed both. A hot key's date thus advances no faster than that clock.
-func (r *Record) ShareDate(previous *Record) (isShared bool) {
+// IsWithinSecond reports whether the write at Headers.ModifiedAt, which made r from previous,
+// was within one second of the write before it. One clock must have timed both.
+func (r *Record) IsWithinSecond(previous *Record) bool {
 	now, before, date := r.Headers.ModifiedAt, previous.Headers.ModifiedAt, previous.GetDate()
-	if date.Conflict != 0 || date.Epoch != r.Headers.Version.Epoch || now <= before-millisecondsPerSecond || now >= GetNextSecond(before) {
+	return date.Conflict == 0 && date.Epoch == r.Headers.Version.Epoch && before-millisecondsPerSecond < now && now < GetNextSecond(before)
+}
+
+// ShareDate gives r the second of previous if IsWithinSecond holds. A hot key's date thus advances no faster than the clock.
+func (r *Record) ShareDate(previous *Record) (isShared bool) {
+	if !r.IsWithinSecond(previous) {
 		return false
 	}
-	r.Headers.ModifiedAt = max(now, before) // Concurrent writes can enter the log out of order.
-	r.SetDate(Date{Time: max(now, date.Time), Epoch: date.Epoch})
+	now, date := r.Headers.ModifiedAt, previous.GetDate()
+	r.Headers.ModifiedAt = max(now, previous.Headers.ModifiedAt) // Concurrent writes can enter the log out of order.
+	date.Time = max(now, date.Time)
+	r.SetDate(date)
 	return true
 }
 
@@ -93,7 +103,7 @@ func (r *Record) MergeDates(local, remote *Record) {
 		case isReplaced && date.Epoch != r.Content.Version.Epoch:
 			merged.Conflict = max(merged.Conflict, date.Time)
 		case !isReplaced && (date.Time > merged.Time || date.Time == merged.Time && date.Epoch > merged.Epoch):
-			merged.Time, merged.Epoch = date.Time, date.Epoch
+			merged.Time, merged.Epoch, merged.IsShared = date.Time, date.Epoch, date.IsShared
 		}
 	}
 	if merged.Time == 0 { // A prefix tombstone has no date of its own.

@@ -37,6 +37,7 @@ func (r *request) newDateValidator(configuration *control.Configuration, bucket 
 		Configuration:        configuration,
 		Cluster:              cmp.Or(bucket.Cluster, configuration.GetPrimary()), // A write reads the primary.
 		Now:                  r.server.options.Now(),
+		PredecessorDate:      bucket.PredecessorDate,
 		SelectsAmongVersions: bucket.IsVersioned() && id == object.CurrentVersionID,
 		ReadPrimary: func() *object.Record {
 			ctx, cancel := context.WithTimeout(r.server.ctx, primaryReadTimeout)
@@ -51,7 +52,7 @@ func (r *request) newDateValidator(configuration *control.Configuration, bucket 
 	age, isKnown := r.server.control.GetConfigurationAge()
 	if latest := r.server.control.GetConfiguration(); isKnown && latest.Epoch == configuration.Epoch {
 		// A failover is pending for at least LeaseDuration.
-		validator.ConfirmedAt, validator.IsEpochActive = validator.Now.Add(-age), latest.Pending == nil && age < controlrpc.LeaseDuration
+		validator.IsEpochActive = latest.Pending == nil && age < controlrpc.LeaseDuration
 	}
 	return validator
 }

@@ -6880,8 +6880,8 @@ func (z *blobState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ClockID)
 	o, err = z.ClockSince.MarshalMsg(o)
 	if err != nil {
@@ -6890,6 +6890,7 @@ func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Collected)
 	o = msgp.AppendInt64(o, z.RemovedVersion)
+	o = msgp.AppendInt64(o, z.StaleContent)
 	return
 }
 
@@ -6934,6 +6935,14 @@ func (z *dateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StaleContent, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaleContent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6948,7 +6957,7 @@ func (z *dateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *dateState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.ClockSince.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + z.ClockSince.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

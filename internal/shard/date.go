@@ -17,6 +17,8 @@ type dateState struct {
 	Collected  int64          // The latest date of a collected tombstone.
 	// RemovedVersion is the latest date of a deleted version.
 	RemovedVersion int64
+	// StaleContent is, from cluster version 3, the latest date of content of an earlier epoch than the date. Other versions can drain in above it.
+	StaleContent int64
 }
 
 // A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.
@@ -71,10 +73,31 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 			return err
 		}
 	}
-	if dates.ClockSince.After(previous.Headers.Version) || !record.ShareDate(previous) {
-		record.IssueDate(version.Epoch, clock.Time, max(previous.GetDate().GetLatest(), dates.getCollected(clock.Time)))
+	if w.hasKeyUnits() {
+		defer dates.recordStaleContent(record)
+	}
+	last := previous.GetDate()
+	isWithinSecond := !dates.ClockSince.After(previous.Headers.Version) && record.IsWithinSecond(previous)
+	// A standby may already validate the previous content by a date that is not marked as shared, so no other content gets it.
+	hasNewContent := record.HasContent() && record.Content.Version != previous.Content.Version
+	if isWithinSecond && (last.IsShared || !hasNewContent || !w.hasKeyUnits()) {
+		record.ShareDate(previous)
+		return nil
+	}
+	record.IssueDate(version.Epoch, clock.Time, max(last.GetLatest(), dates.getCollected(clock.Time)))
+	if w.hasKeyUnits() && (isWithinSecond || last.IsShared && last.IsAhead(clock.Time)) { // The lead of a hot key stays at one second.
+		date := record.GetDate()
+		date.IsShared = true
+		record.SetDate(date)
 	}
 	return nil
+}
+
+// recordStaleContent includes the date of record in StaleContent if it belongs there.
+func (d *dateState) recordStaleContent(record *object.Record) {
+	if date := record.GetDate(); date.Epoch > record.Content.GetOrigin().Epoch {
+		d.StaleContent = max(d.StaleContent, date.Time)
+	}
 }
 
 // getCollected returns Collected, or zero if a clock that was far ahead of now has set it.
@@ -93,22 +116,24 @@ func (d *dateState) recordCollection(tombstone *object.Record, now int64) {
 }
 
 // findLastDatedVersion returns the first record to get the latest second, among current and the deleted versions of key above it.
+// It considers every version while one that a drain has covered may have a date that the clock has not passed.
 func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Record, now int64) (*object.Record, error) {
 	last := current
-	selectIfLater := func(_ []byte, stored *storedRecord) (isDeleted bool) {
-		isDeleted = stored.Record.Content.Deleted || !current.IsVisible() // A prefix tombstone may await its sweep.
+	considersAll := now < object.GetNextSecond(tx.state.Dates.StaleContent) && current.Content.GetOrigin().Epoch < tx.state.Version.Epoch
+	selectIfLater := func(_ []byte, stored *storedRecord) (isConsidered bool) {
+		isConsidered = considersAll || stored.Record.Content.Deleted || !current.IsVisible() // A prefix tombstone may await its sweep.
 		order := cmp.Compare(object.GetNextSecond(stored.Record.GetDate().GetLatest()), object.GetNextSecond(last.GetDate().GetLatest()))
-		if isDeleted && cmp.Or(order, last.Headers.Version.Compare(stored.Record.Headers.Version)) > 0 {
+		if isConsidered && cmp.Or(order, last.Headers.Version.Compare(stored.Record.Headers.Version)) > 0 {
 			last = &stored.Record
 		}
-		return isDeleted
+		return isConsidered
 	}
 	var null recordRow
 	if err := null.load(tx.getView(), key); err != nil {
 		return nil, err
 	}
 	selectIfLater(nil, &null.storedRecord)
-	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted {
+	if now >= object.GetNextSecond(tx.state.Dates.RemovedVersion) && !current.Content.Deleted && !considersAll {
 		return last, nil
 	}
 	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // testDatedKey is one key in both clusters, whose nodes each have their own wall clock.
@@ -24,7 +26,7 @@ type testDatedKey struct {
 	offers     []*testOffer
 	delayed    []func() // Writes that a gateway has sent.
 	versions   []object.Key
-	given      map[testDate][]int64 // The true times at which each date was issued. A self-copy can issue it again.
+	given      map[testDate]bool
 
 	untimedPercent int  // Of the writes, which then lack the leader's clock.
 	hasUnits       bool // See Merge.HasUnits.
@@ -34,19 +36,18 @@ type testDatedCluster struct {
 	*testEndpoint
 	leader        int // An index in offsets.
 	configuration *control.Configuration
-	confirmedAt   int64
 }
 
 func newTestDatedKey(t testingT, seed uint64, versioning Versioning, hasUnits bool) *testDatedKey {
 	k := &testDatedKey{
 		testLink: newTestLink(t), random: rand.New(rand.NewPCG(seed, 0)), versioning: versioning, hasUnits: hasUnits, now: 1e9,
 		current: &control.Configuration{Epoch: 1, Epochs: []control.EpochRecord{{Epoch: 1, State: control.EpochActive}}},
-		given:   map[testDate][]int64{},
+		given:   map[testDate]bool{},
 	}
-	maxOffset := selectRandom(k.random, []int64{3000, 30_000})
+	maxOffset := selectRandom(k.random, []int64{3000, 30_000, 14 * 60_000})
 	k.offsets = []int64{0, maxOffset, k.random.Int64N(maxOffset), k.random.Int64N(maxOffset)}
 	for _, endpoint := range k.listEndpoints() {
-		k.clusters = append(k.clusters, &testDatedCluster{testEndpoint: endpoint, leader: k.random.IntN(len(k.offsets)), configuration: k.current, confirmedAt: k.now})
+		k.clusters = append(k.clusters, &testDatedCluster{testEndpoint: endpoint, leader: k.random.IntN(len(k.offsets)), configuration: k.current})
 	}
 	return k
 }
@@ -60,7 +61,7 @@ func (k *testDatedKey) getPrimary() *testDatedCluster { return k.clusters[1-k.cu
 // sendWrite returns the function that delivers write to the primary's shard.
 func (k *testDatedKey) sendWrite(write Write) (deliver func()) {
 	primary := k.getPrimary()
-	primary.configuration, primary.confirmedAt = k.current, k.now
+	primary.configuration = k.current
 	write.Epoch, write.Time, write.Record = k.current.Epoch, k.readAnyClock(), new(object.Record)
 	if write.Versioning == VersioningOff && k.versioning != VersioningOff && write.Operation != OperationDeletePrefix {
 		write.Versioning = selectRandom(k.random, []Versioning{VersioningEnabled, k.versioning})
@@ -72,7 +73,7 @@ func (k *testDatedKey) sendWrite(write Write) (deliver func()) {
 		}
 		result := primary.write(&write)
 		if record := k.readRecord(primary); record != nil && record.Headers.Version == result.Version {
-			k.given[makeTestDate(record)] = append(k.given[makeTestDate(record)], k.now)
+			k.given[makeTestDate(record)] = true
 		}
 		if result.Target != nil && write.Versioning != VersioningExact {
 			k.versions = append(k.versions, testKey.MakeVersionKey(result.Target.GetID()))
@@ -106,7 +107,7 @@ func (k *testDatedKey) refreshConfiguration(c *testDatedCluster) {
 			k.current.Epochs[index].State = control.EpochDrained
 		}
 	}
-	c.configuration, c.confirmedAt = k.current, k.now
+	c.configuration = k.current
 }
 
 func (k *testDatedKey) failOver() {
@@ -152,6 +153,9 @@ func (k *testDatedKey) runRandomStep() {
 		k.collectTombstones(c)
 	default: // After offsets[1], the slowest clock repeats the fastest one.
 		k.now += selectRandom(k.random, []int64{300, 1000, 1000, 1100, 2000, k.offsets[1], k.offsets[1], 130_000})
+		if k.offsets[1] > 30_000 {
+			k.delayed = nil // The delay of a write counts toward the offset of its clock, which must stay below object.MaxDateLead.
+		}
 	}
 }
 
@@ -188,9 +192,8 @@ func (k *testDatedKey) readRecord(c *testDatedCluster) *object.Record {
 }
 
 func (k *testDatedKey) newValidator(c *testDatedCluster) *control.DateValidator {
-	now := k.readAnyClock()
 	return &control.DateValidator{
-		Configuration: c.configuration, Cluster: c.cluster, Now: time.UnixMilli(now), ConfirmedAt: time.UnixMilli(now - k.now + c.confirmedAt),
+		Configuration: c.configuration, Cluster: c.cluster, Now: time.UnixMilli(k.readAnyClock()),
 		IsEpochActive: c.configuration.Epoch == k.current.Epoch, SelectsAmongVersions: k.versioning != VersioningOff,
 		ReadPrimary: func() *object.Record { return k.readRecord(k.clusters[1-c.configuration.Epoch%2]) },
 	}
@@ -200,14 +203,14 @@ func (k *testDatedKey) newValidator(c *testDatedCluster) *control.DateValidator 
 func (k *testDatedKey) checkDates() {
 	records := []*object.Record{k.readRecord(k.clusters[0]), k.readRecord(k.clusters[1])}
 	for _, record := range records {
-		if record != nil && k.given[makeTestDate(record)] == nil {
-			k.given[makeTestDate(record)] = []int64{k.now}
+		if record != nil {
+			k.given[makeTestDate(record)] = true
 		}
 	}
 	for index, record := range records {
 		validator := k.newValidator(k.clusters[index])
 		for date := range k.given {
-			if record != nil && date.content != record.Content.Version && validator.IdentifiesContent(record, date.seconds) && !k.isWithinOneSecond(date, makeTestDate(record)) {
+			if record != nil && date.content != record.Content.Version && validator.IdentifiesContent(record, date.seconds) {
 				k.t.Fatalf("cluster %s validates content %v, dated %+v, by the date %d of content %v", validator.Cluster, record.Content.Version, record.GetDate(), date.seconds, date.content)
 			}
 		}
@@ -218,19 +221,13 @@ func makeTestDate(record *object.Record) testDate {
 	return testDate{record.GetLastModified() / 1000, record.Content.Version}
 }
 
-func (k *testDatedKey) isWithinOneSecond(x, y testDate) bool {
-	return x.seconds == y.seconds && slices.ContainsFunc(k.given[x], func(first int64) bool {
-		return slices.ContainsFunc(k.given[y], func(second int64) bool { return max(first-second, second-first) < 1000 })
-	})
-}
-
-// checkRevalidation drains everything, after which the key must have one date, which validates on both clusters.
+// checkRevalidation drains everything, after which the key must have one date, which validates on both clusters unless it is shared.
 func (k *testDatedKey) checkRevalidation() {
 	k.drainBacklogs()
 	for _, c := range k.clusters {
 		k.refreshConfiguration(c)
 		k.checkDates()
-		if record := k.readRecord(c); record != nil && !k.newValidator(c).IdentifiesContent(record, k.readRecord(k.getPrimary()).GetLastModified()/1000) {
+		if record := k.readRecord(c); record != nil && !record.GetDate().IsShared && !k.newValidator(c).IdentifiesContent(record, k.readRecord(k.getPrimary()).GetLastModified()/1000) {
 			k.t.Fatalf("after the drain, cluster %s does not validate the primary's date; its own is %+v", c.cluster, record.GetDate())
 		}
 	}
@@ -311,4 +308,81 @@ func TestDateConflictIsResolvedAfterTwoMergesOnAStandby(t *testing.T) {
 	upload.deliver()
 	upload.acknowledge()
 	k.checkRevalidation()
+}
+
+func TestOverwriteWithinOneSecondNeverValidatesOtherContent(t *testing.T) {
+	for name, first := range map[string]Write{
+		"after an upload":   {Operation: OperationPut},
+		"after a self-copy": {Operation: OperationEdit, Registers: object.HeadersRegister},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newTestDatedKey(t, 0, VersioningOff, true)
+			clear(k.offsets)
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.now += 10_000
+			k.sendWrite(first)()
+			k.checkRevalidation() // The standby keeps this content during the overwrites.
+			for range 100 {
+				k.now += 170
+				k.sendWrite(Write{Operation: OperationPut})()
+				k.checkDates()
+				if lead := k.readRecord(k.getPrimary()).GetLastModified() - k.now; lead > 1000 {
+					t.Fatalf("the date is %d ms ahead of the clock, expected at most 1000", lead)
+				}
+			}
+			k.now += 2000
+			k.sendWrite(Write{Operation: OperationPut})()
+			if date := k.readRecord(k.getPrimary()).GetDate(); date.IsShared {
+				t.Errorf("the date after a pause is %+v, expected one that is not shared", date)
+			}
+			k.checkRevalidation()
+		})
+	}
+}
+
+// repeatDateAfterFailover uploads on a, whose leader and gateways are ahead by offset, and again on b when its clock shows the same time.
+func repeatDateAfterFailover(t *testing.T, offset int64, afterFailover func(*testDatedKey)) (validatesOtherContent bool) {
+	k := newSupersededKey(t, offset, true)
+	unshipped := k.readRecord(k.clusters[0])
+	afterFailover(k)
+	k.now = unshipped.GetLastModified()
+	k.sendWrite(Write{Operation: OperationPut})()
+	return k.newValidator(k.getPrimary()).IdentifiesContent(k.readRecord(k.getPrimary()), unshipped.GetLastModified()/1000)
+}
+
+func TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset(t *testing.T) {
+	for _, offset := range []int64{30_000, 20 * 60_000, millisecondsPerHour, millisecondsPerYear} {
+		if repeatDateAfterFailover(t, offset, func(*testDatedKey) {}) {
+			t.Errorf("with a clock offset of %d ms, the date of an unshipped upload validates other content", offset)
+		}
+	}
+}
+
+func TestDateOfAbandonedEpochNeverValidates(t *testing.T) {
+	abandonEpoch := func(k *testDatedKey) { k.current.Epochs[0].State = control.EpochAbandoned }
+	if repeatDateAfterFailover(t, object.MaxDateLead, abandonEpoch) {
+		t.Error("with a clock offset of 15 minutes, the date of a lost upload validates other content")
+	}
+	var violation error
+	if repeatDateAfterFailover(t, millisecondsPerHour, abandonEpoch) {
+		violation = errors.New("with a clock offset of one hour, the date of a lost upload validates other content")
+	}
+	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
+}
+
+func TestUploadDoesNotRepeatTheDateOfAVersionThatADrainCovered(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningEnabled, true)
+	clear(k.offsets)
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainBacklogs()
+	k.now += 10_000
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.failOver()
+	k.now += millisecondsPerHour
+	k.sendWrite(Write{Operation: OperationEdit, Registers: object.HeadersRegister})()
+	k.checkDates()
+	k.drainBacklogs()
+	k.refreshConfiguration(k.getPrimary())
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.checkDates()
 }

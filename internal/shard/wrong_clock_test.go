@@ -75,8 +75,12 @@ func TestWritesWithoutTheLeaderClockGiveNoOtherKeyALead(t *testing.T) {
 	}
 	for now := int64(start); now < start+500; now += 10 {
 		putObject(makeNamedKey("other"), now, object.ClockReading{})
-		if date := putObject(testKey, now, object.ClockReading{Time: now, ClockID: 1}); date != now {
-			t.Fatalf("the hot key's date is %d ms ahead, expected 0", date-now)
+		expected := now
+		if now > start { // The overwrites share the second after that of the first upload.
+			expected = start + 1000
+		}
+		if date := putObject(testKey, now, object.ClockReading{Time: now, ClockID: 1}); date != expected {
+			t.Fatalf("the hot key's date at %d is %d, expected %d", now, date, expected)
 		}
 	}
 	const later = start + 5000

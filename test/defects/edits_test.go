@@ -39,14 +39,14 @@ func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 		"a new date is not shipped": {patch{
 			"internal/shard/merge.go", "if effect.mustShip {", "if false {",
 		}, histories, "has the date"},
-		"two clocks share a date": {patch{
-			"internal/shard/date.go", "clock.ClockID != dates.ClockID ||", "",
-		}, dates, "validates content"},
+		"a shared date validates": {patch{
+			"internal/control/date_validation.go", "isExact && issued.IsShared,", "",
+		}, "TestOverwriteWithinOneSecondNeverValidatesOtherContent", "validates content"},
 		"collection forgets a date": {patch{
 			"internal/shard/date.go", "latest < now {", "latest < 0 {",
 		}, dates, "validates content"},
 		"an undrained epoch's dates are ignored": {patch{
-			"internal/control/date_validation.go", "(isLost || isUnseen)", "(isLost && isUnseen)",
+			"internal/control/date_validation.go", "return epoch.State == EpochUndrained &&", "return false &&",
 		}, dates, "validates content"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, "./internal/shard", test.testName, test.expectedOutput) })

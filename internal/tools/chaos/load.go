@@ -55,6 +55,8 @@ func newLoad(cluster *devcluster.Cluster, seed uint64) (*load, error) {
 		Client:      s3client.Options{Credentials: s3client.Credentials{AccessKeyID: root.AccessKey, SecretAccessKey: root.SecretKey}, Timeout: clientTimeout},
 		Bucket:      bucketName,
 		GetBodySize: getBodySize,
+
+		RevalidatesDates: true,
 	}
 	l := &load{seed: seed, clients: map[topology.Site][]*s3client.Client{}}
 	for _, site := range topology.Clusters {

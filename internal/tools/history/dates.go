@@ -11,12 +11,19 @@ import (
 const maxDateSharingInterval = 1200 * time.Millisecond
 
 // checkDates compares each Last-Modified with the one that its cluster gave before, and
-// the final one with every one that either cluster gave.
+// the final one with every one that either cluster gave. It also checks each 304.
 func (c *keyChecker) checkDates() {
+	readsByDate := map[uint32][]*Operation{}
+	for _, read := range c.answered {
+		readsByDate[read.LastModified] = append(readsByDate[read.LastModified], read)
+	}
 	var previous [topology.ClusterB + 1]*Operation
 	for _, read := range c.answered {
 		if read.LastModified == 0 {
 			continue
+		}
+		if read.ValidatedDate != 0 {
+			c.checkValidatedDate(read, readsByDate[read.ValidatedDate])
 		}
 		if earlier := previous[read.Cluster]; earlier != nil && earlier.End < read.Start && isDateKnownToIssuer(earlier, read) {
 			c.checkDateOrder(earlier, read)
@@ -26,6 +33,16 @@ func (c *keyChecker) checkDates() {
 		}
 		for _, earlier := range c.answered {
 			c.checkDateOrder(earlier, read)
+		}
+	}
+}
+
+// checkValidatedDate checks that none of the reads that returned the date before revalidation had another content. It has no exemption.
+func (c *keyChecker) checkValidatedDate(revalidation *Operation, reads []*Operation) {
+	for _, read := range reads {
+		if read.End < revalidation.Start && read.Versions[ContentIndex] != revalidation.Versions[ContentIndex] {
+			c.addViolation(RuleLastModified, "%v got 304 for the date %d of %v", revalidation, read.LastModified, read)
+			return
 		}
 	}
 }

@@ -45,3 +45,15 @@ func TestCheckFindsAnEarlierDateOfDrainedContent(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFindsA304ForOtherContent(t *testing.T) {
+	first, deletion, second := makeWrite(Put, 1, 1, 1), makeWrite(Delete, 2, 1, 2), makeWrite(Put, 3, 1, 3)
+	for validatedDate, expectsViolation := range map[uint32]bool{0: false, 1000: true, 1001: false} {
+		earlier, later := makeRead(clusterA, first), makeRead(clusterA, second)
+		earlier.LastModified, later.LastModified, later.ValidatedDate = 1000, 1000, validatedDate
+		report := checkSequence(Options{CheckDates: true, LosesDeletedDates: true}, []Operation{first, earlier, deletion, second, later})
+		if err := report.GetError(); (err != nil) != expectsViolation {
+			t.Errorf("with a 304 for the date %d, the error is %v", validatedDate, err)
+		}
+	}
+}

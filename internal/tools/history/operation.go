@@ -169,6 +169,7 @@ type Operation struct {
 	// DelayMicroseconds is the time from the scheduled send time to Start.
 	DelayMicroseconds uint32
 	LastModified      uint32 // Unix seconds, from a successful Get or Head.
+	ValidatedDate     uint32 // The If-Modified-Since of a Head that got 304.
 	Status            uint16 // The HTTP status, or zero if there was no reply.
 	Node              uint16 // The index of the node in SentTo.
 	Kind              Kind

@@ -36,6 +36,8 @@ const (
 
 func (d *deployment) makeWorkloadOptions(bucket string, getBodySize func(history.Value) int) workload.Options {
 	options := workload.Options{
+		RevalidatesDates: true,
+
 		Endpoints: map[topology.Site][]string{},
 		Client: s3client.Options{
 			Credentials: s3client.Credentials{AccessKeyID: d.config.Root.AccessKey, SecretAccessKey: d.config.Root.SecretKey},

@@ -27,6 +27,8 @@ type Options struct {
 	GetKeyName func(key uint32) string
 	// GetBodySize must be a pure function and return at least MinBodySize. It defaults to 1 KiB.
 	GetBodySize func(write history.Value) int
+	// RevalidatesDates makes each Head send the last date that a read of its key returned in If-Modified-Since.
+	RevalidatesDates bool
 }
 
 // Driver executes and records requests. It is safe for concurrent use.
@@ -37,6 +39,7 @@ type Driver struct {
 	bodies    *BodyPattern
 	lastWrite atomic.Uint32
 	exchanges sync.Pool
+	lastDates sync.Map // The Last-Modified of the latest read by key number, if Options.RevalidatesDates is set.
 }
 
 // Request is one operation to execute.
@@ -144,6 +147,9 @@ func (d *Driver) Execute(request Request) history.Operation {
 		operation.DelayMicroseconds = uint32(max(0, operation.Start-request.ScheduledTime).Microseconds())
 	}
 	current.decodeResult(&operation, err)
+	if d.options.RevalidatesDates && operation.LastModified != 0 {
+		d.lastDates.Store(operation.Key, operation.LastModified)
+	}
 	if max(cap(current.body), cap(current.response.Body)) <= maxPooledBufferSize {
 		d.exchanges.Put(current)
 	}

@@ -63,7 +63,7 @@ func (e *exchange) classifyReply(kind history.Kind) history.Outcome {
 	switch {
 	case status/100 == 2 && kind == history.BatchDelete && e.response.GetErrorCode() != "":
 		return history.Unknown
-	case status/100 == 2:
+	case status/100 == 2, status == http.StatusNotModified && kind == history.Head && e.driver.options.RevalidatesDates:
 		return history.Succeeded
 	case status == http.StatusServiceUnavailable, status == http.StatusInsufficientStorage, status == http.StatusPreconditionFailed && kind.IsBound():
 		return history.Refused
@@ -96,6 +96,9 @@ func (e *exchange) decodeValues(operation *history.Operation) {
 	case history.Head:
 		if date, err := fasthttp.ParseHTTPDate(e.response.Header.Peek("Last-Modified")); err == nil {
 			operation.LastModified = uint32(date.Unix())
+		}
+		if operation.Status == http.StatusNotModified {
+			operation.ValidatedDate = e.sentDate
 		}
 		observe(history.HeadersIndex, parseValue(e.response.Header.Peek(writeHeader)))
 	case history.GetTags:

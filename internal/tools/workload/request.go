@@ -8,6 +8,7 @@ import (
 	"html"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -26,6 +27,7 @@ type exchange struct {
 	request  s3client.Request
 	response s3client.Response
 	body     []byte
+	sentDate uint32 // The If-Modified-Since of the latest Head that had one.
 }
 
 // getWrittenValues returns what the write with the given number stores in each register.
@@ -91,6 +93,10 @@ func (e *exchange) sendOperation(operation *history.Operation) error {
 		e.beginRequest(http.MethodGet, key, "")
 	case history.Head:
 		e.beginRequest(http.MethodHead, key, "")
+		if date, found := e.driver.lastDates.Load(operation.Key); found {
+			e.sentDate = date.(uint32)
+			e.addHeader("if-modified-since", time.Unix(int64(e.sentDate), 0).UTC().Format(http.TimeFormat))
+		}
 	case history.GetTags:
 		e.beginRequest(http.MethodGet, key, "tagging=")
 	case history.GetACL:

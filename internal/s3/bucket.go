@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/netip"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -38,15 +40,26 @@ func createBucket(r *request) error {
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
-	err = r.server.control.CreateBucket(r.makeChangeContext(), r.bucketName, r.identity.User, grants, ownership)
-	if errors.Is(err, control.ErrBucketOwned) && r.server.options.Region == defaultRegion {
-		err = r.confirmRepeatedCreation(grants, ownership)
-	}
-	if err != nil {
+	if err := r.submitCreation(grants, ownership); err != nil {
 		return err
 	}
 	r.addHeader("Location", "/"+r.bucketName)
 	return nil
+}
+
+// submitCreation starts again if the user's existing bucket is deleted before it can be compared with the request.
+func (r *request) submitCreation(grants []object.Grant, ownership control.ObjectOwnership) error {
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		err := r.server.control.CreateBucket(r.makeChangeContext(), r.bucketName, r.identity.User, grants, ownership)
+		if !errors.Is(err, control.ErrBucketOwned) || r.server.options.Region != defaultRegion {
+			return err
+		}
+		if err := r.confirmRepeatedCreation(grants, ownership); !errors.Is(err, gateway.ErrNoSuchBucket) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: bucket %q was deleted during each of %d attempts to create it", gateway.ErrUnavailable, r.bucketName, maxAttemptCount)
 }
 
 // confirmRepeatedCreation lets an owner create a bucket again, as Amazon S3 does
@@ -54,6 +67,9 @@ func createBucket(r *request) error {
 // clients such as rclone create their bucket before every upload.
 func (r *request) confirmRepeatedCreation(grants []object.Grant, ownership control.ObjectOwnership) error {
 	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, r.bucketName)
+	if err == nil && bucket.Owner != r.identity.User {
+		return control.ErrBucketExists
+	}
 	if err == nil && !slices.Equal(bucket.Grants, grants) {
 		return s3error.New(s3error.BucketAlreadyOwnedByYou, "You already own the bucket, and it has another ACL. Use PutBucketAcl to change it.")
 	}

@@ -15,10 +15,10 @@ import (
 	"unicode/utf8"
 )
 
-// The limits admit the largest request, a completion of 10,000 parts.
+// The limits admit the largest request, a completion of 10,000 parts that each repeat the five elements of ListParts.
 const (
 	maxDepth        = 8
-	maxElementCount = 50_000
+	maxElementCount = 1 + 10_000*(1+5)
 	whitespace      = " \t\r\n"
 )
 

@@ -46,7 +46,7 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 		page.Entries = slices.Grow(page.Entries, len(entries))
 		for _, entry := range entries {
 			if entry.IsDeleted {
-				query.From = entry.Position.Name
+				query.resumeAt(entry.Position)
 			} else {
 				page.Entries, query.After = append(page.Entries, *entry), entry.Position
 			}
@@ -58,6 +58,15 @@ func (r *Router) List(ctx context.Context, cluster topology.Site, query ListQuer
 		if page.IsTruncated || !hasMore {
 			return page, nil
 		}
+	}
+}
+
+// resumeAt makes the next round start at the deleted record at position. A key can have more ended uploads than a round
+// reads, so that round starts within the key, unless its common prefix has yet to be listed.
+func (q *ListQuery) resumeAt(position ListPosition) {
+	q.From = position.Name
+	if _, hasCommonPrefix := findCommonPrefix(position.Name, q); position.Upload != nil && !hasCommonPrefix {
+		q.After = position
 	}
 }
 

@@ -108,7 +108,9 @@ type recordCursor struct {
 
 func (c recordCursor) seek(name string) *ListEntry {
 	key := object.Key{Bucket: c.query.Bucket, Name: name}
-	if c.query.IsUploads {
+	if after := c.query.After; c.query.IsUploads && after.Name == name && after.Upload != nil {
+		key = key.MakeUploadKey(*after.Upload)
+	} else if c.query.IsUploads {
 		key = key.MakeUploadPrefix()
 	}
 	return c.makeEntry(c.records.Seek(key))

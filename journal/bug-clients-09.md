@@ -3,9 +3,9 @@
 - Class: WRONG
 - State: fixed
 - Found by: an independent test of the clients
-- Test: `TestPartCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation)
-- Cost: a ranged part copy gets 412 for a date that could name another content
+- Test: `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation)
+- Cost: a ranged part copy or an edit gets 412 for a date that could name another content
 
-Stale content is older than the date of an unshipped upload, so the condition held for both. A ranged part copy now validates the date as a ranged GET does. The dates in conditions of ACL and tag edits are not validated in this way.
+Stale content is older than the date of an unshipped upload, so the condition held for both. A ranged part copy now validates the date as a ranged GET does. An ACL edit, tag edit or unversioned self-copy refuses a date that is later than the object's and falls in an undrained epoch.
 
 Its case passes: the copy equals the new content.

@@ -1,11 +1,12 @@
 # guards-10: during a drain, a 403 reveals which private keys exist
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: an independent test of access
-- Test: none yet
-- Cost: none
-- Known issue: During a drain, `x-epochstore-pulled` in a 403 reveals that a private key exists.
+- Test: `TestDenialReportsAPullOnlyToPermittedReaders` (internal/tools/simulation)
+- Cost: if the old primary does not answer a pull, the 403 of a reader whom only the unshipped ACL would allow does not say `incomplete`
 
-Only a key that exists is pulled. Commit d85694a removed the header from every 403, which broke the fix of [22.7](bug-22.7.md): the reader of a public upload in transit got 403 without `incomplete`.
-That change is undone. The header must depend on whether the pulled record allows the reader.
+Only a key that exists is pulled, so `x-epochstore-pulled` in a 403 told an anonymous client which private keys had an unshipped change.
+
+Removing the header from every 403 broke [22.7](bug-22.7.md): the reader of a public upload in transit got 403 without `incomplete`.
+`denyRead` now keeps the header if the user may list the key, or if the pending record or the bucket allows the access. The delay of a pull can still be measured.

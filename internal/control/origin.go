@@ -79,6 +79,10 @@ func (s SetBucketLifecycle) isOutdated(c *Configuration, origin Origin) bool {
 	return c.hasBucketChanged(s.Bucket, origin)
 }
 
+func (b BeginBucketDeletion) isOutdated(c *Configuration, origin Origin) bool {
+	return c.hasBucketChanged(b.Bucket, origin)
+}
+
 func (d DeleteUser) isOutdated(c *Configuration, origin Origin) bool {
 	user := c.FindUser(d.Name)
 	return user != nil && c.getRow(kindUser, string(user.ID)).Revision > origin.CatalogRevision

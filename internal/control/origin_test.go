@@ -61,6 +61,15 @@ func TestDelayedChangeDoesNotReplaceALaterOne(t *testing.T) {
 	replica.expectOutcome(DeleteUser{Name: "ann"}, origin, ErrOutdated)
 }
 
+func TestDeletionDoesNotOutlastTheRevocationOfItsPermission(t *testing.T) {
+	s := newTestState(t)
+	bucket := s.createBucket("photos").GetReference()
+	replica := startSeededReplica(t, s)
+	origin := replica.getOrigin()
+	replica.expectOutcome(SetBucketPolicy{Bucket: bucket}, origin, nil)
+	replica.expectOutcome(BeginBucketDeletion{Bucket: bucket}, origin, ErrOutdated)
+}
+
 func TestDelayedChangeDoesNotCommitInALaterEpoch(t *testing.T) {
 	s := newTestState(t)
 	bucket := s.createBucket("photos").GetReference()
@@ -89,7 +98,7 @@ func TestEveryChangeOfABucketSettingIsWindowedAndCheckedAgainstItsOrigin(t *test
 		if !(&Submission{Name: name}).IsWindowed() {
 			t.Errorf("command %s is not windowed", name)
 		}
-		if commandType != reflect.TypeFor[BeginBucketDeletion]() && !commandType.Implements(reflect.TypeFor[overwritingCommand]()) {
+		if !commandType.Implements(reflect.TypeFor[overwritingCommand]()) {
 			t.Errorf("command %s is not an overwritingCommand", name)
 		}
 	}

@@ -83,7 +83,7 @@ func putBucketACL(r *request) error {
 	if err := r.authorizeGrants(r.makeAccess(), grants); err != nil {
 		return err
 	}
-	return r.server.control.SetBucketGrants(r.makeChangeContext(), r.bucket.Bucket, grants)
+	return r.server.control.SetBucketGrants(r.makeChangeContext(checkACLsEnabled), r.bucket.Bucket, grants)
 }
 
 // authorizeGrants requires that the needed access may replace an ACL by grants.

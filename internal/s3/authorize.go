@@ -1,11 +1,8 @@
 package s3
 
 import (
-	"context"
 	"errors"
 
-	"github.com/epochstore/epochstore/internal/control"
-	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
@@ -65,26 +62,6 @@ func (r *request) checkAccess(bucket gateway.Bucket, needed access) error {
 	return nil
 }
 
-// makeChangeContext returns the context for a change of the request's bucket, which repeats the authorization when the change commits.
-func (r *request) makeChangeContext() context.Context {
-	authorizeChange := func(configuration *control.Configuration) error {
-		if r.bucket.Bucket == nil { // Any user may create a bucket.
-			return nil
-		}
-		current, err := configuration.FindBucket(r.bucket.GetReference())
-		if err != nil {
-			return err
-		}
-		for _, granted := range r.granted {
-			if err := r.checkAccess(gateway.Bucket{Bucket: current}, granted); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return controlrpc.WithRequester(r.server.ctx, controlrpc.Requester{AccessKeyID: r.identity.AccessKeyID, AuthorizeChange: authorizeChange})
-}
-
 func (r *request) resetGranted() {
 	clear(r.granted)
 	r.granted = r.granted[:0]
@@ -130,10 +107,32 @@ func checkExpectedOwner(headers auth.Fields, name string, bucket gateway.Bucket)
 	return nil
 }
 
-// hideMissingKey reveals that key does not exist only to those who may list it.
-func (r *request) hideMissingKey(bucket gateway.Bucket, key string, err error) error {
-	if errors.Is(err, gateway.ErrNoSuchKey) && !r.isAllowed(bucket, access{action: policy.ListBucket, key: key}) {
-		return errAccessDenied
+// hideMissingKey reveals that needed.key does not exist only to those who may list it.
+func (r *request) hideMissingKey(bucket gateway.Bucket, needed access, err error) error {
+	if errors.Is(err, gateway.ErrNoSuchKey) && !r.mayListKey(bucket, needed.key) {
+		return r.denyRead(bucket, needed)
+	}
+	return err
+}
+
+func (r *request) mayListKey(bucket gateway.Bucket, key string) bool {
+	return r.isAllowed(bucket, access{action: policy.ListBucket, key: key})
+}
+
+// denyRead refuses an access after its record has been read. Only a key that exists is pulled, so the
+// response reports a pull only if the user may list the key, or will have the access once the pull is complete.
+func (r *request) denyRead(bucket gateway.Bucket, needed access) error {
+	needed.record = r.pulls.FindPending(bucket, needed.key, needed.versionID)
+	r.hidesPulls = r.hidesPulls || !r.isAllowedForRecord(bucket, needed) && !r.mayListKey(bucket, needed.key)
+	return errAccessDenied
+}
+
+// authorizeRecord is authorizeAccess for a record that the request has read.
+func (r *request) authorizeRecord(needed access, record *object.Record) error {
+	needed.record = record
+	err := r.authorizeAccess(needed)
+	if errors.Is(err, errAccessDenied) {
+		return r.denyRead(r.bucket, needed)
 	}
 	return err
 }
@@ -142,10 +141,9 @@ func (r *request) hideMissingKey(bucket gateway.Bucket, key string, err error) e
 func (r *request) readRecord(needed access) (*object.Record, error) {
 	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, r.key, r.versionID)
 	if err != nil {
-		return nil, r.hideMissingKey(r.bucket, r.key, err)
+		return nil, r.hideMissingKey(r.bucket, needed, err)
 	}
-	needed.record = &record
-	if err := r.authorizeAccess(needed); err != nil {
+	if err := r.authorizeRecord(needed, &record); err != nil {
 		return nil, err
 	}
 	return &record, nil
@@ -153,12 +151,13 @@ func (r *request) readRecord(needed access) (*object.Record, error) {
 
 // readObject returns an object with its body if the user may read it.
 func (r *request) readObject(bucket gateway.Bucket, key string, id object.VersionID) (*gateway.Object, error) {
+	needed := access{action: policy.GetObject, key: key, versionID: id}
 	stored, err := r.server.gateway.GetVersion(r.server.ctx, bucket, key, id)
 	if err != nil {
-		return nil, r.hideMissingKey(bucket, key, err)
+		return nil, r.hideMissingKey(bucket, needed, err)
 	}
-	if !r.isAllowed(bucket, access{action: policy.GetObject, key: key, versionID: id, record: &stored.Record}) {
-		return nil, errAccessDenied
+	if needed.record = &stored.Record; !r.isAllowed(bucket, needed) {
+		return nil, r.denyRead(bucket, needed)
 	}
 	return stored, nil
 }

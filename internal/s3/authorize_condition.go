@@ -34,13 +34,12 @@ func (r *request) authorizeIfMatch(key string, id object.VersionID, etag string)
 	}
 	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, key, id)
 	if err != nil {
-		return r.hideMissingKey(r.bucket, key, err)
+		return r.hideMissingKey(r.bucket, needed, err)
 	}
 	if upload := record.Content.Upload; upload != nil && formatUploadID(*upload) == r.Query.Get("uploadId") {
 		return nil // A repeated completion evaluates no condition.
 	}
-	needed.record = &record
-	if err := r.authorizeAccess(needed); err != nil {
+	if err := r.authorizeRecord(needed, &record); err != nil {
 		return err
 	}
 	// A mismatch fails here, so that etag is never tested against a later object that the user may not read.

@@ -188,6 +188,8 @@ func (r *request) copyRange(stored *gateway.Object, selected byteRange, claim ch
 	}
 	defer source.Close()
 	reader.source, body.HasUndrainedSource = source, r.sawUndrained
+	body.Reader = &probingReader{BodyReader: reader, request: r, probedAt: r.startedAt}
+	defer r.startInterimResponses()()
 	return write(body)
 }
 

@@ -29,6 +29,8 @@ const (
 )
 
 func (s *Server) handleRequest(http *fasthttp.RequestCtx) {
+	// This makes fasthttp flush the response before it handles a pipelined request, which may write to the connection itself.
+	_ = http.SetWriteDeadline(time.Time{})
 	r := s.acquireRequest(http)
 	r.finishResponse(r.serveRequest())
 	s.releaseRequest(r)
@@ -142,7 +144,11 @@ func (r *request) runOperation() error {
 			defer r.server.control.ReleaseForwarding()
 		}
 		r.recordDrainState()
-		return r.operation.handle(r)
+		err := r.operation.handle(r)
+		if err == nil {
+			r.reportBucketChange()
+		}
+		return err
 	}
 	begun, err := r.server.control.BeginRead(r.server.ctx)
 	if err != nil {

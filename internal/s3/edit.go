@@ -3,6 +3,7 @@ package s3
 import (
 	"strings"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
@@ -31,16 +32,33 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 		return nil, err
 	}
 	r.recordDrainState()
+	configuration := r.server.control.GetConfiguration()
 	record, err := r.readRecord(needed)
 	if err != nil {
 		return nil, err
 	}
 	if conditions.namesContent() { // Their result reveals the ETag or the date.
-		if err := r.authorizeAccess(access{action: policy.GetObject, key: r.key, versionID: r.versionID, record: record}); err != nil {
+		if err := r.authorizeRecord(access{action: policy.GetObject, key: r.key, versionID: r.versionID}, record); err != nil {
 			return nil, err
 		}
 	}
+	if r.mayNameUndrainedContent(configuration, record, conditions) ||
+		r.mayNameUndrainedContent(configuration, record, parseReadConditions(r.Headers, copySourceHeader+"-if-")) {
+		return nil, gateway.ErrPreconditionFailed
+	}
 	return record, conditions.checkRecord(record)
+}
+
+// mayNameUndrainedContent reports whether conditions accept record by a later date, which
+// may be that of an upload that has yet to drain. configuration is from before record was read.
+func (r *request) mayNameUndrainedContent(configuration *control.Configuration, record *object.Record, conditions readConditions) bool {
+	seconds, isDate := parseSeconds(conditions.ifUnmodifiedSince)
+	if !isDate || conditions.ifMatch != "" || seconds <= record.GetLastModified()/1000 || !configuration.HasUndrainedEpoch() {
+		return false
+	}
+	validator := r.newDateValidator(configuration, r.bucket, r.key, r.versionID)
+	validator.SelectsAmongVersions = false // The date of a removed version names no undrained content.
+	return !validator.IdentifiesContent(record, seconds)
 }
 
 // editObject applies a metadata edit to the request's object. A precondition on
@@ -53,5 +71,5 @@ func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (ga
 	if err == nil {
 		r.addVersionsHeader(result.Versions)
 	}
-	return result, r.hideMissingKey(r.bucket, r.key, err)
+	return result, r.hideMissingKey(r.bucket, r.makeAccess(), err)
 }

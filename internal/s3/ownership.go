@@ -50,10 +50,10 @@ func (r *request) setObjectOwnership(ownership control.ObjectOwnership) error {
 	if err := r.prepareBucketChange(); err != nil {
 		return err
 	}
-	if err := checkBucketGrants(r.bucket.Grants, r.bucket.Owner, ownership); err != nil {
-		return err
+	checkGrants := func(current *control.Bucket) error {
+		return checkBucketGrants(current.Grants, current.Owner, ownership)
 	}
-	return r.server.control.SetObjectOwnership(r.makeChangeContext(), r.bucket.Bucket, ownership)
+	return r.server.control.SetObjectOwnership(r.makeChangeContext(checkGrants), r.bucket.Bucket, ownership)
 }
 
 // checkBucketGrants refuses an ownership setting that would silently void the grants of a bucket.

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
@@ -41,18 +42,25 @@ func putBucketPolicy(r *request) error {
 		return err
 	}
 	parsed, err := policy.Parse(document, r.bucketName, r.findUser)
-	if err == nil {
-		err = parsed.CheckSamePrincipals(r.bucket.Policy)
-	}
 	switch {
 	case err != nil:
-		return s3error.New(s3error.MalformedPolicy, "The policy is invalid: %v.", err)
+		return newMalformedPolicyError(err)
 	case parsed.UsesSourceAddress() && r.server.options.TrustedProxies == nil:
 		return s3error.New(s3error.MalformedPolicy, "A condition on aws:SourceIp needs s3.trusted_proxies in the configuration file of the nodes.")
-	case parsed.IsPublic() && r.bucket.PublicAccessBlock.BlocksPolicy:
-		return s3error.New(s3error.AccessDenied, "The policy is public, and the bucket has BlockPublicPolicy set.")
 	}
-	return r.setBucketPolicy(parsed)
+	return r.setBucketPolicy(parsed, func(current *control.Bucket) error {
+		if err := parsed.CheckSamePrincipals(current.Policy); err != nil {
+			return newMalformedPolicyError(err)
+		}
+		if parsed.IsPublic() && current.PublicAccessBlock.BlocksPolicy {
+			return s3error.New(s3error.AccessDenied, "The policy is public, and the bucket has BlockPublicPolicy set.")
+		}
+		return nil
+	})
+}
+
+func newMalformedPolicyError(cause error) error {
+	return s3error.New(s3error.MalformedPolicy, "The policy is invalid: %v.", cause)
 }
 
 func deleteBucketPolicy(r *request) error {
@@ -62,8 +70,8 @@ func deleteBucketPolicy(r *request) error {
 	return r.setBucketPolicy(nil)
 }
 
-func (r *request) setBucketPolicy(replacement *policy.Policy) error {
-	if err := r.server.control.SetBucketPolicy(r.makeChangeContext(), r.bucket.Bucket, replacement); err != nil {
+func (r *request) setBucketPolicy(replacement *policy.Policy, preconditions ...func(*control.Bucket) error) error {
+	if err := r.server.control.SetBucketPolicy(r.makeChangeContext(preconditions...), r.bucket.Bucket, replacement); err != nil {
 		return err
 	}
 	return r.sendNoContent()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
@@ -47,6 +48,9 @@ type request struct {
 	// sawUndrained is set if an epoch was undrained at any step. The response reports the oldest state that the request read.
 	sawUndrained bool
 	presence     clientPresence
+	hidesPulls   bool // Set by denyRead.
+	// changeOrigin is the configuration against which the request's bucket change was last submitted.
+	changeOrigin *control.Configuration
 
 	body     bodyReader
 	document *s3xml.Element // The parsed body, kept for a repeated attempt.

@@ -39,13 +39,19 @@ func quoteETag(etag string) string { return `"` + etag + `"` }
 func (r *request) reportWrite(result gateway.WriteResult, err error) (gateway.WriteResult, error) {
 	r.reportLease(result.Lease)
 	if err == nil {
-		r.addHeaderBytes("x-epochstore-version", result.Version.Append(r.scratch[:0]))
+		r.addVersionHeader(result.Version)
 		r.addTargetHeaders(result)
 	}
 	if result.Record != nil {
 		r.addExpirationHeader(result.Record, max(result.ModifiedAt, result.Record.GetLastModified()))
 	}
 	return result, err
+}
+
+func (r *request) addVersionHeader(version object.Version) {
+	if version != (object.Version{}) { // A step of an upload has none before cluster version 3.
+		r.addHeaderBytes("x-epochstore-version", version.Append(r.scratch[:0]))
+	}
 }
 
 func (r *request) reportLease(lease gateway.Lease) {
@@ -81,9 +87,11 @@ func (r *request) addCommonHeaders() {
 	r.addHeader("x-epochstore-cluster", role.Cluster.String())
 	r.addHeaderBytes("x-epochstore-epoch", strconv.AppendUint(r.scratch[:0], uint64(role.Epoch), 10))
 	r.addHeader("x-epochstore-undrained", strconv.FormatBool(role.Undrained || r.sawUndrained))
-	if r.pulls.IsIncomplete() {
+	switch {
+	case r.hidesPulls:
+	case r.pulls.IsIncomplete():
 		r.addHeader("x-epochstore-pulled", "incomplete")
-	} else if r.pulls.HasPulled() {
+	case r.pulls.HasPulled():
 		r.addHeader("x-epochstore-pulled", "true")
 	}
 	// A fenced node knows of no later epoch, but cannot tell whether its own has ended.

@@ -46,14 +46,27 @@ func (w *Write) executeRequest(tx *transaction, result *WriteResult) (WriteStatu
 	case operationCreateLocalUpload:
 		tx.createLocalUpload(w)
 		return StatusApplied, nil
-	case OperationCreateUpload:
-		return w.startUpload(tx)
-	case OperationPutPart:
-		return tx.putPart(w.Key, *w.UploadID, w.Part, w.Time)
-	case OperationAbortUpload:
-		return tx.abortUpload(w.Key, *w.UploadID, w.Time)
+	case OperationCreateUpload, OperationPutPart, OperationAbortUpload:
+		return w.changeUpload(tx, result)
 	}
 	return 0, fmt.Errorf("unknown operation %d", w.Operation)
+}
+
+// changeUpload starts or aborts an upload, or stores a part. A step of a local upload has no version.
+func (w *Write) changeUpload(tx *transaction, result *WriteResult) (status WriteStatus, err error) {
+	previous := tx.state.Version
+	switch w.Operation {
+	case OperationCreateUpload:
+		status, err = w.startUpload(tx)
+	case OperationPutPart:
+		status, err = tx.putPart(w.Key, *w.UploadID, w.Part, w.Time)
+	default:
+		status, err = tx.abortUpload(w.Key, *w.UploadID, w.Time)
+	}
+	if w.hasKeyUnits() && tx.state.Version != previous {
+		result.Version = tx.state.Version
+	}
+	return status, err
 }
 
 // changeRecord runs a put, delete or edit.

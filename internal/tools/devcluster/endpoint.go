@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -83,7 +85,7 @@ func (e *endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			time.Sleep(pollInterval)
 			continue
 		}
-		response, err := e.transport.RoundTrip(e.rewriteRequest(request, target, body))
+		response, err := e.sendRequest(writer, e.rewriteRequest(request, target, body))
 		switch {
 		case err != nil && (isRead || isDialError(err)) && body.canRetry():
 			target.setHealth(healthDown)
@@ -99,6 +101,29 @@ func (e *endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}
 	}
 	writeError(writer, http.StatusServiceUnavailable, "ServiceUnavailable", "No cluster is primary.")
+}
+
+// sendRequest passes the interim responses of a copy on to writer. They keep its client from timing out.
+func (e *endpoint) sendRequest(writer http.ResponseWriter, outbound *http.Request) (*http.Response, error) {
+	if outbound.Header.Get("X-Amz-Copy-Source") == "" && !outbound.URL.Query().Has("x-amz-copy-source") {
+		return e.transport.RoundTrip(outbound)
+	}
+	var mutex sync.Mutex // After a cancellation, the transport can report a response although RoundTrip has returned.
+	hasReturned := false
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasReturned = true
+	}()
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !hasReturned {
+			writer.WriteHeader(status)
+		}
+		return nil
+	}}
+	return e.transport.RoundTrip(outbound.WithContext(httptrace.WithClientTrace(outbound.Context(), trace)))
 }
 
 func isDialError(err error) bool {

@@ -119,3 +119,16 @@ func TestIdempotencyKeyDoesNotRepeatADelete(t *testing.T) {
 		t.Errorf("the node got %d deletes, expected 1", count)
 	}
 }
+
+func TestEndpointForwardsInterimResponsesOfACopy(t *testing.T) {
+	url := startTestEndpoint(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusContinue) })
+	connection, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	fmt.Fprint(connection, "PUT /bucket/copy HTTP/1.1\r\nHost: host\r\nConnection: close\r\nx-amz-copy-source: bucket/key\r\n\r\n")
+	if reply, _ := io.ReadAll(connection); !bytes.HasPrefix(reply, []byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK")) {
+		t.Errorf("the reply is %q, expected 100 and then 200", reply)
+	}
+}

@@ -105,8 +105,10 @@ func (c *connection) writeRequest(request *Request, now time.Time) error {
 
 func (c *connection) readResponse(request *Request, response *Response) error {
 	response.Body = response.Body[:0]
-	if err := response.Header.Read(c.reader); err != nil {
-		return err
+	for isInterim := true; isInterim; isInterim = response.Header.StatusCode() == http.StatusContinue {
+		if err := response.Header.Read(c.reader); err != nil {
+			return err
+		}
 	}
 	status, length := response.Header.StatusCode(), response.Header.ContentLength()
 	if request.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified {

@@ -1,10 +1,11 @@
 # retention-05: a revoked video becomes public on the standby
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of failovers
-- Test: none yet
+- Test: `TestOverwrittenContentShipsWithItsLastMetadata` (internal/replication)
 - Cost: none
-- Known issue: If a large object is made private and then overwritten while it ships, the standby can serve it with its old permissions until the overwrite arrives.
 
-Once the content has been overwritten, `offerLatestMetadata` publishes the record as it was first read. No fix has been tried, for lack of time.
+Once the content had been overwritten, `offerLatestMetadata` published the record as it was first read, without the edits made since.
+Cancelling the transfer would starve a key that is overwritten continuously. So the leader now watches the record during the transfer, and the shard
+keeps its last state when the content is replaced. If the watch missed that moment, the shipment starts again with the current record.

@@ -30,6 +30,8 @@ const (
 	maxAttachedBodySize = 8 << 10
 	// acknowledgeInterval bounds the work that a new leader repeats.
 	acknowledgeInterval = 100 * time.Millisecond
+	// maxAcknowledgeSize is the estimated encoded size after which an acknowledgement takes no further batch.
+	maxAcknowledgeSize = 2 << 20
 	// copyBatchLength is the number of records that one round adds for a rebuilt peer.
 	copyBatchLength = 4096
 )
@@ -208,7 +210,7 @@ func (w *worker) acknowledgeBatches(ctx context.Context, from, to uint64, window
 		}
 		window.releaseSlot()
 		w.addBatch(command, batch)
-		if batch.end < to && time.Since(lastCommit) < acknowledgeInterval {
+		if batch.end < to && time.Since(lastCommit) < acknowledgeInterval && command.Msgsize() < maxAcknowledgeSize {
 			continue
 		}
 		if err := w.Commit(ctx, command); err != nil {

@@ -25,6 +25,7 @@ var (
 	errContentRefused  = errors.New("the peer still needs the content after receiving it")
 	errWaiting         = errors.New("the peer needs another version of the object first")
 	errContentObsolete = errors.New("the peer no longer needs the content")
+	errMetadataUnknown = errors.New("the content was replaced, and its last metadata is unknown")
 )
 
 // shipment is the transfer of one object together with its content.
@@ -35,6 +36,8 @@ type shipment struct {
 	answeredAt      time.Time            // When the peer last answered an offer.
 	readEpoch       object.Epoch         // See header.ReadEpoch.
 	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
+	watch           *shard.ContentWatch  // Nil unless the content has chunks.
+	isPinned        bool                 // See pinnedVersions.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
@@ -46,12 +49,18 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
+	if s.watch, s.isPinned = nil, false; !record.Content.IsInline() {
+		var stopWatch func()
+		s.watch, stopWatch = w.Shard.WatchContent(s.key, record.Content.Version)
+		defer stopWatch()
+	}
 	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	switch {
 	case err != nil || !outcome.NeedsContent() || record.Content.Deleted:
 	case record.Content.IsInline():
 		record, outcome, err = w.shipInlineBody(ctx, s, record)
 	default:
+		defer w.beginVersionTransfer(s, record)()
 		if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
 			record, outcome, err = w.offerLatestMetadata(ctx, s, record)
 		}
@@ -113,19 +122,24 @@ func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *o
 	}
 	transfer, err := w.link.BeginTransfer(ctx, byteCount)
 	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
-	if err == nil && w.isSuperseded(s.key, &record.Content) {
+	if err == nil && w.isSuperseded(s, record) {
 		transfer.Close()
 		return nil, errContentObsolete
 	}
 	return transfer, err
 }
 
-// isSuperseded reports whether a delete or a write of the peer has replaced content. A later upload
+// isSuperseded reports whether a delete or a write of the peer has replaced the content of shipped. A later upload
 // to this cluster does not count, or a key that changes faster than it ships would never ship.
-func (w *worker) isSuperseded(key object.Key, content *object.Content) bool {
-	current, err := w.Shard.GetRecord(key)
-	return err == nil && current != nil && current.Content.Version != content.Version &&
-		(current.Content.Deleted || topology.GetOwner(current.Content.Version.Epoch) != w.cluster)
+func (w *worker) isSuperseded(s *shipment, shipped *object.Record) bool {
+	current, err := w.Shard.GetRecord(s.key)
+	return err == nil && current != nil && current.Content.Version != shipped.Content.Version &&
+		(w.isCancelledBy(current, s, shipped) || topology.GetOwner(current.Content.Version.Epoch) != w.cluster)
+}
+
+// isCancelledBy reports whether current is a tombstone that ends the transfer of shipped.
+func (w *worker) isCancelledBy(current *object.Record, s *shipment, shipped *object.Record) bool {
+	return current.Content.Deleted && (!s.isPinned || !w.isReplacedVersion(s.key, shipped))
 }
 
 func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
@@ -152,11 +166,25 @@ func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *
 	if err != nil {
 		return nil, 0, err
 	}
-	if record == nil || !record.Content.Deleted && record.Content.Version != shipped.Content.Version {
-		record = shipped // The newer content has a dirty entry of its own.
+	if record == nil || record.Content.Version != shipped.Content.Version && !w.isCancelledBy(record, s, shipped) {
+		if record, err = s.getReplacedRecord(shipped); err != nil { // The newer content has a dirty entry of its own.
+			return nil, 0, err
+		}
 	}
 	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	return record, outcome, err
+}
+
+// getReplacedRecord returns the last state of shipped, whose content has been replaced.
+func (s *shipment) getReplacedRecord(shipped *object.Record) (*object.Record, error) {
+	if s.watch == nil { // Without its inline body, the offer publishes nothing.
+		return shipped, nil
+	}
+	record, err := s.watch.GetReplaced()
+	if record == nil {
+		return nil, errMetadataUnknown
+	}
+	return record, err
 }
 
 // shipChunks stages the chunks of record that the peer lacks. It stops early if

@@ -107,7 +107,7 @@ func (u *unitGroups) addObject(dirty shard.DirtyObject) {
 	u.groups[index] = append(u.groups[index], dirty)
 }
 
-// addUnits adds the unit of each group to batch. A unit that cannot be read or exceeds maxBatchUnitsSize is deferred.
+// addUnits adds the unit of each group to batch. A unit that cannot be read or exceeds maxBatchUnitsSize is deferred, and so is a pinned version.
 func (w *worker) addUnits(ctx context.Context, batch *offerBatch, groups [][]shard.DirtyObject) {
 	if len(groups) == 0 {
 		return
@@ -119,6 +119,10 @@ func (w *worker) addUnits(ctx context.Context, batch *offerBatch, groups [][]sha
 	}
 	size := 0
 	for _, group := range groups {
+		query.Pinned = w.pins.getPinned(group[0].Entry.Key.GetObjectKey())
+		if group = batch.deferKey(group, query.Pinned); len(group) == 0 {
+			continue
+		}
 		start := len(batch.merge.Offers)
 		if err != nil || openError != nil || size > maxBatchUnitsSize || w.addUnit(ctx, source, batch, query, group) != nil {
 			for _, dirty := range group {
@@ -129,6 +133,16 @@ func (w *worker) addUnits(ctx context.Context, batch *offerBatch, groups [][]sha
 			size += batch.merge.Offers[index].Msgsize()
 		}
 	}
+}
+
+// deferKey defers the objects of group that have the given key, and returns the others.
+func (b *offerBatch) deferKey(group []shard.DirtyObject, key object.Key) []shard.DirtyObject {
+	return slices.DeleteFunc(group, func(dirty shard.DirtyObject) bool {
+		if dirty.Entry.Key == key {
+			b.deferred = append(b.deferred, deferEntry(dirty.Entry, dirty.Record))
+		}
+		return dirty.Entry.Key == key
+	})
 }
 
 func (w *worker) addUnit(ctx context.Context, source *shard.UnitSource, batch *offerBatch, query shard.UnitQuery, group []shard.DirtyObject) error {
@@ -188,6 +202,7 @@ func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priori
 	if err != nil {
 		return nil, err
 	}
+	query.Pinned = w.pins.getPinned(due.Key.GetObjectKey())
 	for query.Key, query.Offers = due.Key.GetObjectKey(), []shard.Offer{due}; ; r.transfer = nil {
 		var merge shard.Merge
 		bodies, err := w.readUnitExclusively(ctx, &merge, query, body)
@@ -208,8 +223,9 @@ func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priori
 		if outcomes[0] != shard.OutcomeNeedLowerVersions {
 			return outcomes, nil
 		}
+		hasCapacity := (&shard.Merge{Offers: query.Offers}).Msgsize() < maxBatchUnitsSize // An omitted key edit has a dirty entry of its own.
 		for index := len(query.Offers); index < len(outcomes); index++ {
-			if outcomes[index] == shard.OutcomeNeedLowerVersions {
+			if outcomes[index] == shard.OutcomeNeedLowerVersions && (hasCapacity || merge.Offers[index].Key.IsObjectOrVersion()) {
 				query.Offers = append(query.Offers, merge.Offers[index])
 			}
 		}

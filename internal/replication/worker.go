@@ -34,6 +34,7 @@ type worker struct {
 	blobLocks        blobLocks
 	packs            packCollector
 	shipments        *shipmentTable
+	pins             *pinnedVersions
 	progress         *progressMeter
 	peerProbe        chan struct{}                        // Held by the goroutine that probes an unreachable peer.
 	deferredWake     [shard.PriorityCount]chan struct{}   // Signaled when entries may have been deferred.
@@ -65,6 +66,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
 		slowMergeLock:    make(chan struct{}, 1),
 		shipments:        newShipmentTable(),
+		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),
 	}
 	for index := range w.unitReadLocks {

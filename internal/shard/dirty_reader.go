@@ -21,6 +21,8 @@ const (
 	minReadAheadLength = 2 << 10
 	// maxReadAheadValueSize bounds the memory of a reader. Larger records are read again when they are due.
 	maxReadAheadValueSize = 1 << 10
+	// maxReadRecordsSize is the encoded size after which Read takes no further record. One of 10,000 parts has about 570 kB.
+	maxReadRecordsSize = 1 << 20
 	// listStepLength is the number of entries that are decoded without yielding the processor.
 	listStepLength = 512
 )
@@ -62,7 +64,7 @@ func (s *Shard) NewDirtyReader(from, to uint64, needsBody func(*DirtyEntry, *obj
 }
 
 // Read returns up to maxCount further objects without their bodies, and stops once those reach
-// maxBodyBytes. It returns at least one, unless the range has ended.
+// maxBodyBytes or the records reach maxReadRecordsSize. It returns at least one, unless the range has ended.
 func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 	if len(r.entries) == 0 {
 		if err := r.readAhead(); err != nil {
@@ -72,7 +74,7 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 	maxCount = min(maxCount, len(r.entries))
 	objects, records := make([]DirtyObject, maxCount), make([]storedRecord, maxCount)
 	table, count := r.shard.table.Load(), 0
-	for bodyBytes := 0; count < maxCount && bodyBytes < maxBodyBytes; count++ {
+	for bodyBytes, recordBytes := 0, 0; count < maxCount && bodyBytes < maxBodyBytes && recordBytes < maxReadRecordsSize; count++ {
 		dirty, row := &objects[count], r.rows[count]
 		if row.isOversized {
 			var err error
@@ -86,6 +88,7 @@ func (r *DirtyReader) Read(maxCount, maxBodyBytes int) ([]DirtyObject, error) {
 		if err := decodeValue(r.rowKeys[count], row.Row, &records[count]); err != nil {
 			return nil, err
 		}
+		recordBytes += len(row.Value)
 		dirty.Record, dirty.NeedsUnit = &records[count].Record, row.needsUnit
 		applyCoveringVersion(dirty.Record, row.covering)
 		if !row.Body.IsEmpty() && !dirty.Record.Content.Deleted && r.needsBody(dirty.Entry, dirty.Record) {

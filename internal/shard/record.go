@@ -91,6 +91,7 @@ func (tx *transaction) writeRecord(row *recordRow, record object.Record, time in
 // the previous content's blobs, and body becomes the inline body.
 func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body rowstore.Body) error {
 	if record.Content.Version != row.storedVersion {
+		tx.watches.recordReplacement(row.key, &row.Record)
 		if err := tx.releaseContent(row); err != nil {
 			return err
 		}

@@ -38,6 +38,7 @@ type Shard struct {
 	// entry exists, so that a search skips the rows already deleted.
 	deferredFloors [PriorityCount]atomic.Uint64
 	emptyRanges    emptyRanges
+	watches        contentWatches
 
 	readMutex   sync.Mutex
 	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.

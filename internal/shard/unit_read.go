@@ -37,8 +37,10 @@ type UnitQuery struct {
 	// BacklogEnd, unless zero, is the last version of a backlog that users' writes follow. If the latest of Offers is an upload
 	// above it, the unit omits later content. Otherwise an object that changes faster than it ships would never ship.
 	BacklogEnd object.Version
-	Below      object.Key // The Floor of the previous unit, or zero to start at the highest version.
-	RowLimit   int        // The number of versions to read.
+	// Pinned, unless zero, is a version whose removal the unit omits. If it is due with its content, the unit also omits later content.
+	Pinned   object.Key
+	Below    object.Key // The Floor of the previous unit, or zero to start at the highest version.
+	RowLimit int        // The number of versions to read.
 }
 
 type unitReader struct {
@@ -111,7 +113,9 @@ func (r *unitReader) refreshOffers() error {
 		if !row.exists { // It has been collected.
 			row.Record = object.Merge(offer.Record, row.Record)
 		}
-		if row.Record.Content.Deleted {
+		if row.Record.Content.Deleted && offer.Key == r.Pinned && offer.Record.IsVisible() {
+			r.cut = offer.Record.Content.Version
+		} else if row.Record.Content.Deleted {
 			offer.Record, offer.HasBody = row.Record, false
 		}
 		if offer.Record.Content.Version.After(latest.Content.Version) {
@@ -139,7 +143,7 @@ func (r *unitReader) addNullVersion() error {
 
 // addRecord offers record unless the peer or the unit has it. It returns the size that it adds.
 func (r *unitReader) addRecord(key object.Key, record *object.Record) (size int) {
-	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) ||
+	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted ||
 		slices.ContainsFunc(r.Offers, func(offer Offer) bool { return offer.Key == key }) {
 		return 0
 	}

@@ -1,10 +1,10 @@
 # drain-07: an aborted upload is open again
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of failovers
 - Test: `TestAbortedUploadStaysEnded` (internal/shard)
-- Cost: none
-- Known issue: A multipart upload that was aborted on one cluster and completed on the other is open again until the completed object arrives.
+- Cost: applies from cluster version 3
 
-The merge replaces an abort by the peer's later completion, which `isListed` treats as open until the object arrives. No fix has been tried, for lack of time.
+The merge replaced an abort by the peer's later completion, which `isListed` treats as open until the object arrives. A completion now merges as a plain
+tombstone unless the upload is open on the receiver. That also covers a purge, an earlier completion and a tombstone that has been collected.

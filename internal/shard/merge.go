@@ -83,6 +83,9 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 	if edit, isKeyEdit := offer.Key.ParseKeyEdit(); isKeyEdit {
 		return evaluateKeyEdit(source, row, edit, offer)
 	}
+	if m.HasUnits && isPartRemoval(offer) {
+		return effect, merged, nil
+	}
 	if err := row.load(source, offer.Key); err != nil {
 		return effect, merged, err
 	}
@@ -92,6 +95,11 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 	local := &row.Record
 	if merged, err = m.mergeRecords(source, row, offer); err != nil {
 		return effect, merged, err
+	}
+	if m.HasUnits && isCompletion(&merged) {
+		if err := source.keepUploadEnded(row, &merged); err != nil {
+			return effect, merged, err
+		}
 	}
 	changesHistory, shown, err := source.evaluateHistory(local, offer, &merged)
 	if err != nil {

@@ -67,6 +67,21 @@ func isCompletion(record *object.Record) bool {
 	return record.Content.Deleted && record.Content.Upload != nil
 }
 
+// keepUploadEnded turns completion, which is about to replace row, into a plain tombstone unless the upload in row is open.
+func (v view) keepUploadEnded(row *recordRow, completion *object.Record) error {
+	isOpen, err := v.isListed(row.key, &row.Record)
+	if !isOpen {
+		completion.Content.Upload = nil
+	}
+	return err
+}
+
+// isPartRemoval reports whether offer is a part that the end of its upload has covered. A merge ignores it, because
+// it could overtake the completed object. The receiver removes the part itself once the upload has ended there.
+func isPartRemoval(offer *Offer) bool {
+	return offer.Key.GetNamespace() == object.NamespaceParts && offer.Record.Content.Deleted
+}
+
 // makeCompletion returns the tombstone of the upload in row that produced content.
 func makeCompletion(row *recordRow, content *object.Content) *object.Record {
 	completion := row.Record

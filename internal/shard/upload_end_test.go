@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 func TestCompletionReplacesThePeersCompletion(t *testing.T) {
@@ -27,25 +24,29 @@ func TestAbortedUploadStaysEnded(t *testing.T) {
 	link.a.write(&Write{Operation: OperationAbortUpload, UploadID: &testUploadID})
 	link.b.run(&AdvanceEpoch{Epoch: 2})
 	link.b.completeUpload(part)
-	link.b.shipKey(testUploadKey)
-	upload, _, err := link.a.ReadUpload(testKey, testUploadID, 0, 1)
-	require.NoError(t, err)
-	var violation error
-	if upload != nil {
-		violation = errors.New("the aborted upload is open")
-	}
-	knownbug.ExpectFailure(t, "drain-07", violation)
+	link.b.shipKeyWithUnits(testUploadKey)
+	link.a.requireUpload(false)
+	link.finishMaintenance()
+	link.a.requireUpload(false)
 }
 
 func TestOpenUploadKeepsItsListedPart(t *testing.T) {
 	link, _ := startShippedUpload(t)
 	link.a.completeUpload(link.a.uploadPart(2, 1))
-	link.a.shipKey(testUploadKey.MakePartKey(1))
-	upload, parts, err := link.b.ReadUpload(testKey, testUploadID, 0, 1)
-	require.NoError(t, err)
-	var violation error
-	if upload != nil && len(parts) == 0 {
-		violation = errors.New("the open upload has lost part 1")
+	link.a.shipKeyWithUnits(testUploadKey.MakePartKey(1))
+	link.b.requireUpload(true, 1)
+	link.a.shipKeyWithUnits(testUploadKey)
+	link.b.requireUpload(true, 1)
+	link.finishMaintenance()
+	if keys := link.b.listStoredKeys(); len(keys) != 1 || keys[0] != testKey {
+		t.Errorf("the standby stores %v, expected only the object", keys)
 	}
-	knownbug.ExpectFailure(t, "history-02", violation)
+}
+
+// shipKeyWithUnits is shipKey under release.VersionKeyUnits.
+func (e *testEndpoint) shipKeyWithUnits(key object.Key) {
+	offer := e.readOffer(key)
+	offer.merge.HasUnits = true
+	offer.deliver()
+	offer.acknowledge()
 }

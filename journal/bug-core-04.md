@@ -1,10 +1,14 @@
-# core-04: DeleteBucket orphans retained copies
+# core-04: DeleteBucket orphaned retained copies
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: an independent test of the core
-- Test: none yet
+- Test: `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (internal/tools/simulation)
 - Cost: none
-- Known issue: After a bucket is deleted, its retained copies can be neither restored nor purged.
 
-`checkEmpty` ignores retained copies, which are keyed by the bucket's ID, while `restore` and `purge` resolve a live bucket by name.
+After a bucket was deleted, its retained copies could be neither restored nor purged. They are keyed by the bucket's ID, while `restore` and `purge` resolved a live bucket by name.
+
+Both commands and `drain-report --prefix` now accept the name `#ID` that `drain-report` prints for a deleted bucket. `restore` then writes to the bucket in `--to-bucket`.
+Refusing DeleteBucket instead would have blocked the owner for seven days with objects that S3 does not show, and would have needed the standby.
+
+The original script was not kept, so no case on real processes was rerun.

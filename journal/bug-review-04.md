@@ -9,3 +9,5 @@
 A completion of 10,000 parts with the elements of ListParts got `400 MalformedXML`, because the parser allowed 50,000 elements.
 
 The limit is now that of the largest completion: each part with its number, date, ETag, size and checksum.
+
+Its case passes: the document parses.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,7 +24,8 @@ func newRestoreCommand() *cobra.Command {
 	}
 	var request gateway.Restoration
 	command.Flags().Uint32Var((*uint32)(&request.Epoch), "epoch", 0, "the epoch of the superseded change (required)")
-	command.Flags().StringVar(&request.NewKey, "to", "", "the key to write, in the same bucket (required)")
+	command.Flags().StringVar(&request.NewKey, "to", "", "the key to write, in the same bucket or --to-bucket (required)")
+	command.Flags().StringVar(&request.NewBucket, "to-bucket", "", "the bucket to write, if BUCKET is deleted and so has the form #ID")
 	command.Flags().StringVar(&request.VersionID, "version-id", "", "the version to restore, if the key has several from --epoch")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace the object at --to if there is one")
 	setAdminRunner(command, func(command *cobra.Command, client *admin.Client, arguments []string) error {
@@ -38,7 +40,7 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s as a private object: version %s, ETag %s.\n", quoteIfNeeded(request.Bucket+"/"+request.NewKey), result.Version, result.ETag)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s as a private object: version %s, ETag %s.\n", quoteIfNeeded(cmp.Or(request.NewBucket, request.Bucket)+"/"+request.NewKey), result.Version, result.ETag)
 		return err
 	})
 	return command

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -22,6 +23,9 @@ func (b bucketNames) getName(id object.BucketID) string {
 }
 
 func (b bucketNames) findID(name string) (object.BucketID, error) {
+	if id, isDeleted := gateway.ParseDeletedBucket(name); isDeleted {
+		return id, nil
+	}
 	for id, candidate := range b {
 		if candidate == name {
 			return id, nil

@@ -72,7 +72,7 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string, overrid
 // ServePurges makes a node answer Client.PurgePrefix.
 func ServePurges(t *transport.Transport, objects *gateway.Gateway, control *controlrpc.Client) {
 	transport.HandleJSON(t, methodPurgePrefix, transport.AccessOperator, func(ctx context.Context, _ topology.NodeID, request purgeRequest) (struct{}, error) {
-		bucket, err := objects.ResolveBucket(ctx, request.Bucket)
+		bucket, err := objects.ResolveOperatorBucket(ctx, request.Bucket)
 		if err == nil && !request.OverridesPolicy {
 			bucket.Authorizer = purgeAuthorizer{control}
 			err = bucket.Authorizer.ReauthorizeWrite(bucket, request.Prefix)

@@ -37,6 +37,7 @@ type Bucket struct {
 	Pulls *PullRecorder
 
 	revision         uint64
+	isDeleted        bool // See ResolveOperatorBucket.
 	namesNullVersion bool // The write being committed has versionId=null, which matters if versioning begins meanwhile.
 }
 
@@ -93,6 +94,10 @@ func (g *Gateway) findBucket(ctx context.Context, configuration *control.Configu
 // revalidateBucket checks that bucket still exists with the permissions that the
 // request was authorized by, and, if checksVersioning, with the same versioning state.
 func (g *Gateway) revalidateBucket(ctx context.Context, bucket Bucket, checksVersioning bool) error {
+	if bucket.isDeleted {
+		_, err := g.ResolveOperatorBucket(ctx, bucket.Name)
+		return err
+	}
 	current, err := g.refreshBucket(ctx, bucket.Name)
 	if err == nil && (current.ID != bucket.ID || checksVersioning && current.Versioning != bucket.Versioning || !current.HasSamePermissions(bucket.Bucket)) {
 		return ErrBucketChanged

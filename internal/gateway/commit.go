@@ -126,7 +126,7 @@ func (g *Gateway) sendWrite(ctx context.Context, bucket Bucket, id topology.Shar
 	// The configuration is read after the lease, so it includes every deletion
 	// flag from before this epoch, for which the shard may hold no fence.
 	configuration := g.control.GetConfiguration()
-	current := configuration.GetBucket(bucket.Name)
+	current := bucket.findCurrent(configuration)
 	switch {
 	case current == nil || current.ID != bucket.ID:
 		return WriteResult{}, errStaleConfiguration

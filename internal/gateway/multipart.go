@@ -18,6 +18,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+var errPartReplaced = fmt.Errorf("%w: a listed part was uploaded again during the completion", ErrUnavailable)
+
 // CreateUpload starts a multipart upload. The upload and its parts replicate like objects.
 // The IfMatch and IfAbsent of condition must hold now, and again at the completion.
 func (g *Gateway) CreateUpload(ctx context.Context, bucket Bucket, name string, metadata Metadata, checksum object.Checksum, condition Condition) (WriteResult, error) {
@@ -96,7 +98,11 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket Bucket, name string
 	if bucket.Cluster, err = g.findWritableCluster(ctx); err != nil {
 		return result, err
 	}
-	result, err = g.publishUpload(ctx, bucket, name, id, &completion)
+	for range maxCommitAttempts {
+		if result, err = g.publishUpload(ctx, bucket, name, id, &completion); !errors.Is(err, errPartReplaced) {
+			break
+		}
+	}
 	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrPreconditionFailed) {
 		return g.findCompletion(ctx, bucket, name, id, &completion, result, err)
 	}
@@ -142,6 +148,9 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 		return WriteResult{}, err
 	}
 	result, err := g.commitPut(ctx, bucket, g.newPut(bucket, name, &record, condition), nil)
+	if errors.Is(err, ErrInvalidPart) { // The shard compares blobs, so the part may still have the listed ETag.
+		return WriteResult{}, errPartReplaced
+	}
 	result.Lease.Undrained = result.Lease.Undrained || hasUndrainedSource
 	return result, err
 }

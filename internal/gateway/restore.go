@@ -22,6 +22,7 @@ type Restoration struct {
 	Bucket, Key string
 	Epoch       object.Epoch // Of the superseded change.
 	VersionID   string       // If empty, the key's last version of Epoch.
+	NewBucket   string       `json:",omitempty"` // Set if, and only if, Bucket has the form "#ID" of a deleted bucket.
 	NewKey      string
 	Overwrite   bool // NewKey may exist.
 }
@@ -29,11 +30,11 @@ type Restoration struct {
 // RestoreObject writes a retained copy or a version as a new object with the same body, owner, headers and
 // tags. The object is private, because its grants may have been revoked since.
 func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (WriteResult, error) {
-	bucket, err := g.ResolveBucket(ctx, request.Bucket)
+	source, bucket, err := g.resolveRestoration(ctx, request)
 	if err != nil {
-		return WriteResult{}, fmt.Errorf("bucket %q: %w", request.Bucket, err)
+		return WriteResult{}, err
 	}
-	retained, err := g.readRestorationSource(ctx, bucket, request)
+	retained, err := g.readRestorationSource(ctx, source, request)
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -52,6 +53,21 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 		err = fmt.Errorf("key %q exists; choose another key or pass --overwrite", request.NewKey)
 	}
 	return result, err
+}
+
+func (g *Gateway) resolveRestoration(ctx context.Context, request Restoration) (source, target Bucket, err error) {
+	switch source, err = g.ResolveOperatorBucket(ctx, request.Bucket); {
+	case err != nil:
+		return source, target, fmt.Errorf("bucket %q: %w", request.Bucket, err)
+	case source.isDeleted != (request.NewBucket != ""):
+		return source, target, fmt.Errorf(`bucket %q has --to-bucket %q, expected that option only and always for a deleted bucket ("#ID")`, request.Bucket, request.NewBucket)
+	case !source.isDeleted:
+		return source, source, nil
+	}
+	if target, err = g.ResolveBucket(ctx, request.NewBucket); err != nil {
+		err = fmt.Errorf("bucket %q: %w", request.NewBucket, err)
+	}
+	return source, target, err
 }
 
 // readRestorationSource returns the retained copy, or a version that the bucket still has if that is newer.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,22 +155,31 @@ func (s *Shard) ListMovedBodies(from BodyKey, limit int) (bodies []StoredBody, n
 // ReadStoredBodies returns the verified bytes of bodies. An element is nil if its row has
 // changed, or if it cannot be read, which the error then reports.
 func (s *Shard) ReadStoredBodies(ctx context.Context, stored []StoredBody) (results [][]byte, firstError error) {
+	results = s.ReadIntactBodies(ctx, stored)
+	for index := range stored {
+		if results[index] == nil {
+			var err error
+			results[index], err = s.RecoverBody(ctx, &stored[index])
+			firstError = cmp.Or(firstError, err)
+		}
+	}
+	return results, firstError
+}
+
+// ReadIntactBodies is ReadStoredBodies without repairs. An element is nil if it needs RecoverBody.
+func (s *Shard) ReadIntactBodies(ctx context.Context, stored []StoredBody) [][]byte {
 	bodies := make([]rowstore.Body, len(stored))
 	for index := range stored {
 		bodies[index] = stored[index].Body
 	}
-	results = s.readBodies(ctx, bodies)
-	for index := range stored {
-		if results[index] != nil {
-			continue
-		}
-		var err error
-		results[index], err = pack.FetchBody(ctx, s.packReader, nil, func() ([]byte, *pack.Address, error) {
-			return s.locateBody(stored[index].Key, bodies[index], nil)
-		})
-		if firstError == nil && !errors.Is(err, rowstore.ErrBodyReplaced) {
-			firstError = err
-		}
+	return s.readBodies(ctx, bodies)
+}
+
+// RecoverBody reads a body from any source, which can take seconds. It returns nil if the row has changed.
+func (s *Shard) RecoverBody(ctx context.Context, stored *StoredBody) ([]byte, error) {
+	content, err := pack.FetchBody(ctx, s.packReader, nil, func() ([]byte, *pack.Address, error) { return s.locateBody(stored.Key, stored.Body, nil) })
+	if errors.Is(err, rowstore.ErrBodyReplaced) {
+		return nil, nil
 	}
-	return results, firstError
+	return content, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,6 +21,8 @@ const (
 	readStepBytes = 1 << 20
 	// manifestEntryOverhead bounds the bytes that a manifest adds to a key.
 	manifestEntryOverhead = 4
+	// maxFailedReadTime is how long one relocator spends on bodies that no source supplies.
+	maxFailedReadTime = 2 * time.Second
 )
 
 func getCost(body *shard.StoredBody) int64 { return max(int64(body.Body.GetLength()), minBodyCost) }
@@ -34,7 +37,8 @@ type relocator struct {
 	pending     []shard.StoredBody
 	pendingCost int64
 	// readError is the first failure to read a body. Such a body stays where it is and blocks no other.
-	readError error
+	readError      error
+	failedReadTime time.Duration
 }
 
 // queueBody queues body, and writes a pack once there are enough.
@@ -94,9 +98,13 @@ func (r *relocator) copyBodies(ctx context.Context, target *packwriter.Pack, bod
 		for cost := int64(0); count < len(bodies) && cost < readStepBytes; count++ {
 			cost += getCost(&bodies[count])
 		}
-		contents, err := r.Shard.ReadStoredBodies(ctx, bodies[:count])
-		r.readError = cmp.Or(r.readError, err)
-		err = r.options.Scheduler.RunSlice(ctx, func() error {
+		contents := r.Shard.ReadIntactBodies(ctx, bodies[:count])
+		for index := range contents {
+			if contents[index] == nil {
+				contents[index] = r.recoverBody(ctx, &bodies[index])
+			}
+		}
+		err := r.options.Scheduler.RunSlice(ctx, func() error {
 			for index, content := range contents {
 				if body := &bodies[index]; content != nil {
 					relocations = append(relocations, body.MakeRelocation(target.Add(body.Key, content)))
@@ -110,6 +118,20 @@ func (r *relocator) copyBodies(ctx context.Context, target *packwriter.Pack, bod
 		bodies = bodies[count:]
 	}
 	return relocations, nil
+}
+
+// recoverBody returns nil if body stays where it is. While the other cluster is
+// unreachable, each lost body of the log takes a timeout, so the time for those is bounded.
+func (r *relocator) recoverBody(ctx context.Context, body *shard.StoredBody) []byte {
+	if !body.Body.IsPacked() && r.failedReadTime > maxFailedReadTime {
+		return nil
+	}
+	start := time.Now()
+	content, err := r.Shard.RecoverBody(ctx, body)
+	if err != nil {
+		r.readError, r.failedReadTime = cmp.Or(r.readError, err), r.failedReadTime+time.Since(start)
+	}
+	return content
 }
 
 func (r *relocator) commitRelocations(ctx context.Context, relocations []shard.Relocation) error {

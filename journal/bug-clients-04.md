@@ -9,3 +9,5 @@
 While 130 slow uploads held a node's large buffers, forms and chunked PUTs of 1 KB got `SlowDown`. A body of unknown size reserved a large buffer before its first byte.
 
 It now starts in a small buffer, and reserves a large one only when it exceeds 64 KiB.
+
+Its case passes on real processes.

@@ -10,3 +10,5 @@ Only a key that exists is pulled, so `x-epochstore-pulled` in a 403 told an anon
 
 Removing the header from every 403 broke [22.7](bug-22.7.md): the reader of a public upload in transit got 403 without `incomplete`.
 `denyRead` now keeps the header if the user may list the key, or if the pending record or the bucket allows the access. The delay of a pull can still be measured.
+
+Its case passes on real processes.

@@ -9,3 +9,5 @@
 A chunked PUT with a wrong `x-amz-checksum-crc32` in its HTTP trailer replaced the object. Only headers and aws-chunked trailers were read.
 
 A checksum or `Content-MD5` in an HTTP trailer now gets 400: before the body if the `Trailer` header declares it, and otherwise before the commit.
+
+Its case passes on real processes.

@@ -9,3 +9,5 @@
 A copy from `my+photo.jpg`, the form encoding of `my photo.jpg`, got 404 or the bytes of another key. `parseCopySource` kept `+`, and now decodes it as a space.
 
 Amazon S3 was not tested. Issue 1821 of aws/aws-sdk-js reports that it answers `NoSuchKey` for a key with `+` unless the source is percent-encoded.
+
+Its case passes on real processes.

@@ -11,3 +11,5 @@ rclone and restic failed for a user with an ACL grant, because they read what th
 Without ownership controls, an uploader with `WRITE` owns its object again. That gives it nothing new, because `WRITE` already lets it set any tags and grants in the upload.
 
 A record of 1.1.0 does not say whether an ACL or a policy allowed its upload. In a bucket that has never had a policy it was the ACL, and the stored owner always counts. In any other, it counts while that user has `WRITE`.
+
+On real processes, restic and rclone back up and check their files with only `READ` and `WRITE` on the bucket.

@@ -53,12 +53,8 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 // may be that of an upload that has yet to drain. configuration is from before record was read.
 func (r *request) mayNameUndrainedContent(configuration *control.Configuration, record *object.Record, conditions readConditions) bool {
 	seconds, isDate := parseSeconds(conditions.ifUnmodifiedSince)
-	if !isDate || conditions.ifMatch != "" || seconds <= record.GetLastModified()/1000 || !configuration.HasUndrainedEpoch() {
-		return false
-	}
-	validator := r.newDateValidator(configuration, r.bucket, r.key, r.versionID)
-	validator.SelectsAmongVersions = false // The date of a removed version names no undrained content.
-	return !validator.IdentifiesContent(record, seconds)
+	return isDate && conditions.ifMatch == "" && seconds > record.GetLastModified()/1000 &&
+		r.newDateValidator(configuration, r.bucket, r.key, r.versionID).MayBelongToUndrainedEpoch(seconds)
 }
 
 // editObject applies a metadata edit to the request's object. A precondition on

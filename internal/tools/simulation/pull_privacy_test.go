@@ -43,7 +43,8 @@ func TestEditRefusesTheDateOfAnUnshippedUpload(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		unshippedDate := time.Now().UTC().Format(http.TimeFormat)
 		f.failOverWithUnshippedUpload("photo")
-		for date, expected := range map[string]int{unshippedDate: http.StatusPreconditionFailed, staleDate: http.StatusOK} {
+		laterDate := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+		for date, expected := range map[string]int{unshippedDate: http.StatusPreconditionFailed, staleDate: http.StatusOK, laterDate: http.StatusOK} {
 			headers := []s3client.Header{{Name: "if-unmodified-since", Value: date}, {Name: "x-amz-acl", Value: "public-read"}}
 			f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut, Key: "photo", Query: "acl=", Headers: headers}, expected, "an ACL edit with the date "+date)
 		}

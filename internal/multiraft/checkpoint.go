@@ -88,6 +88,7 @@ func (l *loop) startCheckpointIfDue() {
 			}
 		}
 	}
+	l.recordLastEntries() // The next replay may start after the gap that caused a lost tail.
 	l.records.writtenBytes, l.records.writtenEntries = 0, 0
 	l.checkpointer.isRunning, l.checkpointer.isRequested, l.checkpointer.lastTick = true, false, l.tick
 	savedStart := min(replayStart, peerStart)

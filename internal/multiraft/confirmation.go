@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -23,11 +21,8 @@ import (
 
 const (
 	// absentVoterTicks is how long a replica waits for enough replies before it
-	// relies on a bare quorum and its watermark.
+	// relies on a bare quorum and its watermark, and how long a leader waits before it records an absence.
 	absentVoterTicks = 5
-	// floorTimeoutTicks is how long an intact replica withholds its vote for an
-	// entry that only an absent voter has.
-	floorTimeoutTicks = int(time.Minute / tickInterval)
 	// replyExpiryTicks is the interval at which a replica discards the replies that show old disks.
 	replyExpiryTicks = 10
 )
@@ -53,9 +48,13 @@ type probeReply struct {
 	isSenderBehind bool
 
 	// isExtended means that the remaining fields are sent, which needs release.VersionKeyUnits.
-	isExtended   bool
-	baseline     EntryID // Of persistentState.
-	isRecovering bool
+	isExtended      bool
+	baseline        EntryID // Of persistentState.
+	isRecovering    bool
+	isVerified      bool    // The replica is confirmed, and Group.isVerified is true.
+	lostLast        EntryID // Of salvage.
+	absence         absenceReport
+	isAbsenceRecent bool
 }
 
 type confirmation struct {
@@ -160,8 +159,10 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		r.restartTermWithout(from)
 	} else {
 		reply.term, reply.last, reply.detachedLast = status.Term, r.getReportedLast(), r.salvage.last
-		reply.isExtended = r.group.host.options.GetClusterVersion() >= release.VersionKeyUnits
+		reply.isExtended = r.group.host.hasExtendedFormats()
 		reply.baseline, reply.isRecovering = r.state.baseline, r.isRecovering()
+		reply.isVerified, reply.lostLast = r.confirmation.isConfirmed && r.group.isVerified(), r.salvage.lostLast
+		reply.absence, reply.isAbsenceRecent = r.absence.report, r.absence.isRecent(r.group.host.getUptime())
 		reply.appliedIndex, reply.membership = r.applied.entry.Index, r.applied.membership
 		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed && !r.state.isDamaged, r.leader != nil
 	}
@@ -222,11 +223,6 @@ func (r *replica) tickConfirmation() {
 	}
 	r.sendProbes()
 	r.confirmIfPossible()
-	if _, isWatermarkKnown := r.getStoredWatermark(); isWatermarkKnown && r.leaderlessTicks > floorTimeoutTicks && !r.state.isDamaged {
-		// The voter that had the floor's entry is absent. Had it been absent at the
-		// start, a bare quorum and the watermark would have confirmed this replica.
-		c.voteFloor = EntryID{}
-	}
 }
 
 // findLatestMembership returns the membership of the replica that has applied the most.
@@ -289,14 +285,19 @@ func (r *replica) confirmIfPossible() {
 			r.logger.Error("the group's latest log lacks a committed entry: its disks are old", "last", summary.last, "watermark", watermark, "committed", committed)
 			r.publishStatus()
 		}
+	case r.mayLackCommittedTail(summary):
+		if summary.isComplete && !c.isGroupBehind {
+			c.isGroupBehind = true
+			r.logger.Error("a quorum has lost the records after the group's last entry, which may have been committed", "last", summary.last)
+			r.publishStatus()
+		}
 	case isBehind:
 		isConfirmed = summary.membership.intersectsQuorums(r.self, r.hasAuthoritativeLog)
 	case summary.membership.intersectsQuorums(r.self, hasReplied):
 		isConfirmed = true
 	default:
-		// Control voters have no watermarks, so a bare quorum that has restarted as a whole could be arbitrarily old.
-		hasEvidence := !r.group.id.IsControl() || slices.ContainsFunc(summary.membership.voters, r.hasAuthoritativeLog)
-		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && c.ageTicks >= absentVoterTicks && summary.membership.hasQuorum(hasReplied)
+		hasEvidence := r.hasCurrentQuorum(summary.membership, watermark) && (!r.group.id.IsControl() || r.hasControlEvidence(summary.membership))
+		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && c.ageTicks >= absentVoterTicks
 	}
 	if isConfirmed {
 		r.completeConfirmation(summary, isBehind)
@@ -311,6 +312,7 @@ func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 		r.state.baseline = summary.baseline
 		r.saveState()
 	}
+	r.group.hasVerifiedPeers.Store(len(summary.membership.voters) > 1 && summary.membership.intersectsQuorums(r.self, func(peer topology.NodeID) bool { return c.replies[peer].isVerified }))
 	r.raiseTerm(summary.term)
 	if summary.isComplete && !summary.hasLeader {
 		r.heartbeat.votesSuspendedUntil = 0 // No replica holds a read lease.

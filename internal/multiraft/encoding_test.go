@@ -22,6 +22,8 @@ func encodeItems(items []frameItem) []byte {
 			writer.writeProbe(item.group, item.probe)
 		case itemProbeReply:
 			writer.writeProbeReply(item.group, item.reply)
+		case itemAbsenceReport:
+			writer.writeAbsenceReport(item.group, item.absence)
 		}
 	}
 	return bytes.Join(writer.finishParts(), nil)
@@ -55,6 +57,11 @@ var sampleItems = []frameItem{
 		nonce: 1, term: 2, last: EntryID{3, 4}, appliedIndex: 5, isConfirmed: true,
 		membership: membership{voters: allNodes[:4], learners: allNodes[4:], incoming: node3, outgoing: node2},
 	}},
+	{kind: itemProbeReply, reply: probeReply{
+		membership: membership{voters: threeNodes, learners: allNodes[4:]}, isExtended: true, baseline: EntryID{1, 2}, isVerified: true,
+		lostLast: unknownEntry, absence: absenceReport{term: 3, tick: 4, voters: allNodes[3:]}, isAbsenceRecent: true,
+	}},
+	{group: ControlGroup, kind: itemAbsenceReport, absence: absenceReport{term: 3, tick: 4, voters: allNodes[3:]}},
 }
 
 func TestFrameRoundTrip(t *testing.T) {

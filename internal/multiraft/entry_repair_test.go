@@ -53,7 +53,8 @@ func TestFollowerCatchesUpPastBodyWithoutIntactCopy(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.crashWhenIdle(node2)
 		c.write(3)
-		c.crashWhenIdle(node0, node1)
+		time.Sleep(2 * time.Second)
+		c.crash(node0, node1) // A watermark above the log of node2 would make node0 wait for node1.
 		c.corruptItemBody(node0, 2)
 		c.start(node0, node2)
 		c.write(1)

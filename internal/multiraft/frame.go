@@ -20,6 +20,7 @@ const (
 	itemProbeReply
 	itemHeartbeat // A message with heartbeatFields.
 	itemExtendedProbeReply
+	itemAbsenceReport
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -33,6 +34,7 @@ type frameItem struct {
 	heartbeat heartbeatFields
 	probe     probe
 	reply     probeReply
+	absence   absenceReport
 }
 
 func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
@@ -70,8 +72,14 @@ func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 	w.scratch = appendMembership(w.scratch, reply.membership)
 	w.writeUvarints(reply.detachedLast.Term, reply.detachedLast.Index)
 	if reply.isExtended {
-		w.writeUvarints(reply.baseline.Term, reply.baseline.Index, encodeBool(reply.isRecovering))
+		w.writeUvarints(reply.baseline.Term, reply.baseline.Index, encodeBool(reply.isRecovering), encodeBool(reply.isVerified), reply.lostLast.Term, reply.lostLast.Index, encodeBool(reply.isAbsenceRecent))
+		w.writeAbsenceFields(reply.absence)
 	}
+}
+
+func (w *partWriter) writeAbsenceReport(group GroupID, report absenceReport) {
+	w.writeUvarints(uint64(group), uint64(itemAbsenceReport))
+	w.writeAbsenceFields(report)
 }
 
 func (d *decoder) readFrameItem(item *frameItem) {
@@ -102,7 +110,11 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		}
 		if item.reply.isExtended {
 			item.kind, item.reply.baseline, item.reply.isRecovering = itemProbeReply, d.readEntryID(), d.readBool()
+			item.reply.isVerified, item.reply.lostLast = d.readBool(), d.readEntryID()
+			item.reply.isAbsenceRecent, item.reply.absence = d.readBool(), d.readAbsenceReport()
 		}
+	case itemAbsenceReport:
+		item.absence = d.readAbsenceReport()
 	default:
 		d.fail()
 	}

@@ -54,6 +54,8 @@ type Group struct {
 	status       atomic.Pointer[Status]
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64
+	// hasVerifiedPeers means that peers for which isVerified was true, and which intersect every quorum, confirmed the replica.
+	hasVerifiedPeers atomic.Bool
 
 	// backgroundApplyTime is how long the latest batch that ended in a background entry of this leader took.
 	backgroundApplyTime atomic.Int64
@@ -193,10 +195,14 @@ func (g *Group) admitsBackgroundEntryLocked() bool {
 // ReadIndex calls done with nil once the state machine reflects every command
 // that any leader had applied before the call. That is at once under a read lease,
 // and otherwise after a quorum has confirmed the leader. It fails with ErrNotLeader
-// or ErrOverloaded.
+// or ErrOverloaded, and with ErrNotLeader also while the whole group may be on old disks.
 //
 // done runs exactly once, possibly before ReadIndex returns, and must not block.
 func (g *Group) ReadIndex(done func(error)) {
+	if !g.isVerified() {
+		done(ErrNotLeader)
+		return
+	}
 	if g.hasReadLease() {
 		done(nil)
 		return

@@ -80,6 +80,7 @@ func (r *replica) updateLeadership() {
 		r.group.setLeaderTerm(status.Term)
 		r.group.host.counters.electionsWon.Add(1)
 		r.announceLeadership()
+		r.sendAbsenceReport(nil)
 	}
 	r.publishStatus()
 }
@@ -143,6 +144,7 @@ func (r *replica) tickLeadership() {
 		}
 	}
 	leader.followerShortage = r.findFollowerShortage()
+	r.recordAbsences()
 	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {
 		r.convergeMembership()
 		r.convergeLeadership()

@@ -236,6 +236,8 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			replica.handleProbe(frame.from, item.probe)
 		case itemProbeReply:
 			replica.handleProbeReply(frame.from, item.reply)
+		case itemAbsenceReport:
+			replica.handleAbsenceReport(item.absence)
 		}
 	}
 }
@@ -251,6 +253,7 @@ func (l *loop) handleTick() {
 			watermarks[replica.group.id] = replica.advanceWatermark()
 		}
 	}
+	l.recordLastEntries()
 	l.host.raiseWatermarks(watermarks)
 	l.host.expireExports()
 }

@@ -29,10 +29,18 @@ func (r *replica) convergeMembership() {
 
 // recordMembershipCommit proposes an empty entry, with which a quorum stores the commit of the last membership change.
 func (r *replica) recordMembershipCommit() {
-	if r.leader.hasUnrecordedChange && r.node.Propose(nil) == nil {
-		r.leader.lastIndex++
+	if r.leader.hasUnrecordedChange && r.proposeEmptyEntry() {
 		r.leader.lastChangeIndex, r.leader.hasUnrecordedChange = r.leader.lastIndex, false
 	}
+}
+
+// proposeEmptyEntry reports whether Raft accepted the entry.
+func (r *replica) proposeEmptyEntry() bool {
+	if r.leader.lastIndex == 0 || r.node.Propose(nil) != nil {
+		return false
+	}
+	r.leader.lastIndex++
+	return true
 }
 
 // isLeaving reports whether this replica is no longer needed as a voter.

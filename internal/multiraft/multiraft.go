@@ -107,6 +107,8 @@ type Status struct {
 	// IsStale is true if the whole group has lost committed entries, as after a
 	// restore of every replica from old disks. A stale replica takes no part in Raft.
 	IsStale bool `json:"is_stale,omitempty"`
+	// HasLostWrites is true if the replica is stale because it holds committed commands that its group lacks.
+	HasLostWrites bool `json:"has_lost_writes,omitempty"`
 	// IsCatchingUp is true while a shard's replica copies a snapshot, and until it has
 	// applied and synced every entry that the group had when the replica started.
 	IsCatchingUp bool `json:"is_catching_up,omitempty"`

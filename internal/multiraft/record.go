@@ -7,8 +7,8 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// The kinds of record that the host writes to the segment log. Every record
-// starts with a group ID, and all but recordDestroy continue with the hard state.
+// The kinds of record that the host writes to the segment log. Every record starts with
+// a group ID, and all but recordDestroy and recordLastEntries continue with the hard state.
 const (
 	// recordUnlinkedAppend is recordAppend without the previous term. Release 63c24dd wrote it.
 	recordUnlinkedAppend uint8 = 1 + iota
@@ -21,6 +21,8 @@ const (
 	// recordAppend replaces the group's entries from an index onward. It names the term of the
 	// previous entry, so a replay can tell whether a damaged record came between the two.
 	recordAppend
+	// recordLastEntries holds the group ID and the last entry of every replica. It needs release.VersionKeyUnits.
+	recordLastEntries
 )
 
 // initialEntry is the implicit first entry of every group. It establishes
@@ -39,6 +41,8 @@ type persistentState struct {
 	// baseline is the group's last entry when the replica first took part in Raft without its watermark.
 	// It is zero once it has reached that watermark.
 	baseline EntryID
+	// hasLostWrites means that the replica is stale because it holds committed commands that its group lacks.
+	hasLostWrites bool
 }
 
 // recordWriter appends records to the segment log. Only the Raft loop uses it.
@@ -47,6 +51,8 @@ type recordWriter struct {
 	writer partWriter
 	// Totals since the last checkpoint.
 	writtenBytes, writtenEntries int
+	// needsLastEntries means that no recordLastEntries follows the latest record.
+	needsLastEntries bool
 }
 
 func (w *recordWriter) writeHeader(r *replica) {
@@ -55,6 +61,7 @@ func (w *recordWriter) writeHeader(r *replica) {
 
 func (w *recordWriter) finishRecord(kind uint8) segmentlog.Location {
 	w.writtenBytes += w.writer.getLength()
+	w.needsLastEntries = true
 	defer w.writer.reset()
 	return w.log.Append(kind, w.writer.finishParts()...)
 }
@@ -72,7 +79,7 @@ func (w *recordWriter) writeState(r *replica) {
 	w.writeHeader(r)
 	w.writer.writeUvarints(r.state.recoveryTarget.Term, r.state.recoveryTarget.Index, encodeBool(r.state.isStale))
 	w.writer.scratch = appendNodes(w.writer.scratch, r.state.initialVoters)
-	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index)
+	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index, encodeBool(r.state.hasLostWrites))
 	w.finishRecord(recordState)
 }
 
@@ -97,10 +104,15 @@ type record struct {
 	entry        raftpb.Entry // Its Data aliases the payload.
 	previousTerm uint64
 	state        persistentState
+	lastEntries  map[GroupID]EntryID
 }
 
 func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 	input := decoder{remaining: payload}
+	if kind == recordLastEntries {
+		decoded.lastEntries = input.readLastEntries()
+		return decoded, input.err
+	}
 	if decoded.group = GroupID(input.readUvarint()); kind != recordDestroy {
 		decoded.hardState = raftpb.HardState{Term: input.readUvarint(), Vote: input.readUvarint(), Commit: input.readUvarint()}
 	}
@@ -118,6 +130,7 @@ func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 		if len(input.remaining) > 0 {
 			decoded.state.baseline = input.readEntryID()
 		}
+		decoded.state.hasLostWrites = len(input.remaining) > 0 && input.readBool()
 	case recordReset, recordDestroy:
 	default:
 		input.fail()

@@ -51,7 +51,9 @@ type storedReplica struct {
 	hasGap    bool
 	// isAfterGap means that records, possibly of this group, were lost after its last entry.
 	isAfterGap bool
-	unproven   EntryID // The result of findUnprovenEntry; only reopenReplica sets it.
+	// recordedLast is the last entry according to recordLastEntries, unknownEntry after a gap, or zero after an append.
+	recordedLast EntryID
+	unproven     EntryID // The result of findUnprovenEntry; only reopenReplica sets it.
 }
 
 func newStoredReplica(initialVoters []topology.NodeID) *storedReplica {
@@ -105,6 +107,9 @@ func (p *replayer) matchTables() error {
 func (p *replayer) openReplica(id GroupID) *storedReplica {
 	if p.replicas[id] == nil {
 		p.replicas[id] = &storedReplica{hasGap: p.hasGap, isAfterGap: p.hasGap}
+		if p.hasGap {
+			p.replicas[id].recordedLast = unknownEntry
+		}
 	}
 	return p.replicas[id]
 }
@@ -115,7 +120,7 @@ func (p *replayer) VisitGap(cause error) {
 	p.hasGap = true
 	for _, stored := range p.replicas {
 		if stored != nil {
-			stored.hasGap, stored.isAfterGap = true, true
+			stored.hasGap, stored.isAfterGap, stored.recordedLast = true, true, unknownEntry
 		}
 	}
 }
@@ -131,6 +136,12 @@ func (p *replayer) VisitEntry(entry segmentlog.Entry) error {
 		p.options.Store.RequestScrub()
 	default:
 		p.VisitGap(fmt.Errorf("%w: the record at %v fails its checksum", segmentlog.ErrCorrupt, entry.Location))
+		return nil
+	}
+	if entry.Kind == recordLastEntries {
+		for id, last := range decoded.lastEntries {
+			p.openReplica(id).recordedLast = last
+		}
 		return nil
 	}
 	if entry.Kind == recordDestroy {
@@ -181,6 +192,7 @@ func (s *storedReplica) replayEntry(entry *raftpb.Entry, previousTerm uint64, lo
 	if s.isAfterGap = false; !isConnected {
 		s.detachEntries(previous)
 	}
+	s.recordedLast = EntryID{}
 	s.log.discardFrom(entry.Index)
 	replayed := newLogEntry(entry, location)
 	replayed.data = nil // The payload is valid only during the replay.
@@ -250,5 +262,8 @@ func (s *storedReplica) reconcileWithTable(applied EntryID) {
 	if s.state.isDamaged {
 		s.hardState.Commit = applied.Index // Lost records may have replaced the entries above it.
 		s.salvage.last, s.salvage.isPending = s.salvage.entries.findLast(), true
+		if findLater(log.getLast(), s.salvage.last).isBefore(s.recordedLast) {
+			s.salvage.lostLast = s.recordedLast
+		}
 	}
 }

@@ -58,6 +58,7 @@ type replica struct {
 	leaderContact leaderContact
 	heartbeat     receivedHeartbeat
 	confirmation  confirmation
+	absence       receivedAbsence
 	snapshot      snapshotImport
 	salvage       salvage
 }
@@ -167,7 +168,7 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		r.recordHeartbeat(message.Term, heartbeat)
 	case message.Type == raftpb.MsgApp:
 		r.recordLeaderContact(message.Term)
-		if r.repairAppendIfNeeded(message) {
+		if r.stopIfDiverged(message) || r.repairAppendIfNeeded(message) {
 			return
 		}
 	case message.Type == raftpb.MsgHeartbeatResp && r.leader != nil:
@@ -255,14 +256,15 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 
 func (r *replica) publishStatus() {
 	status := &Status{
-		Leader:       r.leaderID,
-		IsLeader:     r.leader != nil,
-		Term:         r.node.BasicStatus().Term,
-		Voters:       r.applied.membership.voters,
-		Learners:     r.applied.membership.learners,
-		Recovering:   !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
-		IsStale:      r.state.isStale || r.confirmation.isGroupBehind,
-		IsCatchingUp: r.isCatchingUp(),
+		Leader:        r.leaderID,
+		IsLeader:      r.leader != nil,
+		Term:          r.node.BasicStatus().Term,
+		Voters:        r.applied.membership.voters,
+		Learners:      r.applied.membership.learners,
+		Recovering:    !r.confirmation.isConfirmed || r.isRecovering() || r.state.isDamaged,
+		IsStale:       r.state.isStale || r.confirmation.isGroupBehind,
+		HasLostWrites: r.state.hasLostWrites,
+		IsCatchingUp:  r.isCatchingUp(),
 	}
 	if r.leader != nil {
 		status.followerShortage, status.TargetVoters = r.leader.followerShortage, r.getTargetVoters()

@@ -2,12 +2,14 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // findLostItems returns an error if a leader is elected that serves reads without every acknowledged item.
@@ -51,29 +53,151 @@ func TestControlVoterRestartsWhileTwoAreAbsent(t *testing.T) {
 	})
 }
 
+func TestControlVoterRestartsLongAfterTwoBecameAbsent(t *testing.T) {
+	for _, restarted := range threeNodes { // node0 is the leader.
+		t.Run(restarted.String(), func(t *testing.T) {
+			runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+				c.crash(node3, node4)
+				time.Sleep(time.Second)
+				c.crash(restarted)
+				time.Sleep(time.Minute)
+				c.start(restarted)
+				c.verify(threeNodes...)
+			})
+		})
+	}
+}
+
 func TestControlRollbackBesidePartitionedVotersLosesNothing(t *testing.T) {
+	// The connections time out in the longer partition. After the shorter one, Heal delivers the queued frames.
+	for _, duration := range []time.Duration{3 * time.Second, time.Minute} {
+		for _, leader := range []topology.NodeID{node0, node2, node3} {
+			t.Run(fmt.Sprint(duration, leader), func(t *testing.T) {
+				runCluster(t, ControlGroup, append([]topology.NodeID{leader}, removeNode(allNodes, leader)...), func(c *testCluster) {
+					c.verify(allNodes...)
+					time.Sleep(time.Second)
+					c.Partition(threeNodes, allNodes[3:])
+					time.Sleep(duration)
+					disk := c.copyDisk(node2)
+					c.waitUntil("the majority has a leader", func() bool { return slices.Contains(threeNodes, c.findLeader()) })
+					c.write(10)
+					c.crash(threeNodes...)
+					c.Heal()
+					c.restartWithDisk(node2, disk)
+					c.check(c.findLostItems())
+					c.start(node0)
+					c.verify(node0, node2, node3, node4)
+				})
+			})
+		}
+	}
+}
+
+// The peers last saw node0 and node1 absent, so only the log of node2 shows that its disk is old.
+func TestControlRollbackAfterTheReturnOfAbsentVotersLosesNothing(t *testing.T) {
 	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
 		c.verify(allNodes...)
-		c.Partition(threeNodes, allNodes[3:])
-		time.Sleep(time.Minute) // The connections time out, so Heal delivers no buffered entry.
 		disk := c.copyDisk(node2)
+		c.Partition(allNodes[:2], allNodes[2:])
+		time.Sleep(time.Minute)
+		c.Partition(threeNodes, allNodes[3:])
+		time.Sleep(time.Minute)
+		c.Heal()
+		c.Partition(threeNodes, allNodes[3:])
 		c.write(10)
 		c.crash(threeNodes...)
 		c.Heal()
 		c.restartWithDisk(node2, disk)
-		knownbug.ExpectFailure(c.t, "fencing-12-partition", c.findLostItems())
+		c.check(c.findLostItems())
 	})
 }
 
-func TestRollbackWithoutWatermarkWaitsForTheAbsentReplica(t *testing.T) {
+func TestControlRollbackAfterAnUnseenReturnLosesNothing(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.Partition(allNodes[:2], allNodes[2:])
+		time.Sleep(time.Minute)
+		c.Partition(threeNodes, allNodes[3:])
+		time.Sleep(time.Minute)
+		disk := c.copyDisk(node2)
+		c.Heal()
+		c.Partition(threeNodes, allNodes[3:])
+		c.write(10)
+		c.crash(threeNodes...)
+		c.Heal()
+		c.restartWithDisk(node2, disk)
+		knownbug.ExpectFailure(c.t, "fencing-12-return", c.findLostItems())
+	})
+}
+
+func TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.crashWhenIdle(node2)
+		time.Sleep(time.Second)
+		c.reportWatermarks()
+		disk := c.copyDisk(node1)
+		c.write(10)
+		c.crash(node0)
+		c.restartWithDisk(node1, disk)
+		c.start(node2)
+		c.check(c.findLostItems())
+		c.start(node0)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestVoteFloorOutlastsTheAbsenceOfItsSource(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
 		disk := c.copyDisk(node1)
 		commitWithoutNode2(c)
+		c.crash(node0, node1)
+		c.nodes[node1].disk = disk
+		c.assignment.Replicas = []topology.NodeID{node2, node1, node0} // node0 does not campaign at its start.
+		c.start(node0, node1)
+		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
 		c.crash(node0)
-		c.restartWithDisk(node1, disk)
 		c.start(node2)
-		knownbug.ExpectFailure(c.t, "fencing-11", c.findLostItems())
+		time.Sleep(2 * time.Minute)
+		c.check(c.findLostItems())
+		c.start(node0)
+		c.verify(threeNodes...)
+	})
+}
+
+// rollBackBeforeTheAbsenceIsRecorded leaves node0 stopped with the only copy of acknowledged items.
+func (c *testCluster) rollBackBeforeTheAbsenceIsRecorded() {
+	c.verify(threeNodes...)
+	disk := c.copyDisk(node1)
+	commitWithoutNode2(c)
+	c.crash(node0)
+	c.restartWithDisk(node1, disk)
+	c.start(node2)
+}
+
+func TestRollbackWithoutWatermarkWaitsForTheAbsentReplica(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.rollBackBeforeTheAbsenceIsRecorded()
+		knownbug.ExpectFailure(c.t, "fencing-11-window", c.findLostItems())
+	})
+}
+
+func TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.rollBackBeforeTheAbsenceIsRecorded()
+		clear(c.acknowledged)
+		c.write(20)
+		for range 2 {
+			c.crash(node0)
+			c.start(node0)
+			time.Sleep(20 * time.Second)
+			group := c.getGroup(node0)
+			if status, itemCount := group.GetStatus(), getListMachine(group).published.Load(); !status.HasLostWrites || itemCount < 10 || itemCount > 11 {
+				t.Fatalf("node0 has %d items and status %+v, expected its own 10 or 11 and HasLostWrites", itemCount, status)
+			}
+		}
+		c.restartWithDisk(node0, vfs.NewCrashableMem())
+		c.verify(threeNodes...)
 	})
 }
 
@@ -88,20 +212,61 @@ func TestOldDisksWithoutWatermarksServeNoRead(t *testing.T) {
 		for index, id := range threeNodes {
 			c.restartWithDisk(id, disks[index])
 		}
-		knownbug.ExpectFailure(c.t, "record-20", c.findLostItems())
+		c.check(c.findLostItems())
+	})
+}
+
+func TestRollingRestartWithoutWatermarksKeepsServingReads(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.isControlReachable = false
+		for _, id := range threeNodes {
+			c.crash(id)
+			c.start(id)
+			time.Sleep(10 * time.Second)
+			c.check(c.read(c.getGroup(c.findLeader())))
+		}
 	})
 }
 
 func TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead(t *testing.T) {
+	for name, idleDuration := range map[string]time.Duration{"last entries recorded": 2 * time.Second, "no later record": 0} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				c.crashWhenIdle(node2)
+				c.write(1)
+				time.Sleep(idleDuration)
+				c.crash(node0, node1)
+				c.corruptItem(node0, c.nextItem)
+				c.corruptItem(node1, c.nextItem)
+				for range 2 { // Checkpoints and a restart must not erase the evidence.
+					c.crash(threeNodes...)
+					c.start(threeNodes...)
+					time.Sleep(2 * time.Minute)
+					c.check(c.findLostItems())
+					c.waitUntil("the loss is reported", func() bool { return c.getGroup(node0).GetStatus().IsStale })
+				}
+			})
+		})
+	}
+}
+
+func TestDamageAfterTheLastEntryOfAnIdleShardStopsNothing(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
-		c.crashWhenIdle(node2)
-		c.write(1)
-		time.Sleep(2 * time.Second) // The logs record that the entry is durable.
-		c.crash(node0, node1)
-		c.corruptItem(node0, c.nextItem)
-		c.corruptItem(node1, c.nextItem)
+		c.crashWhenIdle(threeNodes...)
+		for _, id := range threeNodes {
+			c.openDisk(id, func(options Options) { // Stands for the entry of another group.
+				options.Log.Append(recordDestroy, []byte("\x0100000099x"))
+			})
+		}
 		c.start(threeNodes...)
-		knownbug.ExpectFailure(c.t, "storage-K01", c.findLostItems())
+		c.crashWhenIdle(threeNodes...)
+		for _, id := range threeNodes {
+			c.corruptItem(id, 99)
+		}
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
 	})
 }

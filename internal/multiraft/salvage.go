@@ -57,6 +57,8 @@ func findLater(a, b EntryID) EntryID {
 type salvage struct {
 	entries detachedEntries
 	last    EntryID // The latest of entries at the start.
+	// lostLast is the end of the replica's lost tail: zero if it has none, and possibly unknownEntry.
+	lostLast EntryID
 	// isLastKnown means that no lost record can have held an entry after last.
 	isLastKnown bool
 	// isPending keeps Raft's messages out until the log cannot be extended further. A snapshot
@@ -88,7 +90,7 @@ func (r *replica) isSalvageDue() bool {
 func (r *replica) finishSalvageIfCaughtUp() {
 	if r.state.isDamaged && !r.log.getLast().isBefore(r.confirmation.voteFloor) {
 		r.logger.Info("replica has replaced its damaged entries", "last", r.log.getLast())
-		r.state.isDamaged, r.salvage.isPending, r.salvage.last = false, false, EntryID{}
+		r.state.isDamaged, r.salvage.isPending, r.salvage.last, r.salvage.lostLast = false, false, EntryID{}, EntryID{}
 		r.saveState()
 		r.publishStatus()
 	}

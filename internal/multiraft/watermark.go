@@ -48,13 +48,23 @@ func (r *replica) checkBaseline() {
 		}
 	} else {
 		r.logger.Error("stopping the replica: its group started without a committed entry", "entry", watermark, "baseline", r.state.baseline)
-		r.state.isStale = true
-		clear(c.replies)
-		r.revokeReadLease()
-		r.raiseTerm(r.node.BasicStatus().Term + 1)
+		r.markStale()
 	}
 	r.saveState()
 	r.publishStatus()
+}
+
+// markStale ends the replica's part in Raft. The caller saves and publishes the state.
+func (r *replica) markStale() {
+	r.state.isStale = true
+	clear(r.confirmation.replies)
+	r.revokeReadLease()
+	r.raiseTerm(r.node.BasicStatus().Term + 1)
+}
+
+// isVerified reports whether the group's disks are known not to be all old: from this node's watermarks, or from those of the peers.
+func (g *Group) isVerified() bool {
+	return g.id.IsControl() || g.host.AreWatermarksChecked() || g.hasVerifiedPeers.Load()
 }
 
 // tickStale replaces a stale replica by an empty one once its peers prove that the group has the watermark's
@@ -62,7 +72,7 @@ func (r *replica) checkBaseline() {
 func (r *replica) tickStale() {
 	c := &r.confirmation
 	watermark, isKnown := r.getStoredWatermark()
-	if !isKnown || r.loop.tick%replyExpiryTicks != 0 {
+	if !isKnown || r.state.hasLostWrites || r.loop.tick%replyExpiryTicks != 0 {
 		return
 	}
 	summary := r.summarizeReplies()

@@ -166,8 +166,8 @@ func TestLeaderWithoutWatermarksRefusesProposals(t *testing.T) {
 		if err := <-c.proposeAsync(c.getGroup(node0), 100); !errors.Is(err, ErrNotLeader) {
 			t.Errorf("the proposal returned %v, expected ErrNotLeader", err)
 		}
-		c.check(c.read(c.getGroup(node0)))
 		c.confirmWatermarks(threeNodes...)
 		c.verify(threeNodes...)
+		c.check(c.read(c.getGroup(node0)))
 	})
 }

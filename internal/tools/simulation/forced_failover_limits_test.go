@@ -88,6 +88,8 @@ func TestClusterForcedFromABackupGetsTheShippedObjectsAgain(t *testing.T) {
 		}
 		f.forceAlone(topology.ClusterB)
 		f.startStoppedMachines()
+		require.NoError(f.t, f.waitUntilReplicated())
+		time.Sleep(pastLease) // Every node learns that the drain has ended, so no read pulls its object.
 		knownbug.ExpectFailure(f.t, "recovery-01-survivor", f.checkStatusAfterDrain("key", http.StatusOK))
 	})
 }

@@ -80,8 +80,16 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: 'Shards of cluster {{ $labels.affected_site }} have only old or empty disks'
+          summary: 'Shards of cluster {{ $labels.affected_site }} have only old, empty or damaged disks'
           action: 'Start the nodes on their current disks. If those are lost, run "epochstore shard restore {{ $labels.affected_site }} --all".'
+
+      - alert: EpochstoreWritesLost
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="WritesLost"})
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: 'A replica in cluster {{ $labels.affected_site }} holds committed writes that its group has lost'
+          action: 'Another replica was rolled back while this one was down. Keep a copy of the node''s data directory, which alone has those writes, and then start the node with an empty one.'
 
       - alert: EpochstoreNoPrimary
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="NoPrimary"})

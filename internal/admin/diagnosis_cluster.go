@@ -25,6 +25,9 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 	d.addNodeProblem(problem.DisksOutdated, site, func(node *NodeStatus) string {
 		return formatIf(node.StaleReplicas > 0, "Running without committed writes")
 	})
+	d.addNodeProblem(problem.WritesLost, site, func(node *NodeStatus) string {
+		return formatIf(node.DivergedReplicas > 0, "Holding the only copy")
+	})
 	switch {
 	case cluster.State == ClusterDown:
 		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s %s", d.status.DescribeUnshipped(site), d.status.DescribeUnshipped(site.GetPeer()))

@@ -35,7 +35,8 @@ type NodeUsage struct {
 	Release            string `json:"release"`
 	Replicas           int    `json:"replicas"`
 	RecoveringReplicas int    `json:"recovering_replicas"`
-	StaleReplicas      int    `json:"stale_replicas,omitempty"` // Of the recovering ones: their whole group lacks committed entries.
+	StaleReplicas      int    `json:"stale_replicas,omitempty"`    // Of the recovering ones: their whole group lacks committed entries.
+	DivergedReplicas   int    `json:"diverged_replicas,omitempty"` // Of the recovering ones: they hold committed writes that their group lacks.
 	IsControlLeader    bool   `json:"is_control_leader"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
@@ -88,7 +89,9 @@ func (s *Server) GetUsage() NodeUsage {
 		if status.Recovering || status.IsStale {
 			usage.RecoveringReplicas++
 		}
-		if status.IsStale {
+		if status.HasLostWrites {
+			usage.DivergedReplicas++
+		} else if status.IsStale {
 			usage.StaleReplicas++
 		}
 		if group.GetID().IsControl() {

@@ -51,6 +51,16 @@ func (c *Configuration) ForceFailoverAfter(generation uint32, cluster topology.S
 	return next, nil
 }
 
+// RequestCompleteCopy sets the ForcedIncarnation of the forced cluster in c, the first Configuration of a new control group.
+// It does nothing during a restore, which ends only with the peer's copy to the incarnation of its Raft group.
+func (c *Configuration) RequestCompleteCopy() {
+	cluster := c.Clusters[c.GetForcedCluster()]
+	if c.ClusterVersion >= release.VersionKeyUnits && len(cluster.ListRestoringShards()) == 0 {
+		// The epoch keeps the number above those of the replaced control group.
+		cluster.ForcedIncarnation = max(cluster.getHighestIncarnation()+1, uint32(c.Pending.Epoch))
+	}
+}
+
 // GetForcedCluster returns the cluster whose forced failover started the control group, which must not be the first.
 // Cluster b takes the odd generations and a the even ones. If each is forced
 // without the other's knowledge, one of the two groups then replaces the other.

@@ -36,8 +36,9 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks"},
 	},
 	reflect.TypeFor[Cluster](): {
-		merged: []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
-		reset:  []string{"Health"},
+		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
+		combined: []string{"ForcedIncarnation"},
+		reset:    []string{"Health"},
 	},
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline"}},
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt"}},

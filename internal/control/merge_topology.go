@@ -13,6 +13,7 @@ func (c *Configuration) mergeCluster(replaced *Configuration, site topology.Site
 	switch {
 	case c.ChangeRevisions[register] == replaced.ChangeRevisions[register] && slices.EqualFunc(cluster.InitialPlacement, other.InitialPlacement, slices.Equal):
 		cluster.Rebuilding = cluster.Rebuilding && other.Rebuilding
+		cluster.ForcedIncarnation = max(cluster.ForcedIncarnation, other.ForcedIncarnation)
 		cluster.UnfencedDeletions.addRange(other.UnfencedDeletions)
 		for shard := range topology.ShardID(c.ShardCount) {
 			cluster.mergeShard(other, shard, c.takeRegister(replaced, makeShardRegister(site, shard)))

@@ -19,10 +19,10 @@ type ShardRestore struct {
 }
 
 // GetShardIncarnation returns a number that rises whenever shard may lose entries of its
-// log: when it is restored, and when its cluster is rebuilt. An identifier that the shard
+// log: when it is restored, and when its cluster is rebuilt or forced. An identifier that the shard
 // issues from a counter is unique only together with it.
 func (c *Cluster) GetShardIncarnation(shard topology.ShardID) uint32 {
-	return max(c.Incarnation, c.Restores[shard].Incarnation)
+	return max(c.Incarnation, c.ForcedIncarnation, c.Restores[shard].Incarnation)
 }
 
 // IsRestoring reports whether shard has a new incarnation that does not serve yet.
@@ -41,7 +41,7 @@ func (c *Cluster) ListRestoringShards() []topology.ShardID {
 
 // getHighestIncarnation returns the highest incarnation of any shard.
 func (c *Cluster) getHighestIncarnation() uint32 {
-	highest := c.Incarnation
+	highest := max(c.Incarnation, c.ForcedIncarnation)
 	for _, restore := range c.Restores {
 		highest = max(highest, restore.Incarnation)
 	}

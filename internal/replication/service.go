@@ -129,7 +129,7 @@ func (s *Service) getIdentity(leader *maintenance.Leader) header {
 	clusters := configuration.Clusters
 	return header{
 		Generation:          configuration.GetGeneration(),
-		SenderIncarnation:   max(clusters[s.cluster].Incarnation, leader.Group.GetStatus().GetIncarnation()),
+		SenderIncarnation:   max(clusters[s.cluster].Incarnation, clusters[s.cluster].ForcedIncarnation, leader.Group.GetStatus().GetIncarnation()),
 		ReceiverIncarnation: clusters[s.cluster.GetPeer()].GetShardIncarnation(leader.ID),
 	}
 }

@@ -7,6 +7,7 @@ const (
 	ViewOutdated           Kind = "ViewOutdated"
 	ControlUnavailable     Kind = "ControlUnavailable"
 	DisksOutdated          Kind = "DisksOutdated"
+	WritesLost             Kind = "WritesLost"
 	NoPrimary              Kind = "NoPrimary"
 	FailoverBlocked        Kind = "FailoverBlocked"
 	ClusterDown            Kind = "ClusterDown"
@@ -49,8 +50,10 @@ var definitions = []definition{
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
 		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. If three have lost their disks, run "epochstore control recover".`},
-	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old or empty disks",
+	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old, empty or damaged disks",
 		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
+	{WritesLost, Critical, 0, "A replica in cluster {site} holds committed writes that its group has lost",
+		"Another replica was rolled back while this one was down. Keep a copy of the node's data directory, which alone has those writes, and then start the node with an empty one."},
 	{NoPrimary, Critical, 30 * time.Second, "No node accepts writes",
 		`Restore cluster {site}, or promote the standby with "epochstore failover --to {peer}".`},
 	{EpochPending, Critical, 30 * time.Second, "Writes wait for cluster {site} to become primary",

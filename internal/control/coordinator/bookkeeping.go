@@ -23,7 +23,7 @@ func planBookkeeping(v *view) control.Command {
 		return control.RecordServing{}
 	}
 	for _, site := range topology.Clusters {
-		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 {
+		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 && v.hasCopiedToForcedPeer(site) {
 			return control.RecordShipped{Cluster: site, Through: through}
 		}
 		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
@@ -50,6 +50,14 @@ func (v *view) needsForwarding() bool {
 		return v.isAlive(node) && v.reports[node].HoldsForwarding
 	})
 	return elapsed < controlrpc.ForwardingPeriod || isHeld && elapsed < controlrpc.MaxForwardingPeriod
+}
+
+// hasCopiedToForcedPeer reports whether the shipped versions of cluster cover the complete copy that a forced failover of its peer requested.
+func (v *view) hasCopiedToForcedPeer(cluster topology.Site) bool {
+	c := v.configuration
+	return v.getShards(cluster).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
+		return report.CopiedIncarnation >= uint64(c.Clusters[cluster.GetPeer()].ForcedIncarnation)
+	})
 }
 
 // isCopied reports whether the current incarnation of cluster serves a complete copy of every shard.

@@ -141,12 +141,13 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 	require.NoError(t, err)
 	coordinator := Start(Options{Node: id, Client: client, Host: host, GetDiskUsage: func() controlrpc.DiskUsage { return d.getDiskUsage(id) }, Now: time.Now, Logger: logger})
 	require.NoError(t, network.Listen(id.String()))
-	// In a full node, the replication service logs the active epoch.
+	// In a full node, the replication service logs the active epoch, and copies the shards to a forced peer.
 	ctx, stopLogging := context.WithCancel(t.Context())
 	var logging sync.WaitGroup
 	logging.Go(func() {
 		for wait.Sleep(ctx, planInterval) == nil {
 			localReplicas{Host: host}.AdvanceEpoch(ctx, client.GetConfiguration().Epoch)
+			copyToForcedPeer(ctx, host, client.GetConfiguration(), id.GetSite())
 		}
 	})
 	return &testNode{Client: client, transport: network, host: host, stop: func() {
@@ -157,6 +158,15 @@ func (d *deployment) startNode(id topology.NodeID) *testNode {
 		host.Close()
 		require.NoError(t, errors.Join(err, store.Close(), log.Close()))
 	}}
+}
+
+// copyToForcedPeer takes one step of the copy of each empty shard that host leads.
+func copyToForcedPeer(ctx context.Context, host *multiraft.Host, configuration *control.Configuration, site topology.Site) {
+	for group, replica := range (localReplicas{Host: host}).iterateLedShards() {
+		if command, err := replica.PlanCopy(uint64(configuration.Clusters[site.GetPeer()].ForcedIncarnation), 1); command != nil && err == nil {
+			_, _ = group.Commit(ctx, multiraft.AnyTerm, shard.EncodeCommand(command)) // The next step repeats it.
+		}
+	}
 }
 
 func (d *deployment) getDiskUsage(id topology.NodeID) controlrpc.DiskUsage {

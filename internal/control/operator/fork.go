@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -48,10 +49,28 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 
 // startControlGroup offers first, which was forked from base, to nodes.
 func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *control.Configuration, nodes []topology.NodeID) error {
+	if o.mayHaveOldDisks(ctx, nodes) {
+		first.RequestCompleteCopy()
+	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
 	if err := o.AdoptFork(base.source, first); err != nil {
 		return err
 	}
 	o.Exchange(ctx, nodes, first)
 	return nil
+}
+
+// mayHaveOldDisks reports whether one of nodes has not reached a control group since its start, or does not answer.
+// The watermarks of a cluster that was restored from a backup are as old as its logs, so they prove nothing.
+func (o *Operator) mayHaveOldDisks(ctx context.Context, nodes []topology.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	checked := controlrpc.CallNodes(nodes, func(node topology.NodeID) error {
+		inventory, err := o.GetInventory(ctx, node)
+		if inventory.LacksWatermarks {
+			return control.ErrUnavailable
+		}
+		return err
+	})
+	return len(checked) < len(nodes)
 }

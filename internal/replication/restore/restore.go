@@ -4,6 +4,8 @@
 // record to it, as it does to a rebuilt cluster. That copy cannot carry the deletes whose tombstones
 // the peer has collected, so the shard then asks the peer about each of its objects and retained copies. Last, it
 // fetches the bodies whose packs are gone. Only then does it serve.
+//
+// The shards of a cluster with a control.Cluster.ForcedIncarnation take the same steps while they serve.
 package restore
 
 import (
@@ -66,10 +68,17 @@ func Start(options Options) *Service {
 	options.Server.HandleBlocking(methodFindCollected, findCollected)
 	options.Server.HandleBlocking(methodFindPurged, findPurged)
 	return &Service{maintenance.StartRunner(maintenance.RunnerOptions[*reconciler]{
-		Host:      options.Host,
-		Logger:    options.Logger,
-		NewWorker: func(leader *maintenance.Leader) *reconciler { return &reconciler{Leader: leader, options: options} },
+		Host:   options.Host,
+		Logger: options.Logger,
+		NewWorker: func(leader *maintenance.Leader) *reconciler {
+			return &reconciler{Leader: leader, options: options, incarnation: options.getIncarnation(leader)}
+		},
+		IsOutdated: func(r *reconciler) bool { return r.incarnation != options.getIncarnation(r.Leader) },
 	})}
+}
+
+func (o *Options) getIncarnation(leader *maintenance.Leader) uint32 {
+	return max(leader.Group.GetStatus().GetIncarnation(), o.GetConfiguration().Clusters[o.Cluster].ForcedIncarnation)
 }
 
 // Close stops the reconciliations and waits for them.
@@ -102,7 +111,7 @@ type reconciler struct {
 }
 
 func (r *reconciler) Run(ctx context.Context) {
-	if r.incarnation = r.Group.GetStatus().GetIncarnation(); r.Shard.IsReconciled(r.incarnation) {
+	if r.Shard.IsReconciled(r.incarnation) {
 		return
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)

@@ -75,21 +75,35 @@ func TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone(t *testing.T) {
 
 func TestClusterForcedFromABackupGetsTheShippedObjectsAgain(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
+		deleteObject := func(key string) {
+			f.requireStatus(f.findPrimary(), s3client.Request{Method: http.MethodDelete, Key: key}, http.StatusNoContent, "a DELETE")
+		}
+		f.putResource("kept", "", "content")
+		f.putResource("deleted-on-a", "", "content")
 		time.Sleep(pastLease)
 		backups := map[*machine]*vfs.MemFS{}
 		for _, m := range f.listMachines(topology.ClusterB) {
 			backups[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
 		}
-		f.putResource("key", "", "content")
-		time.Sleep(pastLease)
+		f.putResource("shipped", "", "content")
+		f.putResource("deleted-on-b", "", "content")
+		deleteObject("deleted-on-a")
+		time.Sleep(time.Minute) // The tombstone is collected.
 		f.stopRunningMachines()
 		for m, backup := range backups {
 			m.disk = backup
 		}
 		f.forceAlone(topology.ClusterB)
+		deleteObject("deleted-on-b")
+		f.putResource("written-on-b", "", "content")
 		f.startStoppedMachines()
 		require.NoError(f.t, f.waitUntilReplicated())
 		time.Sleep(pastLease) // Every node learns that the drain has ended, so no read pulls its object.
-		knownbug.ExpectFailure(f.t, "recovery-01-survivor", f.checkStatusAfterDrain("key", http.StatusOK))
+		for key, expected := range map[string]int{
+			"kept": http.StatusOK, "shipped": http.StatusOK, "written-on-b": http.StatusOK,
+			"deleted-on-a": http.StatusNotFound, "deleted-on-b": http.StatusNotFound,
+		} {
+			f.requireObjectStatus(key, expected, "a GET of "+key)
+		}
 	})
 }

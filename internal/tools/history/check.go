@@ -173,7 +173,11 @@ func isWellFormed(operation *Operation) bool {
 
 // isAbandoned reports whether an answer may depend on state that was destroyed with its cluster.
 func (c *keyChecker) isAbandoned(operation *Operation) bool {
-	return !operation.IsFinal && slices.ContainsFunc(c.options.AbandonedEpochs, func(epoch object.Epoch) bool {
+	abandoned := c.options.AbandonedEpochs
+	if len(abandoned) == 0 || getClaimedEpoch(operation) > slices.Max(abandoned) { // A rebuilt cluster has only what had shipped.
+		return false
+	}
+	return !operation.IsFinal && slices.ContainsFunc(abandoned, func(epoch object.Epoch) bool {
 		if operation.Cluster != topology.GetOwner(epoch) {
 			return false
 		}

@@ -114,6 +114,8 @@ func TestCheckScriptedHistories(t *testing.T) {
 		{"abandoned write is lost", "", Options{AbandonedEpochs: []object.Epoch{1}}, []Operation{
 			put1, put2, makeRead(clusterA, put2), makeFinalRead(clusterA, put1), makeFinalRead(clusterB, put1)}},
 
+		{"rebuilt cluster loses its own write", RuleLinearizability, Options{AbandonedEpochs: []object.Epoch{1}}, []Operation{
+			put1, makeWrite(Put, 3, 3, 1), makePrimaryRead(3, true, put1)}},
 		{"unexpected status", RuleReply, Options{}, []Operation{withOutcome(Unexpected, put1)}},
 		{"acknowledgement without a version", RuleReply, Options{}, []Operation{withOutcome(Succeeded, put1)}},
 		{"corrupt body", RuleProvenance, Options{}, []Operation{put1, corruptRead}},

@@ -8,6 +8,6 @@
 
 Each reload gave 404s, replaced bytes and revoked objects, because a new HAProxy process counts every server as up.
 
-The Lua file now marks every node down at the start. A node that has just lost its lease is also up until its checks fail, so a read whose `x-epochstore-role` is not `primary` becomes a 503 (`TestReadWithoutLeaseIsNotRelayed`).
+The Lua file now marks every node down at the start. A node that has just lost its lease is also up until its checks fail, so it refuses HAProxy's reads ([apps-03](bug-apps-03.md)).
 
 Its case passes: 1,146 reads returned the latest write.

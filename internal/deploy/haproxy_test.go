@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -16,10 +17,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -48,7 +51,11 @@ func (n *mockNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	if intercept := n.intercept.Load(); intercept != nil && (*intercept)(writer, request) {
 		return
 	}
-	if _, err := io.Copy(io.Discard, request.Body); err == nil && !isHealthCheck(request) {
+	_, err := io.Copy(io.Discard, request.Body)
+	if request.Header.Get("x-epochstore-held") != "" {
+		err = cmp.Or(err, wait.Sleep(request.Context(), time.Second))
+	}
+	if err == nil && !isHealthCheck(request) {
 		n.requestCount.Add(1)
 	}
 	if n.isPrimary.Load() {
@@ -56,7 +63,7 @@ func (n *mockNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	writer.Header().Set("x-epochstore-role", "standby")
-	if isHealthCheck(request) || request.Method != http.MethodGet {
+	if isHealthCheck(request) || request.Method != http.MethodGet || request.Header.Get("x-epochstore-primary-only") != "" {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 }
@@ -71,6 +78,11 @@ func startMockNode(t *testing.T, isPrimary bool) *mockNode {
 
 // startHAProxy runs the generated configuration, after replacements, in front of nodes. It returns HAProxy's address.
 func startHAProxy(t *testing.T, nodes []*mockNode, settings config.S3, replacements ...string) string {
+	address, _ := startHAProxyProcess(t, nodes, settings, replacements...)
+	return address
+}
+
+func startHAProxyProcess(t *testing.T, nodes []*mockNode, settings config.S3, replacements ...string) (address string, _ *os.Process) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -92,7 +104,7 @@ func startHAProxy(t *testing.T, nodes []*mockNode, settings config.S3, replaceme
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	return listener.Addr().String()
+	return listener.Addr().String(), command.Process
 }
 
 // sendRequest sends a request with bodySize bytes on a new connection, which stays open until the test ends.
@@ -169,7 +181,7 @@ func testHeldWrites(t *testing.T, address string, successor *mockNode, abandoned
 	requireStatus(t, sendRequest(t, address, "GET /_epochstore/health/primary", 0), http.StatusServiceUnavailable)
 	successor.isPrimary.Store(true)
 	requireStatus(t, awaited, http.StatusOK)
-	time.Sleep(time.Second) // An abandoned write would arrive within poll_milliseconds.
+	time.Sleep(2 * time.Second) // An abandoned write would arrive within poll_milliseconds, and the node probes it for a second.
 	if count := successor.requestCount.Load(); count != 1 {
 		t.Errorf("the new primary got %d writes, expected only the awaited one", count)
 	}
@@ -179,6 +191,47 @@ func TestAbandonedWriteIsNotDelivered(t *testing.T) {
 	t.Parallel()
 	successor := startMockNode(t, false)
 	testHeldWrites(t, startHAProxy(t, []*mockNode{successor}, config.S3{}), successor, 0, 100, 30_000, 31_500, 32_000, 33_000, 60_000)
+}
+
+func TestLargeHeldWriteIsDelivered(t *testing.T) {
+	t.Parallel()
+	successor := startMockNode(t, false)
+	connection := sendRequest(t, startHAProxy(t, []*mockNode{successor}, config.S3{}), "PUT /photos/key", 60_000)
+	time.Sleep(startupDuration)
+	successor.isPrimary.Store(true)
+	requireStatus(t, connection, http.StatusOK)
+}
+
+// responseTimeout lies between one hold and two.
+func TestRequestIsHeldOnlyOnce(t *testing.T) {
+	t.Parallel()
+	address := startHAProxy(t, []*mockNode{startMockNode(t, false)}, config.S3{})
+	requireStatus(t, sendRequest(t, address, "GET /photos/key", 0), http.StatusServiceUnavailable)
+}
+
+func TestReadThatBeganWithALeaseIsRelayed(t *testing.T) {
+	t.Parallel()
+	node := startMockNode(t, true)
+	node.intercept.Store(new(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.Header().Set("x-epochstore-role", "fenced")
+		return true
+	}))
+	requireStatus(t, sendRequest(t, startHAProxy(t, []*mockNode{node}, config.S3{}), "GET /photos/key", 0), http.StatusOK)
+}
+
+func TestReplacedProcessHoldsNoRequest(t *testing.T) {
+	t.Parallel()
+	address, process := startHAProxyProcess(t, []*mockNode{startMockNode(t, true)}, config.S3{})
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	requireStatus(t, sendRequest(t, address, "GET /photos/key", 0), http.StatusOK) // HAProxy accepts in order.
+	require.NoError(t, process.Signal(syscall.SIGUSR1))
+	time.Sleep(time.Second)
+	require.NoError(t, connection.SetDeadline(time.Now().Add(20*time.Second))) // A hold lasts 30 s.
+	_, err = fmt.Fprint(connection, "GET /photos/key HTTP/1.1\r\nHost: ", address, "\r\n\r\n")
+	require.NoError(t, err)
+	requireStatus(t, connection, http.StatusOK)
 }
 
 func TestWriteIsHeldAfterItFindsEveryNodeDead(t *testing.T) {

@@ -10,13 +10,18 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-// disconnectProbeTimeout is how long a write that has outlasted its epoch reads from its connection.
-const disconnectProbeTimeout = 25 * time.Millisecond
+const (
+	// disconnectProbeTimeout is how long a write that has outlasted its epoch reads from its connection.
+	disconnectProbeTimeout = 25 * time.Millisecond
+	// heldProbeTimeout lets a load balancer relay the close that follows the body of a held write.
+	heldProbeTimeout = time.Second
+)
 
 // clientPresence records in which epoch a request's client was last known to wait for the response.
 type clientPresence struct {
 	mutex           sync.Mutex // The writes of DeleteObjects are concurrent.
 	epoch           object.Epoch
+	isProbed        bool
 	hasDisconnected bool
 }
 
@@ -25,16 +30,19 @@ func (r *request) HasDisconnectedBefore(epoch object.Epoch) bool {
 	presence := &r.presence
 	presence.mutex.Lock()
 	defer presence.mutex.Unlock()
-	if epoch > presence.epoch && !presence.hasDisconnected {
-		presence.epoch, presence.hasDisconnected = epoch, r.probeDisconnect()
+	switch {
+	case !presence.isProbed && r.hasLoadBalancerHeader(headerHeld):
+		presence.epoch, presence.isProbed, presence.hasDisconnected = epoch, true, r.probeDisconnect(heldProbeTimeout)
+	case epoch > presence.epoch && !presence.hasDisconnected:
+		presence.epoch, presence.hasDisconnected = epoch, r.probeDisconnect(disconnectProbeTimeout)
 	}
 	return presence.hasDisconnected
 }
 
 // probeDisconnect reports whether the client has closed its connection. The handler must have read what it needs of the body.
-func (r *request) probeDisconnect() bool {
+func (r *request) probeDisconnect(timeout time.Duration) bool {
 	connection := r.http.Conn()
-	_ = connection.SetReadDeadline(time.Now().Add(disconnectProbeTimeout)) // If it fails, so does the read.
+	_ = connection.SetReadDeadline(time.Now().Add(timeout)) // If it fails, so does the read.
 	discardedSize, err := io.Copy(io.Discard, connection)
 	if discardedSize > 0 { // A client repeats pipelined requests on a new connection.
 		r.http.SetConnectionClose()

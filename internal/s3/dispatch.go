@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 )
@@ -153,6 +154,9 @@ func (r *request) runOperation() error {
 	begun, err := r.server.control.BeginRead(r.server.ctx)
 	if err != nil {
 		return err
+	}
+	if begun.Role != controlrpc.RolePrimary && r.hasLoadBalancerHeader(headerPrimaryOnly) {
+		return control.ErrNotPrimary
 	}
 	r.bucket.Cluster = begun.Cluster
 	err = r.operation.handle(r)

@@ -51,7 +51,7 @@ type probingReader struct {
 
 func (p *probingReader) Read(buffer []byte) (int, error) {
 	if time.Since(p.probedAt) >= copyProbeInterval {
-		if p.probedAt = time.Now(); p.request.probeDisconnect() {
+		if p.probedAt = time.Now(); p.request.probeDisconnect(disconnectProbeTimeout) {
 			return 0, errCopyAbandoned
 		}
 	}
@@ -60,7 +60,7 @@ func (p *probingReader) Read(buffer []byte) (int, error) {
 
 // Finish implements gateway.BodyReader.
 func (p *probingReader) Finish() (gateway.Digests, error) {
-	if time.Since(p.request.startedAt) >= copyProbeInterval && p.request.probeDisconnect() {
+	if time.Since(p.request.startedAt) >= copyProbeInterval && p.request.probeDisconnect(disconnectProbeTimeout) {
 		return gateway.Digests{}, errCopyAbandoned
 	}
 	return p.BodyReader.Finish()

@@ -22,13 +22,13 @@ core.register_task(function()
     is_starting = false
 end)
 
--- Holds a request until a node is primary. Sets txn.may_be_abandoned if a part of
--- the body is still in the socket, where it would hide that the client has closed it.
+-- Holds a request until a node is primary or a reload replaces this process. Sets txn.may_be_abandoned
+-- if a part of the body is still in the socket, where it would hide that the client has closed it.
 core.register_action("wait_for_primary", { "http-req" }, function(transaction)
     local fetches = transaction.f
     for _ = 1, hold_timeout_milliseconds // poll_milliseconds do
         core.msleep(poll_milliseconds)
-        if fetches:nbsrv("primary_nodes") > 0 then
+        if fetches:nbsrv("primary_nodes") > 0 or fetches:stopping() == 1 then
             break
         end
     end

@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func TestStandbyRefusesAReadForThePrimaryOnly(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("key", "", "content")
+		time.Sleep(time.Second)
+		request := s3client.Request{Method: http.MethodGet, Key: "key"}
+		f.requireStatus(topology.ClusterB, request, http.StatusOK, "a plain read")
+		request.Headers = []s3client.Header{{Name: "x-epochstore-primary-only", Value: "true"}}
+		f.requireStatus(topology.ClusterA, request, http.StatusOK, "a read of the primary")
+		f.requireStatus(topology.ClusterB, request, http.StatusServiceUnavailable, "a read of the standby")
+	})
+}
+
+func TestHeldWriteNeedsAnOpenConnection(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		options := f.makeWorkloadOptions("", nil).Client
+		options.Timeout = 200 * time.Millisecond
+		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterA)[0], options))
+		defer client.CloseIdleConnections()
+		request := s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: "key", Body: make([]byte, 60_000), Headers: []s3client.Header{{Name: "x-epochstore-held", Value: "true"}}}
+		if client.Do(&request, new(s3client.Response)) == nil {
+			f.t.Fatal("the upload ended within its timeout, expected the node to probe its connection")
+		}
+		time.Sleep(pastLease)
+		f.requireObjectStatus("key", http.StatusNotFound, "the object of an abandoned upload")
+		f.requireStatus(topology.ClusterA, request, http.StatusOK, "an awaited upload")
+	})
+}

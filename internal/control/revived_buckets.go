@@ -10,7 +10,7 @@ import (
 )
 
 // RevivedBucket is a bucket that a replaced control group had deleted. The primary
-// deletes it again once every epoch has drained, unless it has objects by then.
+// deletes it again once every epoch has drained, unless it has objects or open uploads by then.
 type RevivedBucket struct {
 	ID object.BucketID `json:"id"`
 	// Revision is the CatalogRevision at which the bucket was made private.

@@ -76,3 +76,18 @@ func TestFiveWipedVotersDoNotStartANewDeployment(t *testing.T) {
 		}
 	})
 }
+
+// The stopped primary may have started a group of the same generation.
+func TestControlRecoveryNeedsAMajorityOfThePrimary(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		var stopped []topology.NodeID
+		for _, m := range append(f.listMachines(topology.ClusterA)[1:], f.listMachines(topology.Witness)...) {
+			m.stop(0)
+			stopped = append(stopped, m.id)
+		}
+		time.Sleep(pastLease)
+		if err := f.recoverControlGroup(stopped...); err == nil || !strings.Contains(err.Error(), "failover --force") {
+			f.t.Errorf("the recovery returned %v, expected a refusal that names failover --force", err)
+		}
+	})
+}

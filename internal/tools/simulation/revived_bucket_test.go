@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -73,5 +74,18 @@ func TestRevivedBucketWithUploadsStaysPrivateAndIsReported(t *testing.T) {
 		f.waitForProblem(problem.BucketRevived, true)
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Query: "publicAccessBlock="}, http.StatusNoContent, "a DELETE")
 		f.waitForProblem(problem.BucketRevived, false)
+	})
+}
+
+func TestRevivedBucketKeepsItsOpenUploads(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		restartSites := f.forceFailoverPastDeletion(func() {})
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPost, Key: "video", Query: "uploads="}, http.StatusOK, "a new upload")
+		restartSites()
+		listing := f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "uploads="}, http.StatusOK, "the listing of uploads")
+		if !bytes.Contains(listing.Body, []byte("<Key>video</Key>")) {
+			f.t.Errorf("the listing lacks the open upload: %s", listing.Body)
+		}
+		f.waitForProblem(problem.BucketRevived, true)
 	})
 }

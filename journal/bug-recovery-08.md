@@ -1,12 +1,16 @@
-# recovery-08: a restore from a backup rewrites the report of a drained epoch
+# recovery-08: a restore from a backup rewrote the report of a drained epoch
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of recovery
-- Test: `TestRestoreFromBackupKeepsTheDrainReport` (internal/tools/simulation)
-- Cost: none
-- Known issue: After `shard restore` from a backup that predates a drain, `drain-report` of that epoch lists uploads as superseded that were applied and changed later, and can name purged keys. S3 reads are not affected.
+- Test: `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation)
+- Cost: `drain-report` omits a shard that was restored from a replica older than the end of the drain
 
-The backup holds the dirty list from before the drain. Its entries are offered again and counted against the peer's present records, so 30 of 40 applied uploads showed as superseded.
+The backup holds the dirty list from before the drain. Its entries were offered again and counted against the peer's present records, so 30 of 40 applied uploads showed as superseded, and the list named purged keys.
 
-No fix was attempted, for lack of time. The original results are lost with the disks. Discarding the entries would also discard the copies of uploads that really were superseded, so the report probably has to say that it was recomputed.
+The original results are lost with the disks, and cannot be computed again: an upload that was applied and then replaced looks like one that was superseded.
+
+The restore now reads the seed's shipped version, and the control group records the drained epochs that it lacks. The report leaves out that shard's counts and keys and says so.
+Its retained copies stay restorable, and are listed with the result `unknown`.
+
+Its case passes: the report has no superseded key before or after the restore.

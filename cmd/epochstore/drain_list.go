@@ -28,6 +28,9 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	if summary.BacklogObjects > 0 {
 		command.PrintErrf("The list is incomplete: %d objects of epoch %d were still unshipped.\n", summary.BacklogObjects, summary.Epoch)
 	}
+	if len(summary.LostShards) > 0 {
+		command.PrintErrf("The list is incomplete: %d shards lost the results of epoch %d in a restore or rebuild.\n", len(summary.LostShards), summary.Epoch)
+	}
 	if summary.HasExpired {
 		command.PrintErrf("The list may be incomplete: the retention period of epoch %d or a later one has ended.\n", summary.Epoch)
 	}

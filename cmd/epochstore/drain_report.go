@@ -71,6 +71,9 @@ func formatDrainReport(report *admin.DrainReport) string {
 	for _, key := range keys {
 		fmt.Fprintf(&text, "%s\t%s\n", strings.Join(key.Registers, ","), quoteIfNeeded(key.Bucket+"/"+key.Key))
 	}
+	if len(report.LostShards) > 0 {
+		fmt.Fprintf(&text, "This omits %d shards, which lost their results in a restore or rebuild.\n", len(report.LostShards))
+	}
 	if report.AreKeysIncomplete {
 		text.WriteString("This is not every superseded key. --list prints all until their retention period ends.\n")
 	}

@@ -20,7 +20,7 @@ func newRebuildCommand() *cobra.Command {
 			"nodes. Create them with \"node create\" and start them first. The primary keeps taking writes.",
 		Args: cobra.MinimumNArgs(2),
 	}
-	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the primary lacks or cannot read")
+	writeOff := command.Flags().Bool("write-off", false, "give up, for good, the acknowledged writes that the primary lacks or cannot read, and the retained copies")
 	noWait := command.Flags().Bool("no-wait", false, "return without waiting for the copy")
 	return setOperatorRunner(command, func(command *cobra.Command, client *operator.Operator, file *config.File, arguments []string) error {
 		cluster, clusterError := topology.ParseCluster(arguments[0])

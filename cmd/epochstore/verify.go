@@ -83,8 +83,12 @@ func formatVerifyResult(result *admin.VerifyResult) string {
 			if difference.IsRepaired {
 				kind = "repaired"
 			}
+			id := difference.VersionID
+			if difference.UploadID != "" {
+				id = "upload " + difference.UploadID
+			}
 			fmt.Fprintf(&text, "%s\t%s\t%s\t%s\t%s\n", kind, difference.Versions[topology.ClusterA], difference.Versions[topology.ClusterB],
-				strings.Join(difference.Registers, ","), formatObject(difference.Bucket, difference.Key, difference.VersionID))
+				strings.Join(difference.Registers, ","), formatObject(difference.Bucket, difference.Key, id))
 		}
 		if unlisted := result.DifferenceCount - int64(len(result.Differences)); unlisted > 0 {
 			fmt.Fprintf(&text, "and %s more\n", humanize.Comma(unlisted))

@@ -31,6 +31,13 @@ type recordScanner interface {
 type keyRange struct {
 	From object.Key
 	To   *object.Key
+	// IncludesUploads adds the records of uploads and parts. A node before release.VersionKeyUnits would ignore it.
+	IncludesUploads bool `json:",omitempty"`
+}
+
+func (r keyRange) includesKind(key object.Key) bool {
+	namespace := key.GetNamespace()
+	return key.IsObjectOrVersion() || r.IncludesUploads && (namespace == object.NamespaceUploads || namespace == object.NamespaceParts)
 }
 
 // rangeDigest summarizes the visible objects of a range. Tombstones are left
@@ -67,14 +74,14 @@ func isKeyBefore(x, y object.Key) bool {
 	return x.Bucket < y.Bucket || x.Bucket == y.Bucket && x.Name < y.Name
 }
 
-// scanRange visits the records of the objects and versions in keys until visit returns false.
+// scanRange visits the records in keys until visit returns false.
 func scanRange(ctx context.Context, source recordScanner, keys keyRange, visit func(object.Key, *object.Record) bool) error {
 	recordCount := 0
 	err := source.ScanRecords(keys.From, func(key object.Key, record *object.Record) bool {
 		if recordCount++; recordCount%yieldInterval == 0 {
 			runtime.Gosched()
 		}
-		return (keys.To == nil || isKeyBefore(key, *keys.To)) && ctx.Err() == nil && (!key.IsObjectOrVersion() || visit(key, record))
+		return (keys.To == nil || isKeyBefore(key, *keys.To)) && ctx.Err() == nil && (!keys.includesKind(key) || visit(key, record))
 	})
 	if err != nil {
 		return err
@@ -91,7 +98,9 @@ func digestRange(ctx context.Context, source recordScanner, keys keyRange) (*ran
 			return false
 		}
 		if record.IsVisible() {
-			digest.ObjectCount++
+			if key.IsObjectOrVersion() {
+				digest.ObjectCount++
+			}
 			for _, hash := range hasher.hashRegisters(key, record) {
 				digest.Partitions[findPartition(key)] += hash
 			}

@@ -25,6 +25,7 @@ type DrainResult string
 const (
 	DrainApplied    DrainResult = "applied"
 	DrainSuperseded DrainResult = "superseded" // At least one register lost to a later write.
+	DrainUnknown    DrainResult = "unknown"    // The shard has a retained copy, but lost its results.
 )
 
 // DrainedKey says what became of one epoch's changes to an object.
@@ -76,8 +77,9 @@ func (s *Server) handleDrainList() {
 // DrainListSummary says why a list may lack keys.
 type DrainListSummary struct {
 	Epoch          object.Epoch
-	BacklogObjects int64 // Not yet shipped when the listing began.
-	HasExpired     bool  // The retention period has ended on some shard.
+	BacklogObjects int64              // Not yet shipped when the listing began.
+	HasExpired     bool               // The retention period has ended on some shard.
+	LostShards     []topology.ShardID // See DrainReport. Only their retained copies are listed.
 }
 
 // ListDrainedKeys calls visit, one call at a time, once for every key that query selects.
@@ -96,13 +98,18 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 		return DrainListSummary{}, err
 	}
 	summary := DrainListSummary{Epoch: record.Epoch, BacklogObjects: sumCounters(taken.shards[owner])[record.Epoch].BacklogObjects}
+	summary.LostShards = taken.listLostResults(record.Epoch)
 
 	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(drainListConcurrency)
 	for id := range taken.shards[owner] {
+		isLost := slices.Contains(summary.LostShards, id)
+		if isLost && query.OnlySuperseded {
+			continue
+		}
 		readers.Go(func() error {
-			results, hasExpired, err := c.readDrainResults(ctx, shardAddress{owner, id}, record.Epoch, filter, query)
+			results, hasExpired, err := c.readDrainResults(ctx, shardAddress{owner, id}, record.Epoch, filter, query, isLost)
 			if err != nil {
 				return err
 			}
@@ -127,6 +134,7 @@ type keyResult struct {
 	shard.EntryResult
 	since      object.Version // Of the oldest entry.
 	isRetained bool
+	isLost     bool
 }
 
 func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
@@ -135,15 +143,17 @@ func (r keyResult) describeKey(bucket string, key object.Key) DrainedKey {
 		IsPrefix: !key.IsObjectOrVersion(), IsRetained: r.isRetained,
 		Applied: listRegisterNames(r.Applied &^ r.Superseded), Superseded: listRegisterNames(r.Superseded),
 	}
-	if r.Superseded != 0 {
+	if r.isLost {
+		described.Result = DrainUnknown
+	} else if r.Superseded != 0 {
 		described.Result = DrainSuperseded
 	}
 	return described
 }
 
-func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epoch object.Epoch, filter shard.KeyFilter, query DrainQuery) (results map[object.Key]keyResult, hasExpired bool, err error) {
+func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epoch object.Epoch, filter shard.KeyFilter, query DrainQuery, isLost bool) (results map[object.Key]keyResult, hasExpired bool, err error) {
 	results = map[object.Key]keyResult{}
-	for from, hasMore := uint64(0), true; hasMore; {
+	for from, hasMore := uint64(0), !isLost; hasMore; {
 		page, err := callShard[shard.DrainLogPage](ctx, c, address, methodReadDrainLog, pageRequest[uint64]{epoch, filter, from})
 		if err != nil {
 			return nil, false, err
@@ -168,7 +178,11 @@ func (c *Client) readDrainResults(ctx context.Context, address shardAddress, epo
 			return nil, false, err
 		}
 		for _, retained := range page.Keys {
-			if query.admitsKey(retained.Key, results) {
+			switch {
+			case !query.admitsKey(retained.Key, results):
+			case isLost:
+				results[retained.Key] = keyResult{isRetained: true, isLost: true}
+			default:
 				results[retained.Key] = results[retained.Key].addRetained(retained)
 			}
 		}

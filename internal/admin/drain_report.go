@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -30,6 +31,8 @@ type DrainReport struct {
 	Superseded        map[string]int64 `json:"superseded"`
 	SupersededKeys    []SupersededKey  `json:"superseded_keys"`
 	AreKeysIncomplete bool             `json:"are_keys_incomplete"`
+	// LostShards lost their results in a restore or rebuild. The other fields omit them.
+	LostShards []topology.ShardID `json:"lost_shards,omitempty"`
 }
 
 // SupersededKey names an object whose changes lost to later writes.
@@ -67,16 +70,21 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 		return nil, err
 	}
 	epoch, owner := record.Epoch, topology.GetOwner(record.Epoch)
-	for id, state := range taken.shards[owner] {
+	shards, lostShards := maps.Clone(taken.shards[owner]), taken.listLostResults(epoch)
+	for _, id := range lostShards {
+		delete(shards, id)
+	}
+	for id, state := range shards {
 		if kept := state.Status.Counters; len(kept) >= shard.MaxCountedEpochs && kept[0].Epoch > epoch {
 			return nil, fmt.Errorf("shard %d no longer keeps the counts of epoch %d", id, epoch)
 		}
 	}
 
-	counters := sumCounters(taken.shards[owner])[epoch]
+	counters := sumCounters(shards)[epoch]
 	report := &DrainReport{
 		EpochRecord:       *record,
 		Owner:             owner,
+		LostShards:        lostShards,
 		BacklogObjects:    counters.BacklogObjects,
 		SettledObjects:    counters.SettledObjects,
 		SettledBytes:      counters.SettledBytes,
@@ -105,6 +113,18 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 	})
 	report.AreKeysIncomplete = err != nil || summary.HasExpired
 	return report, nil
+}
+
+// listLostResults returns the shards that have lost the results of epoch. What they have counted since is unreliable:
+// an old replica offers its dirty list again, and a change that was applied and later replaced then looks superseded.
+func (s *snapshot) listLostResults(epoch object.Epoch) (shards []topology.ShardID) {
+	for id, epochs := range s.deployment.Clusters[topology.GetOwner(epoch)].LostResults {
+		if epochs.Contains(epoch) {
+			shards = append(shards, id)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 func (s *snapshot) requireAllShards(clusters ...topology.Site) error {

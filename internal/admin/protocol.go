@@ -111,6 +111,7 @@ type ShardReport struct {
 	Status            shard.Status
 	Packs             ShardPacks
 	Progress          replication.Progress
+	HasLocalUploads   bool    `json:",omitempty"` // Uploads of release 1.0.0, which are in no backlog.
 	BacklogAgeSeconds float64 // On the leader's clock, because the clusters' clocks may differ.
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/maintenance/erasure"
 	"github.com/epochstore/epochstore/internal/maintenance/fragments"
@@ -77,6 +78,7 @@ func NewServer(options ServerOptions) *Server {
 		return led.GetRecord(key)
 	})
 	s.handleDrainList()
+	transport.HandleJSON(options.Transport, operator.MethodReadReplica, transport.AccessOperator, s.readReplica)
 	transport.HandleJSON(options.Transport, methodRestoreObject, transport.AccessOperator, s.restoreObject)
 	handleShard(s, methodDigestRange, func(ctx context.Context, led ledShard, keys keyRange) (*rangeDigest, error) {
 		return digestRange(ctx, led, keys)
@@ -180,8 +182,12 @@ func (s *Server) ListLedShards(ctx context.Context) ([]ShardReport, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the pack table of shard %d: %w", led.id, err)
 		}
+		localUploads, err := led.ListLocalUploads(nil)
+		if err != nil {
+			return nil, fmt.Errorf("list the local uploads of shard %d: %w", led.id, err)
+		}
 		reports = append(reports, ShardReport{
-			ID: led.id, Status: status, Packs: packs,
+			ID: led.id, Status: status, Packs: packs, HasLocalUploads: len(localUploads) > 0,
 			Progress:          s.options.Replication.MeasureProgress(led.id, status.Counters),
 			BacklogAgeSeconds: status.GetBacklogAge(s.options.Now()).Seconds(),
 		})

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -71,6 +72,7 @@ type Difference struct {
 	Bucket     string                   `json:"bucket"`
 	Key        string                   `json:"key"`
 	VersionID  string                   `json:"version_id,omitempty"`
+	UploadID   string                   `json:"upload_id,omitempty"` // Set if the difference is in an open upload or one of its parts.
 	Kind       DifferenceKind           `json:"kind"`
 	Registers  []string                 `json:"registers"`
 	Versions   map[topology.Site]string `json:"versions"`
@@ -107,6 +109,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*VerifyResu
 	group.SetLimit(max(minVerifyConcurrency, len(shipped.responses)/nodesPerComparison))
 	for id := range topology.ShardID(v.result.ShardCount) {
 		comparison := &shardComparison{verification: v, id: id, bounds: map[topology.Site]versionBounds{}}
+		comparison.includesUploads = shipped.deployment.ClusterVersion >= release.VersionKeyUnits
 		for _, cluster := range topology.Clusters {
 			comparison.bounds[cluster] = versionBounds{started.shards[cluster][id].Status.Version, shipped.shards[cluster][id].Status.Shipped}
 			if options.Bodies {
@@ -168,11 +171,11 @@ func (c *Client) waitForShipping(ctx context.Context, timeout time.Duration) (st
 	return nil, nil, err
 }
 
-// countUnshippedShards returns how many shards of both clusters have yet to ship a version that they issued before earlier.
+// countUnshippedShards returns how many shards of both clusters have yet to ship a version that they issued before earlier, or an upload of release 1.0.0.
 func (s *snapshot) countUnshippedShards(earlier *snapshot) (count int) {
 	for cluster, shards := range earlier.shards {
 		for id, state := range shards {
-			if state.Status.Version.After(s.shards[cluster][id].Status.Shipped) {
+			if current := s.shards[cluster][id]; state.Status.Version.After(current.Status.Shipped) || current.HasLocalUploads {
 				count++
 			}
 		}

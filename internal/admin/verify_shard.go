@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,8 @@ type shardComparison struct {
 	*verification
 	id     topology.ShardID
 	bounds map[topology.Site]versionBounds
+
+	includesUploads bool
 }
 
 func (s *shardComparison) compareShard(ctx context.Context) error {
@@ -47,7 +50,7 @@ func (s *shardComparison) compareShard(ctx context.Context) error {
 // digestCommonRange returns both clusters' digests of one range that starts at
 // from. A cluster that stops early shortens the range, and the other repeats.
 func (s *shardComparison) digestCommonRange(ctx context.Context, from object.Key) (keys keyRange, digests [2]*rangeDigest, err error) {
-	keys.From = from
+	keys.From, keys.IncludesUploads = from, s.includesUploads
 	for index := 0; digests[index] == nil; index = 1 - index {
 		digests[index], err = callShard[*rangeDigest](ctx, s.client, shardAddress{topology.Clusters[index], s.id}, methodDigestRange, keys)
 		if err != nil {
@@ -104,7 +107,34 @@ func (s *shardComparison) findDifferences(ctx context.Context, request listReque
 		}
 	}
 	maps.DeleteFunc(pairs, func(_ object.Key, pair recordPair) bool { return pair.classifyDifference(s.bounds, pair).kind == "" })
-	return pairs, nil
+	return pairs, s.removeObsoleteParts(ctx, pairs)
+}
+
+// removeObsoleteParts keeps a part in pairs only if its upload is open in both clusters. Each removes the parts of an ended upload by itself.
+func (s *shardComparison) removeObsoleteParts(ctx context.Context, pairs map[object.Key]recordPair) error {
+	openCounts := map[object.Key]int{}
+	for key := range pairs {
+		if key.GetNamespace() != object.NamespaceParts {
+			continue
+		}
+		upload := key.GetUploadKey()
+		if _, found := openCounts[upload]; !found {
+			openCounts[upload] = 0
+			for _, cluster := range topology.Clusters {
+				record, err := callShard[*object.Record](ctx, s.client, shardAddress{cluster, s.id}, methodGetRecord, upload)
+				if err != nil {
+					return err
+				}
+				if record != nil && record.IsVisible() {
+					openCounts[upload]++
+				}
+			}
+		}
+		if openCounts[upload] < len(topology.Clusters) {
+			delete(pairs, key)
+		}
+	}
+	return nil
 }
 
 // recheckDifferences reads the keys of earlier again and returns those that still differ.
@@ -148,7 +178,9 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 		final = recordPair{merged, merged}
 	}
 	for index, cluster := range topology.Clusters {
-		s.result.Objects[cluster] += final[index].countObjects() - pair[0].countObjects()
+		if key.IsObjectOrVersion() {
+			s.result.Objects[cluster] += final[index].countObjects() - pair[0].countObjects()
+		}
 	}
 	if len(s.result.Differences) < MaxListedDifferences {
 		classified := pair.classifyDifference(s.bounds, pair)
@@ -156,10 +188,23 @@ func (s *shardComparison) addDifference(key object.Key, pair recordPair, isRepai
 			Bucket:     s.buckets.getName(key.GetObjectKey().Bucket),
 			Key:        key.GetObjectKey().Name,
 			VersionID:  key.DescribeVersionID(),
+			UploadID:   describeUploadID(key),
 			Kind:       classified.kind,
 			Registers:  listRegisterNames(classified.registers),
 			Versions:   map[topology.Site]string{topology.ClusterA: pair[0].formatVersions(), topology.ClusterB: pair[1].formatVersions()},
 			IsRepaired: isRepaired,
 		})
 	}
+}
+
+// describeUploadID returns the ID of the upload that key is, or is a part of, and otherwise "".
+func describeUploadID(key object.Key) string {
+	if key.GetNamespace() == object.NamespaceParts {
+		key = key.GetUploadKey()
+	}
+	if key.GetNamespace() != object.NamespaceUploads {
+		return ""
+	}
+	id := key.GetUploadID()
+	return hex.EncodeToString(id[:])
 }

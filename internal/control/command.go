@@ -49,6 +49,7 @@ var commandTypes = map[string]reflect.Type{
 	"abort_switchover": reflect.TypeFor[AbortSwitchover](),
 	"end_forwarding":   reflect.TypeFor[EndForwarding](),
 	"record_shipped":   reflect.TypeFor[RecordShipped](),
+	"record_copies":    reflect.TypeFor[RecordRetainedCopies](),
 	"record_serving":   reflect.TypeFor[RecordServing](),
 
 	"register_disks":         reflect.TypeFor[RegisterDisks](),

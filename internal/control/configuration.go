@@ -118,6 +118,10 @@ type Cluster struct {
 	// UnfencedDeletions covers the deleted buckets whose fence may be missing from
 	// some shard, because the cluster was an unreachable standby.
 	UnfencedDeletions DeletionRange `json:"unfenced_deletions,omitzero"`
+	// CopyCounts holds the number of retained copies that each shard last reported as a standby, unless that is zero.
+	CopyCounts map[topology.ShardID]int64 `json:"copy_counts,omitempty"`
+	// LostResults holds the drained epochs whose counts and lists of keys each shard lost in a restore or rebuild.
+	LostResults map[topology.ShardID]EpochRange `json:"lost_results,omitempty"`
 }
 
 // DefaultMinDrainRate is the initial and the lowest Settings.MinDrainRate. It guarantees that a drain ends.

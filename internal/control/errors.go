@@ -18,6 +18,7 @@ var (
 	ErrTooManyBuckets = transport.NewError(207, "the bucket limit is reached")
 	ErrUndrained      = transport.NewError(208, "an older epoch is still undrained")
 	ErrNoSuchUser     = transport.NewError(209, "no such user")
+	ErrRetainedCopies = transport.NewError(231, "retained copies would be lost")
 	ErrKeyRevoked     = transport.NewError(219, "the access key was revoked during the request")
 
 	// ErrNotLeader makes the caller ask another voter.

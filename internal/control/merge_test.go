@@ -37,7 +37,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
-		combined: []string{"ForcedIncarnation"},
+		combined: []string{"ForcedIncarnation", "CopyCounts", "LostResults"},
 		reset:    []string{"Health"},
 	},
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline"}},

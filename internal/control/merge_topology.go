@@ -18,6 +18,7 @@ func (c *Configuration) mergeCluster(replaced *Configuration, site topology.Site
 		for shard := range topology.ShardID(c.ShardCount) {
 			cluster.mergeShard(other, shard, c.takeRegister(replaced, makeShardRegister(site, shard)))
 		}
+		cluster.mergeDrainResults(other)
 	case !c.hasBeenPromotedSince(replaced, site) && c.takeRegister(replaced, register): // The replaced group rebuilt the cluster.
 		c.Clusters[site] = other
 		for shard := range topology.ShardID(c.ShardCount) {

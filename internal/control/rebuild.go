@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -14,7 +15,7 @@ type RebuildCluster struct {
 	Cluster     topology.Site
 	Incarnation uint32 // The incarnation that is lost.
 	Nodes       []topology.Node
-	// WriteOff permits the loss of the cluster's undrained epochs.
+	// WriteOff permits the loss of the cluster's undrained epochs and retained copies.
 	WriteOff bool
 }
 
@@ -33,6 +34,12 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	case slices.ContainsFunc(r.Nodes, func(node topology.Node) bool { return node.ID.GetSite() != r.Cluster }):
 		return newInvalidError("every new node must belong to cluster %s", r.Cluster)
 	}
+	for shard := topology.ShardID(0); int(shard) < c.ShardCount && c.ClusterVersion >= release.VersionKeyUnits; shard++ {
+		if err := c.revertDrainResults(r.Cluster, shard, ReplicaState{}, r.WriteOff); err != nil {
+			return err
+		}
+	}
+	lostResults := c.Clusters[r.Cluster].LostResults
 	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, now)
 	for _, node := range c.ListNodes(r.Cluster) {
 		c.retireNode(node.ID)
@@ -43,7 +50,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	if err := c.placeCluster(r.Cluster, c.Clusters[r.Cluster].getHighestIncarnation()+1); err != nil {
 		return err
 	}
-	c.Clusters[r.Cluster].Rebuilding = true
+	c.Clusters[r.Cluster].Rebuilding, c.Clusters[r.Cluster].LostResults = true, lostResults
 	return nil
 }
 

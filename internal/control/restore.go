@@ -52,7 +52,7 @@ func (c *Cluster) getHighestIncarnation() uint32 {
 type RestoreShards struct {
 	Cluster topology.Site
 	Plans   []RestorePlan
-	// WriteOff permits the loss of writes that the shards acknowledged and never shipped.
+	// WriteOff permits the loss of writes that the shards acknowledged and never shipped, and of their retained copies.
 	WriteOff bool
 }
 
@@ -62,6 +62,7 @@ type RestorePlan struct {
 	Incarnation uint32 // The incarnation that is lost.
 	Replicas    []topology.NodeID
 	Seed        multiraft.Seed
+	SeedState   *ReplicaState `json:",omitempty"` // Nil before release.VersionKeyUnits.
 }
 
 func (r RestoreShards) apply(c *Configuration, now time.Time) error {
@@ -85,6 +86,11 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 	for _, plan := range r.Plans {
 		if err := c.restoreShard(r.Cluster, plan); err != nil {
 			return err
+		}
+		if plan.SeedState != nil {
+			if err := c.revertDrainResults(r.Cluster, plan.Shard, *plan.SeedState, r.WriteOff); err != nil {
+				return err
+			}
 		}
 		for _, index := range undrained {
 			if record := &c.Epochs[index]; !slices.Contains(record.WrittenOffShards, plan.Shard) {

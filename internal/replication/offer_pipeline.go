@@ -75,6 +75,9 @@ func (w *worker) runOfferPipeline(ctx context.Context) {
 // entries of the next round.
 func (w *worker) runRound(ctx context.Context, window *batchWindow) (isCopying bool, err error) {
 	copyCommand, err := w.Shard.PlanCopy(uint64(w.identity.ReceiverIncarnation), copyBatchLength)
+	if copyCommand != nil && err == nil && copyCommand.IsLast {
+		err = w.copyPurgeHistory(ctx)
+	}
 	if copyCommand != nil && err == nil {
 		isCopying, err = true, w.Commit(ctx, copyCommand)
 	}

@@ -32,6 +32,10 @@ const (
 	methodPull
 	// methodProbe goes to a node, not to a shard, and has no header. It carries a pullRequest without a key. The reply is a probeReply.
 	methodProbe
+	// methodMergePurges carries an encoded shard.MergePurgeHistory. The reply is empty.
+	methodMergePurges
+	// methodAdoptUpload carries an encoded shard.AdoptUpload. The reply is empty.
+	methodAdoptUpload
 )
 
 // header identifies the two ends of a request.

@@ -82,6 +82,8 @@ func Start(options Options) *Service {
 	s.registerHandler(methodFindChunks, (*worker).findChunks)
 	s.registerHandler(methodStageChunk, (*worker).stageChunk)
 	s.registerHandler(methodGetFilter, (*worker).serveFilter)
+	s.registerHandler(methodMergePurges, (*worker).mergePurgeHistory)
+	s.registerHandler(methodAdoptUpload, (*worker).adoptUpload)
 	s.registerHandler(methodPull, (*worker).servePull)
 	options.Transport.Handle(methodProbe, s.serveProbe)
 	options.Server.SetPullerLookup(s.findPuller)

@@ -91,6 +91,8 @@ func (w *worker) Run(ctx context.Context) {
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
 		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updateFilter},
 		{Description: "renew the staged blobs", Interval: stagedBlobRenewalInterval, Run: w.renewStagedBlobs},
+		{Description: "ship the local uploads", Interval: localUploadInterval, Run: w.shipLocalUploads},
+		{Description: "remove the adopted uploads", Interval: localUploadInterval, Run: w.removeAdoptedUploads},
 		{Description: "apply the settings", Interval: epochInterval, Run: w.applySettings},
 	} {
 		tasks.Go(func() { w.RunPeriodically(ctx, task) })

@@ -63,6 +63,8 @@ const (
 	kindFinishErasure
 	kindExpireObjects
 	kindDeleteRetained
+	kindMergePurgeHistory
+	kindAdoptUpload
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -96,6 +98,8 @@ func (*UpdateManifests) getKind() commandKind       { return kindUpdateManifests
 func (*FinishErasure) getKind() commandKind         { return kindFinishErasure }
 func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
 func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained }
+func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
+func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -129,6 +133,8 @@ var commandConstructors = [...]func() Command{
 	kindFinishErasure:         func() Command { return new(FinishErasure) },
 	kindExpireObjects:         func() Command { return new(ExpireObjects) },
 	kindDeleteRetained:        func() Command { return new(DeleteRetained) },
+	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
+	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

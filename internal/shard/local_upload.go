@@ -93,8 +93,8 @@ func (tx *transaction) sweepLocalUpload(rowKey []byte) (*Upload, error) {
 	return nil, err
 }
 
-// ConvertUpload replaces a local upload by records, which replicate. It has no effect
-// unless the cluster holds the shard's epoch, and no result.
+// ConvertUpload replaces a local upload by records, which replicate. Unless an AdoptUpload of the peer
+// has written those, it needs the cluster to hold the shard's epoch. It has no result.
 type ConvertUpload struct {
 	Key  object.Key
 	ID   object.UploadID
@@ -103,7 +103,14 @@ type ConvertUpload struct {
 
 func (c *ConvertUpload) apply(tx *transaction) (any, error) {
 	upload, err := tx.sweepLocalUpload(makeLocalUploadKey(c.Key, c.ID))
-	if err != nil || upload == nil || !tx.holdsEpoch() {
+	if err != nil || upload == nil {
+		return nil, err
+	}
+	isAdopted, err := tx.getView().hasUploadRecord(upload)
+	if err == nil && isAdopted {
+		_, err = tx.removeLocalUpload(c.Key, c.ID, nil)
+	}
+	if err != nil || isAdopted || !tx.holdsEpoch() {
 		return nil, err
 	}
 	if err := tx.createUpload(upload, c.Time); err != nil {

@@ -60,6 +60,14 @@ func (s *Shard) HasRetainedCopies() bool {
 	return slices.ContainsFunc(s.published.Load().Retention, func(r epochRetention) bool { return r.CopyCount > 0 })
 }
 
+// CountRetainedCopies returns the number of retained copies of all epochs.
+func (s *Shard) CountRetainedCopies() (count int64) {
+	for _, retention := range s.published.Load().Retention {
+		count += retention.CopyCount
+	}
+	return count
+}
+
 // StartRetention starts the retention period of Epoch, unless it is running. It has no result.
 type StartRetention struct {
 	Epoch object.Epoch

@@ -68,8 +68,8 @@ func TestDataOfFirstReleaseOpensInPlace(t *testing.T) {
 	checkNothingIsQuarantined(t, directory)
 
 	finishUpload(b, "photos/promoted/open-upload")
+	finishUpload(b, "photos/rows/open-upload") // It was opened on a, which has been the standby since the upgrade.
 	cluster.RunCommand("switchover", "--to", "a")
-	finishUpload(a, "photos/rows/open-upload")
 	finishUpload(a, "photos/log/open-upload")
 
 	// The second start reads rows and log entries of both releases.

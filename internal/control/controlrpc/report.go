@@ -47,6 +47,7 @@ type ShardReport struct {
 	Shipped      object.Version    `json:"shipped"`
 	Stable       object.Version    `json:"stable,omitzero"`
 	Backlog      control.Backlog   `json:"backlog,omitzero"`
+	CopyCount    int64             `json:"copy_count,omitempty"` // Of retained copies.
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
 	// CopiedIncarnation is the incarnation of the other cluster that has a

@@ -22,6 +22,10 @@ func planBookkeeping(v *view) control.Command {
 	if !c.HasServed && len(v.getShards(c.GetPrimary())) == c.ShardCount {
 		return control.RecordServing{}
 	}
+	copies, hasMoreCopies := v.planCopyCounts()
+	if hasMoreCopies { // Before the drain is recorded, which lets a restore proceed without a write-off.
+		return copies
+	}
 	for _, site := range topology.Clusters {
 		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 && v.hasCopiedToForcedPeer(site) {
 			return control.RecordShipped{Cluster: site, Through: through}
@@ -39,6 +43,9 @@ func planBookkeeping(v *view) control.Command {
 		if v.now.Sub(v.deletingSince[bucket.DeletionRevision]) >= deletionTimeout {
 			return control.AbortBucketDeletion{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
 		}
+	}
+	if len(copies.Shards) > 0 {
+		return copies
 	}
 	return planClusterVersion(v)
 }

@@ -52,6 +52,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			Stable:  status.Stable,
 			Backlog: control.Backlog{Objects: status.BacklogObjects, Bytes: status.BacklogBytes, Age: status.GetBacklogAge(now)},
 
+			CopyCount:           replica.CountRetainedCopies(),
 			TargetVoters:        raftStatus.TargetVoters,
 			RestoredIncarnation: raftStatus.GetIncarnation(),
 		}

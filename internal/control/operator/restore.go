@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -70,6 +71,9 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 		plan, err := inventory.planRestore(configuration, cluster, planned, shard)
 		if err == nil && writeOff {
 			err = answered.checkSeed(configuration, cluster, plan)
+		}
+		if err == nil && configuration.ClusterVersion >= release.VersionKeyUnits {
+			plan.SeedState, err = o.fetchSeedState(ctx, plan)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w; nothing was changed", err)

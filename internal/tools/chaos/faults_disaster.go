@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -54,7 +55,7 @@ func (i *injection) waitForDrainedStandby() topology.Site {
 	return i.findPrimary().GetPeer()
 }
 
-// restoreStandbyShards leaves each shard at most one replica, which lacks the end of the log. It writes nothing off.
+// restoreStandbyShards leaves each shard at most one replica, which lacks the end of the log. It writes off only retained copies.
 func (i *injection) restoreStandbyShards() {
 	standby := i.waitForDrainedStandby()
 	if i.err != nil {
@@ -73,8 +74,8 @@ func (i *injection) restoreStandbyShards() {
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
-// rebuildStandby starts empty nodes on the standby's ports. It writes nothing
-// off, so every acknowledged write must survive.
+// rebuildStandby starts empty nodes on the standby's ports. It writes off only
+// retained copies, so every acknowledged write must survive.
 func (i *injection) rebuildStandby() {
 	standby := i.waitForDrainedStandby()
 	if i.err != nil {
@@ -93,12 +94,16 @@ func (i *injection) rebuildStandby() {
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
-// runUntilSuccess repeats an operator command that is safe to run again.
+// runUntilSuccess repeats an operator command that is safe to run again. It adds --write-off only after a refusal for retained copies.
 func (i *injection) runUntilSuccess(arguments ...string) {
 	i.recordError(retryUntilSuccess(i.ctx, func() error {
 		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
 		defer cancel()
-		return i.runCommand(ctx, arguments...)
+		err := i.runCommand(ctx, arguments...)
+		if err != nil && strings.Contains(err.Error(), control.ErrRetainedCopies.Error()) {
+			err = i.runCommand(ctx, append(arguments, "--write-off")...)
+		}
+		return err
 	}))
 }
 

@@ -3,7 +3,6 @@ package simulation
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/gateway"
@@ -26,8 +25,7 @@ func TestCopiesOfADeletedBucketCanBeRestoredAndPurged(t *testing.T) {
 		heal := f.failOverWithUnshippedUpload("key")
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "key"}, http.StatusNoContent, "DeleteObject")
 		heal()
-		require.NoError(f.t, f.waitUntilReplicated())
-		time.Sleep(pastLease)
+		require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{ShippingTimeout: recoveryTimeout}))
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete}, http.StatusNoContent, "DeleteBucket")
 		f.putResource("", "", "")
 

@@ -210,6 +210,9 @@ func (p *procedureRun) prepareDiskLoss(machines []*machine) (loseDisks func()) {
 func (p *procedureRun) runRestore(site topology.Site, writeOff bool) {
 	p.runInterrupted("shard restore", site, nil, func(ctx context.Context, o *operator.Operator) error {
 		_, err := o.RestoreShards(ctx, site, nil, writeOff)
+		if errors.Is(err, control.ErrRetainedCopies) {
+			_, err = o.RestoreShards(ctx, site, nil, true)
+		}
 		if err == nil {
 			_, err = o.WaitUntilRestored(ctx, site)
 		}
@@ -264,6 +267,9 @@ func (p *procedureRun) rebuildStandby() {
 	}
 	p.runInterrupted("rebuild", site, startOldNodes, func(ctx context.Context, o *operator.Operator) error {
 		err := o.Rebuild(ctx, site, nodes, false)
+		if errors.Is(err, control.ErrRetainedCopies) {
+			err = o.Rebuild(ctx, site, nodes, true)
+		}
 		if err == nil {
 			_, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Clusters[site].Rebuilding })
 		}

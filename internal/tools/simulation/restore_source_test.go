@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/tools/history"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -95,8 +95,23 @@ func (f *erasureFixture) checkRetainedCount(expected int) error {
 func TestRestoreWithoutWriteOffKeepsRetainedCopies(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		f.createRetainedCopy()
-		require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterA)))
-		knownbug.ExpectFailure(f.t, "operator-09", f.checkRetainedCount(1))
+		nodes := f.listMachines(topology.ClusterA)
+		time.Sleep(pastLease)
+		nodes[2].stop(0)
+		require.NoError(f.t, f.wipeAndRestore(nodes[:2], nodes[2]))
+		require.NoError(f.t, f.checkRetainedCount(1))
+		if report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)); report.SupersededObjects != 1 || len(report.LostShards) > 0 {
+			f.t.Errorf("the report is %+v, expected the surviving replica's", report)
+		}
+
+		if err := f.wipeAndRestore(nodes); !errors.Is(err, control.ErrRetainedCopies) {
+			f.t.Fatalf("the restore from empty disks returned %v, expected ErrRetainedCopies", err)
+		}
+		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, true))
+		require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), topology.ClusterA))
+		if report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)); len(report.LostShards) == 0 {
+			f.t.Errorf("the report is %+v, expected lost shards", report)
+		}
 	})
 }
 
@@ -113,6 +128,6 @@ func TestRestoreFromARestoredPeerRevivesNoPurgedCopy(t *testing.T) {
 		require.NoError(f.t, f.wipeAndRestore(f.listMachines(topology.ClusterB)))
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		require.NoError(f.t, f.wipeAndRestore(nodes[:2], nodes[2]))
-		knownbug.ExpectFailure(f.t, "operator-08", f.checkRetainedCount(0))
+		require.NoError(f.t, f.checkRetainedCount(0))
 	})
 }

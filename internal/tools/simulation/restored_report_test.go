@@ -1,18 +1,17 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-func TestRestoreFromBackupKeepsTheDrainReport(t *testing.T) {
+func TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		heal := f.failOverWithUnshippedUpload("key")
 		nodes, backups := f.listMachines(topology.ClusterA), map[*machine]*vfs.MemFS{}
@@ -20,7 +19,7 @@ func TestRestoreFromBackupKeepsTheDrainReport(t *testing.T) {
 			backups[m] = m.disk.CrashClone(vfs.CrashCloneCfg{})
 		}
 		heal()
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{ShippingTimeout: recoveryTimeout})) // It waits for the backlog.
 		f.putResource("key", "", "after the drain")
 		time.Sleep(10 * time.Second)
 		for _, m := range nodes {
@@ -32,11 +31,9 @@ func TestRestoreFromBackupKeepsTheDrainReport(t *testing.T) {
 		}
 		require.Value(f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, false))
 		require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), topology.ClusterA))
-		require.NoError(f.t, f.waitUntilReplicated())
-		var violation error
-		if count := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)).SupersededObjects; count != 0 {
-			violation = fmt.Errorf("the report has %d superseded objects, expected 0", count)
+		require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{ShippingTimeout: recoveryTimeout}))
+		if report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)); report.SupersededObjects != 0 || len(report.SupersededKeys) > 0 || len(report.LostShards) != 1 {
+			f.t.Errorf("the report is %+v, expected no superseded object and one lost shard", report)
 		}
-		knownbug.ExpectFailure(f.t, "recovery-08", violation)
 	})
 }

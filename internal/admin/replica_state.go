@@ -1,0 +1,21 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// readReplica serves operator.MethodReadReplica.
+func (s *Server) readReplica(_ context.Context, _ topology.NodeID, id topology.ShardID) (control.ReplicaState, error) {
+	group := s.options.Host.GetGroup(multiraft.GroupID(id))
+	if group == nil || group.GetID().IsControl() {
+		return control.ReplicaState{}, nil
+	}
+	replica := group.GetStateMachine().(*shard.Shard)
+	status, err := replica.GetStatus()
+	return control.ReplicaState{Shipped: status.Shipped, CopyCount: replica.CountRetainedCopies()}, err
+}

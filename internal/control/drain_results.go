@@ -1,0 +1,105 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A drain's results and retained copies exist in one cluster only. The control group
+// records them, because it must know of their loss when their disks no longer answer.
+
+// EpochRange is the epochs from First through Last. The zero EpochRange is empty.
+type EpochRange struct {
+	First object.Epoch `json:"first"`
+	Last  object.Epoch `json:"last"`
+}
+
+// Contains reports whether epoch, which is not zero, is in r.
+func (r EpochRange) Contains(epoch object.Epoch) bool { return r.First <= epoch && epoch <= r.Last }
+
+// ReplicaState is what one replica of a shard has applied. It is zero for an empty one.
+type ReplicaState struct {
+	Shipped   object.Version `json:"shipped"`
+	CopyCount int64          `json:"copy_count"`
+}
+
+// RecordRetainedCopies updates Cluster.CopyCounts.
+type RecordRetainedCopies struct {
+	Cluster topology.Site
+	Shards  []ShardCopyCount
+}
+
+// ShardCopyCount is the number of copies that one incarnation of a shard retains.
+type ShardCopyCount struct {
+	Shard       topology.ShardID
+	Incarnation uint32
+	CopyCount   int64
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (RecordRetainedCopies) GetClusterVersion() release.ClusterVersion {
+	return release.VersionKeyUnits
+}
+
+func (r RecordRetainedCopies) apply(c *Configuration, _ time.Time) error {
+	cluster := c.Clusters[r.Cluster]
+	if cluster == nil {
+		return newInvalidError("site %q is not a cluster", r.Cluster)
+	}
+	for _, count := range r.Shards {
+		if count.Incarnation == cluster.GetShardIncarnation(count.Shard) {
+			cluster.setCopyCount(count.Shard, count.CopyCount)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) setCopyCount(shard topology.ShardID, count int64) {
+	if c.CopyCounts == nil {
+		c.CopyCounts = map[topology.ShardID]int64{}
+	}
+	if c.CopyCounts[shard] = count; count == 0 {
+		delete(c.CopyCounts, shard)
+	}
+}
+
+func (c *Cluster) addLostResults(shard topology.ShardID, epochs EpochRange) {
+	if c.LostResults == nil {
+		c.LostResults = map[topology.ShardID]EpochRange{}
+	}
+	lost := cmp.Or(c.LostResults[shard], epochs)
+	c.LostResults[shard] = EpochRange{First: min(lost.First, epochs.First), Last: max(lost.Last, epochs.Last)}
+}
+
+// revertDrainResults records what shard loses by starting again from seed. Only writeOff permits the loss of retained copies.
+func (c *Configuration) revertDrainResults(site topology.Site, shard topology.ShardID, seed ReplicaState, writeOff bool) error {
+	cluster := c.Clusters[site]
+	if count := cluster.CopyCounts[shard]; count > seed.CopyCount && !writeOff {
+		return fmt.Errorf("%w: shard %d of cluster %s had %d and would keep %d; start its nodes on their disks, or give the copies up with --write-off",
+			ErrRetainedCopies, shard, site, count, seed.CopyCount)
+	}
+	cluster.setCopyCount(shard, seed.CopyCount)
+	for _, record := range c.Epochs {
+		if record.State == EpochDrained && topology.GetOwner(record.Epoch) == site && record.Epoch.GetEndVersion().After(seed.Shipped) {
+			cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
+		}
+	}
+	return nil
+}
+
+// mergeDrainResults adds what other, the same cluster in a replaced control group, knows.
+func (c *Cluster) mergeDrainResults(other *Cluster) {
+	for shard, epochs := range other.LostResults {
+		c.addLostResults(shard, epochs)
+	}
+	for shard, count := range other.CopyCounts {
+		if other.GetShardIncarnation(shard) == c.GetShardIncarnation(shard) {
+			c.setCopyCount(shard, max(count, c.CopyCounts[shard]))
+		}
+	}
+}

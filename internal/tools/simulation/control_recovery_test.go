@@ -81,7 +81,7 @@ func TestFiveWipedVotersDoNotStartANewDeployment(t *testing.T) {
 func TestControlRecoveryNeedsAMajorityOfThePrimary(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		var stopped []topology.NodeID
-		for _, m := range append(f.listMachines(topology.ClusterA)[1:], f.listMachines(topology.Witness)...) {
+		for _, m := range append(f.listMachines(topology.ClusterA), f.listMachines(topology.Witness)...) {
 			m.stop(0)
 			stopped = append(stopped, m.id)
 		}

@@ -1,16 +1,14 @@
 # 21.8: `compact` left purged keys and a deleted bucket's uploads on disk, and an unreadable pack blocked erasure
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: a review of storage
 - Test: `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation)
-- Cost: a pack whose manifest was discarded needs a scan of the rows when it is rewritten
-- Known issue: If a drain listed a key, its name stays on disk until the retention ends, even after a purge and a successful `compact`.
-
-Two of the three parts are fixed:
+- Cost: a pack whose manifest was discarded needs a scan of the rows when it is rewritten; purged keys leave `drain-report --list`; while a shard retains an epoch, each erasure (four per deadline) reads its drain logs and purge history; not measured
 
 - An error of one pack ended the shard's erasure. `compact`, and an erasure that is overdue, now discard a manifest that cannot be trimmed
   (`TestCompactErasesDespiteUnreadablePack`, `TestErasureMeetsItsDeadlineDespiteUnreadablePack`).
 - `compact` did not run the task that aborts a deleted bucket's uploads. It now does (`TestCompactErasesOpenUploadOfDeletedBucket`).
-
-Purged keys stay in the drain log. The fix needs a shard command of cluster version 3; `ErasePurgedKeys` of commit 64c2604 is one, and was not ported for lack of time.
+- A purge did not reach the drain log, which kept its keys until the retention ended. From cluster version 3, each erasure looks the logged keys up in the purge history
+  and blanks those that a later purge covers, so it also finds purges from before the upgrade. A key stays if it has content or a retained copy again
+  (`TestErasureRemovesOnlyPurgedAndUnlistedKeysFromTheDrainLog`, internal/shard).

@@ -1,11 +1,14 @@
-# storage-04: erasure keeps names that no drain listed
+# storage-04: erasure kept names that no drain listed
 
 - Class: SECURITY
-- State: open
+- State: fixed
 - Found by: an independent test of storage
 - Test: `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation)
-- Cost: none
-- Known issue: After a failover, the names of up to 15 objects per shard at each end of a drained range stay on disk until the retention ends, even if they are deleted and `compact` succeeds.
+- Cost: while a shard retains an epoch, each erasure (four per deadline) reads its drain logs and purge history; not measured
 
-`deleteDirtyPages` keeps a whole page of the dirty list if the drain log refers to any of its 16 entries, and `FinishErasure` clears only the page at the head.
-The fix is to clear the pages at both ends of each logged range too, in a command of cluster version 3. It was not attempted, for lack of time.
+After a failover, 19 of 20 deleted objects that had shipped before it still had their names in the index after `compact`.
+
+A drain log keeps whole pages of the dirty list, and `FinishErasure` cleared only the page at the head. Those pages also held the entries beside a logged range,
+entries without a result, and the keys of uploads and parts, which are never listed.
+
+From cluster version 3, each erasure scans these rows and blanks every key that the drain log would not list (`EraseDrainedKeys`).

@@ -2582,6 +2582,227 @@ func (z *EpochCounters) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EraseDrainedKeys) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0001 := range z.Rows {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.Rows[za0001].RowKey)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Rows[za0001].Offsets)))
+		for za0002 := range z.Rows[za0001].Offsets {
+			o = msgp.AppendUint64(o, z.Rows[za0001].Offsets[za0002])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EraseDrainedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rows) >= int(zb0002) {
+			z.Rows = (z.Rows)[:zb0002]
+		} else {
+			z.Rows = make([]ErasedKeys, zb0002)
+		}
+		for za0001 := range z.Rows {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "RowKey")
+					return
+				}
+				if zb0004 > zf88ce922limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Rows[za0001].RowKey == nil || uint32(cap(z.Rows[za0001].RowKey)) < zb0004 {
+					z.Rows[za0001].RowKey = make([]byte, zb0004)
+				} else {
+					z.Rows[za0001].RowKey = z.Rows[za0001].RowKey[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Rows[za0001].RowKey, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001, "Offsets")
+					return
+				}
+				if zb0005 > zf88ce922limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Rows[za0001].Offsets) >= int(zb0005) {
+					z.Rows[za0001].Offsets = (z.Rows[za0001].Offsets)[:zb0005]
+				} else {
+					z.Rows[za0001].Offsets = make([]uint64, zb0005)
+				}
+				for za0002 := range z.Rows[za0001].Offsets {
+					z.Rows[za0001].Offsets[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rows", za0001, "Offsets", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EraseDrainedKeys) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Rows {
+		s += 1 + msgp.BytesPrefixSize + len(z.Rows[za0001].RowKey) + msgp.ArrayHeaderSize + (len(z.Rows[za0001].Offsets) * (msgp.Uint64Size))
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ErasedKeys) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.RowKey)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Offsets)))
+	for za0001 := range z.Offsets {
+		o = msgp.AppendUint64(o, z.Offsets[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ErasedKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RowKey")
+			return
+		}
+		if zb0002 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.RowKey == nil || uint32(cap(z.RowKey)) < zb0002 {
+			z.RowKey = make([]byte, zb0002)
+		} else {
+			z.RowKey = z.RowKey[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.RowKey, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offsets")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Offsets) >= int(zb0003) {
+			z.Offsets = (z.Offsets)[:zb0003]
+		} else {
+			z.Offsets = make([]uint64, zb0003)
+		}
+		for za0001 := range z.Offsets {
+			z.Offsets[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offsets", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ErasedKeys) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.RowKey) + msgp.ArrayHeaderSize + (len(z.Offsets) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Erasure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

@@ -65,6 +65,7 @@ const (
 	kindDeleteRetained
 	kindMergePurgeHistory
 	kindAdoptUpload
+	kindEraseDrainedKeys
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -100,6 +101,7 @@ func (*ExpireObjects) getKind() commandKind         { return kindExpireObjects }
 func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained }
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
+func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -135,6 +137,7 @@ var commandConstructors = [...]func() Command{
 	kindDeleteRetained:        func() Command { return new(DeleteRetained) },
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
+	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

@@ -164,7 +164,7 @@ func (s *Shard) ReadDrainLog(epoch object.Epoch, filter KeyFilter, from uint64) 
 		page.Keys = append(page.Keys, row.Keys...)
 	}
 	page.Keys = slices.DeleteFunc(page.Keys, func(key DrainedKey) bool {
-		return !filter.matchesKey(key.Key) || filter.OnlySuperseded && key.Result.Superseded == 0
+		return isErased(key.Key) || !filter.matchesKey(key.Key) || filter.OnlySuperseded && key.Result.Superseded == 0
 	})
 	return page, nil
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/shard/packwriter"
@@ -24,7 +25,7 @@ const (
 	manifestBatchBytes = 8 << 20
 )
 
-// eraser removes the names of deleted objects from a shard's manifests and queues.
+// eraser removes the names of deleted objects from a shard's manifests, drain logs and queues.
 type eraser struct {
 	*reclaimer
 	termStart time.Time
@@ -48,6 +49,9 @@ func (e *eraser) eraseNames(ctx context.Context, isUrgent bool) error {
 	}
 	defer e.lock.Release(1)
 	command := &shard.FinishErasure{StartedAt: e.options.Now().UnixMilli()}
+	if err := e.eraseDrainedKeys(ctx); err != nil {
+		return err
+	}
 	outdated, err := e.listOutdatedPacks(ctx)
 	if err != nil {
 		return err
@@ -61,6 +65,23 @@ func (e *eraser) eraseNames(ctx context.Context, isUrgent bool) error {
 		return err
 	}
 	return e.Commit(ctx, command)
+}
+
+func (e *eraser) eraseDrainedKeys(ctx context.Context) (err error) {
+	if e.options.GetConfiguration().ClusterVersion < release.VersionKeyUnits {
+		return nil
+	}
+	for scan := e.Shard.NewDrainLogScan(); err == nil && !scan.IsFinished(); {
+		var command shard.EraseDrainedKeys
+		err = e.options.Scheduler.RunSlice(ctx, func() (err error) {
+			command, err = scan.PlanErasure()
+			return err
+		})
+		if err == nil && len(command.Rows) > 0 {
+			err = e.Commit(ctx, &command)
+		}
+	}
+	return err
 }
 
 func (e *eraser) listOutdatedPacks(ctx context.Context) (outdated []*shard.PackUsage, err error) {

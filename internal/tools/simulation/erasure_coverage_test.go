@@ -93,7 +93,7 @@ func TestCompactErasesPurgedKeysFromTheDrainLog(t *testing.T) {
 					f.sendRequest(topology.ClusterB, purge)
 				}
 				f.runCompact()
-				f.expectRemainingTrace("21.8")
+				f.requireTraces(false)
 			})
 		})
 	}
@@ -122,7 +122,7 @@ func TestCompactErasesOpenUploadOfDeletedBucket(t *testing.T) {
 func TestCompactErasesNamesThatNoDrainListed(t *testing.T) {
 	runErasureTest(t, func(f *erasureFixture) {
 		shipped := f.putObject(rand.Text(), 1<<10)
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitForStatus(checkPrimaryHasShipped))
 		heal := f.cutRoutes(isBetweenClusters)
 		for range 20 { // They fill the page of the dirty list that names shipped.
 			f.putObject(rand.Text(), 1<<10)
@@ -133,7 +133,7 @@ func TestCompactErasesNamesThatNoDrainListed(t *testing.T) {
 		f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: shipped.name})
 		f.traceObject(shipped, true)
 		f.runCompact()
-		f.expectRemainingTrace("storage-04")
+		f.requireTraces(false)
 	})
 }
 

@@ -44,6 +44,7 @@ func TestOutageWithSecondFailoverDuringTheDrain(t *testing.T) {
 func runOutage(t *testing.T, fastCluster topology.Site, interruptDrain func(*testcluster.Cluster)) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{ManualFailover: true})
+	cluster.RunCommand("compact") // The next erasure, which removes purged keys from the drain list, is then hours away.
 	cluster.SetClockOffset(fastCluster, 30*time.Second)
 	s := newSession(t, cluster, cluster.GetEndpoint(), t.TempDir(), "outage")
 	runPhase := func(phase string) {

@@ -13,7 +13,7 @@ groups:
           action: Run "epochstore status", and check the scrape configuration.
 
       - alert: EpochstoreScrapeFailing
-        expr: up{job="epochstore"} == 0 unless on () epochstore_problem{kind=~"NodeDown|ClusterDown"}
+        expr: up{job="epochstore"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:

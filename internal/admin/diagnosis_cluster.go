@@ -84,10 +84,7 @@ func (d *diagnoser) describeCopies(site topology.Site) string {
 }
 
 func (d *diagnoser) checkPacks(site topology.Site) {
-	packs := d.status.Clusters[site].Packs
-	if packs == nil {
-		return
-	}
+	packs := d.status.Clusters[site].reportedPacks
 	formatShare := func(count int64) string { return humanize.Comma(count) + " of " + humanize.Comma(packs.PackCount) }
 	if packs.UnreadablePacks > 0 {
 		d.addProblem(problem.PacksUnreadable, site, "%s packs have too few fragments.", formatShare(packs.UnreadablePacks))

@@ -159,3 +159,19 @@ func TestDiagnosis(t *testing.T) {
 		}
 	}
 }
+
+func TestUnavailableShardHidesNoPackProblemOfAnother(t *testing.T) {
+	reports := newHealthyReportSet()
+	reports.ShardCount = 2
+	for _, cluster := range reports.Clusters {
+		cluster.Placement = append(cluster.Placement, cluster.Placement[0])
+	}
+	reports.reports["a0"].Shards[0].Packs = ShardPacks{Totals: shard.PackTotals{PackCount: 9}, Counts: fragments.PackCounts{DegradedPacks: 1, UnreadablePacks: 1}}
+	status := reports.buildStatus()
+	if !slices.ContainsFunc(status.Problems, func(found problem.Problem) bool { return found.Kind == problem.PacksUnreadable }) {
+		t.Errorf("the problems are %+v, expected %s among them", status.Problems, problem.PacksUnreadable)
+	}
+	if packs := status.Clusters[topology.ClusterA].Packs; packs != nil {
+		t.Errorf("Packs = %+v, expected nil instead of a partial sum", packs)
+	}
+}

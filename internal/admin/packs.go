@@ -53,11 +53,8 @@ func (s *Server) describePacks(led ledShard) (ShardPacks, error) {
 	return ShardPacks{totals, s.options.Fragments.GetPackCounts(led.id), disks}, errors.Join(totalsError, disksError)
 }
 
-// buildPackStatus returns nil unless every shard of cluster has reported.
+// buildPackStatus describes the packs of those shards of cluster that have reported.
 func buildPackStatus(taken *snapshot, cluster topology.Site) *PackStatus {
-	if len(taken.listUnknownShards(cluster)) > 0 {
-		return nil
-	}
 	isSound, generation := map[topology.DiskID]bool{}, taken.deployment.Clusters[cluster].GetPackTableGeneration()
 	for _, received := range taken.responses {
 		if received.err == nil {

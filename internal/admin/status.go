@@ -70,6 +70,8 @@ type ClusterStatus struct {
 	Packs *PackStatus `json:"packs"`
 	Disks DiskTotals  `json:"disks"`
 
+	reportedPacks PackStatus // Unlike Packs, it is set even if some shards are unknown.
+
 	// Traffic needs an earlier GetStatus on the same Client.
 	Traffic *Traffic `json:"traffic"`
 
@@ -154,7 +156,10 @@ func buildStatus(recent []*snapshot) *Status {
 	status.assessView()
 	for _, cluster := range topology.Clusters {
 		status.Clusters[cluster] = buildClusterStatus(taken, cluster)
-		status.Clusters[cluster].Packs = buildPackStatus(taken, cluster)
+		packs := buildPackStatus(taken, cluster)
+		if status.Clusters[cluster].reportedPacks = *packs; len(taken.listUnknownShards(cluster)) == 0 {
+			status.Clusters[cluster].Packs = packs
+		}
 		status.Clusters[cluster].Disks = sumDisks(status.listNodes(cluster))
 		status.Clusters[cluster].State = status.deriveClusterState(cluster)
 		if status.IsViewOutdated {

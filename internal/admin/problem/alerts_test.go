@@ -62,3 +62,10 @@ func TestEveryKindIsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestNoProblemSuppressesTheScrapeAlert(t *testing.T) {
+	content, err := os.ReadFile(alertsPath)
+	if expected := "alert: EpochstoreScrapeFailing\n        expr: up{job=\"epochstore\"} == 0\n"; err != nil || !strings.Contains(string(content), expected) {
+		t.Errorf("%s lacks %q; error: %v", alertsPath, expected, err)
+	}
+}

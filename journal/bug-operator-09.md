@@ -13,3 +13,5 @@ Retained copies and drain lists exist in one cluster only, and the commands cons
 The control group now records how many copies each shard of the standby retains, before it records the drain. A restore whose seed has fewer, and a rebuild
 (`TestRebuildGivesUpRetainedCopiesOnlyWithAWriteOff`), need `--write-off`. `drain-report` names the shards that lost their results; see [recovery-08](bug-recovery-08.md).
 The chaos runs and the simulated procedures pass `--write-off` after this refusal, and after no other.
+
+Its script requires both commands to succeed, so it now stops at their refusal. With `--write-off` added to the restore, `drain-report` said that 4 of 4 shards had lost their results.

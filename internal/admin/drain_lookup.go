@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -13,6 +14,7 @@ type DrainedObject struct {
 	Changes        []DrainedKey `json:"changes"`
 	BacklogObjects int64        `json:"backlog_objects"`
 	HasExpired     bool         `json:"has_expired"`
+	IsResultLost   bool         `json:"is_result_lost"` // See DrainReport.LostShards.
 }
 
 // LookUpDrainedObject omits the object's owner, headers, tags and grants, which a monitoring password must not reveal.
@@ -30,5 +32,6 @@ func (c *Client) LookUpDrainedObject(ctx context.Context, epoch object.Epoch, bu
 		return nil
 	})
 	result.BacklogObjects, result.HasExpired = summary.BacklogObjects, summary.HasExpired
+	result.IsResultLost = slices.Contains(summary.LostShards, inspection.Shard)
 	return result, err
 }

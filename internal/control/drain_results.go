@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -57,6 +58,14 @@ func (r RecordRetainedCopies) apply(c *Configuration, _ time.Time) error {
 		}
 	}
 	return nil
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (r RestoreShards) GetClusterVersion() release.ClusterVersion {
+	if slices.ContainsFunc(r.Plans, func(plan RestorePlan) bool { return plan.SeedState != nil }) {
+		return release.VersionKeyUnits
+	}
+	return release.VersionInitial
 }
 
 func (c *Cluster) setCopyCount(shard topology.ShardID, count int64) {

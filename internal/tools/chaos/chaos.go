@@ -117,9 +117,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if err == nil {
 		err = checkConvergence(ctx, target, clients, &result.Report)
 	}
-	// A drain's list and its retained copies are lost with the shards that hold them.
 	losesShards := slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") })
-	if err == nil && !losesShards {
+	if err == nil {
 		err = clients.checkRetention(ctx, target.admin, &result.Report)
 	}
 	if ctx.Err() != nil {

@@ -71,8 +71,9 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 	restoreCount := 0
 	for epoch, uploads := range findLastUploads(l.driver.GetHistory()) {
 		listed := map[string]admin.DrainedKey{}
-		err := retryUntilSuccess(ctx, func() error {
-			_, err := client.ListDrainedKeys(ctx, admin.DrainQuery{Epoch: epoch, Bucket: bucketName}, func(key admin.DrainedKey) error {
+		var summary admin.DrainListSummary
+		err := retryUntilSuccess(ctx, func() (err error) {
+			summary, err = client.ListDrainedKeys(ctx, admin.DrainQuery{Epoch: epoch, Bucket: bucketName}, func(key admin.DrainedKey) error {
 				listed[key.Key] = key
 				return nil
 			})
@@ -80,6 +81,9 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 		})
 		if err != nil {
 			return fmt.Errorf("list the drain of epoch %d: %w", epoch, err)
+		}
+		if len(summary.LostShards) > 0 { // A restore or rebuild has given up this list and its copies.
+			continue
 		}
 		for _, upload := range uploads {
 			switch key, found := listed[workload.GetScatteredKeyName(upload.Key)]; {

@@ -35,5 +35,8 @@ func TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded(t *testing.T) {
 		if report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)); report.SupersededObjects != 0 || len(report.SupersededKeys) > 0 || len(report.LostShards) != 1 {
 			f.t.Errorf("the report is %+v, expected no superseded object and one lost shard", report)
 		}
+		if found := require.Value(f.admin.LookUpDrainedObject(f.t.Context(), 1, "simulation", "key")); !found.IsResultLost {
+			f.t.Errorf("the lookup returned %+v, expected IsResultLost", found)
+		}
 	})
 }

@@ -32,6 +32,8 @@ function renderReport(report) {
     createFigures(Object.fromEntries(partCounts), "compact"),
     createElement("ul", { class: "keys" }, ...report.superseded_keys.map(({ bucket, key, registers }) =>
       createElement("li", {}, createElement("code", {}, `${bucket}/${key}`), createElement("span", { class: "muted" }, registers.join(", "))))),
+    report.lost_shards && createElement("p", { class: "action" },
+      `This omits ${report.lost_shards.length} shards, which lost their results in a restore or rebuild.`),
     report.are_keys_incomplete && createElement("p", { class: "action" },
       `This is not every superseded key. "epochstore drain-report ${report.epoch} --list" prints all until their retention period ends.`),
   ];
@@ -51,11 +53,16 @@ function describeAbsentChange({ backlog_objects: backlogCount, has_expired: hasE
   return backlogCount > 0 ? "The drain is still running, and has shipped no change of this object so far." : `It had no unshipped change when epoch ${epoch} ended.`;
 }
 
+function describeChanges(result, epoch) {
+  if (result.is_result_lost) return [`The result is unknown: the shard lost its list of epoch ${epoch} in a restore or rebuild.${result.changes ? " It retains a copy of the object." : ""}`];
+  return result.changes?.map((change) => describeChange(change, epoch)) ?? [describeAbsentChange(result, epoch)];
+}
+
 function renderObject(result, epoch) {
   const describeRecord = (record) => (record.state !== "present" ? record.state :
     `${formatBytes(record.size)}, version ${record.versions.content}, modified ${formatDateTime(record.last_modified)}, ETag ${record.etag}`);
   return [
-    ...(result.changes?.map((change) => describeChange(change, epoch)) ?? [describeAbsentChange(result, epoch)]).map((text) => createElement("p", {}, text)),
+    ...describeChanges(result, epoch).map((text) => createElement("p", {}, text)),
     createFigures(Object.fromEntries(Object.entries(result.clusters).map(([site, record]) => [`Now on cluster ${site}`, describeRecord(record)])), "compact"),
   ];
 }

@@ -104,10 +104,11 @@ func (g *Gateway) findVersionOfEpoch(ctx context.Context, bucket Bucket, name st
 			return nil, err
 		}
 		for _, listed := range page.Objects {
-			if listed.Name != name || listed.Version.Version.Epoch != epoch {
+			// A later self-copy is listed at the position of its source.
+			if listed.Name != name || listed.Version.Version.Epoch < epoch {
 				return nil, nil
 			}
-			if !listed.Version.Flags.IsDeleteMarker() && (id == object.CurrentVersionID || id == listed.Version.GetID()) {
+			if listed.Version.Version.Epoch == epoch && !listed.Version.Flags.IsDeleteMarker() && (id == object.CurrentVersionID || id == listed.Version.GetID()) {
 				return listed.Version, nil
 			}
 		}

@@ -242,7 +242,11 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 		}
 		record := &batch.merge.Offers[index].Record
 		if outcome := batch.outcomes[index]; !outcome.IsSettled() {
-			w.addDeferred(command, deferEntry(entry, record))
+			deferred := deferEntry(entry, record)
+			if outcome == shard.OutcomeNeedLowerVersions && record.Content.Deleted { // A removal needs only further offers.
+				deferred.Priority = shard.PriorityUrgent
+			}
+			w.addDeferred(command, deferred)
 		} else {
 			command.AddResult(entry, w.Shard.ComputeResult(entry, record, outcome))
 			command.AddOffered(entry.Position, w.getOfferedVersions(record))

@@ -15,11 +15,12 @@ import (
 
 // unitPlan is the effect that a unit would have. Its slices have one element per offer.
 type unitPlan struct {
-	offers  []Offer
-	effects []OfferEffect
-	merged  []object.Record
-	present recordRow     // The version that is current before the merge.
-	current object.Record // The one that is current once every offer has merged; zero if there is none.
+	offers    []Offer
+	effects   []OfferEffect
+	merged    []object.Record
+	present   recordRow     // The version that is current before the merge.
+	current   object.Record // The one that is current once every offer has merged; zero if there is none.
+	unoffered object.Record // The highest stored version that is not offered; zero if there is none.
 }
 
 // evaluateOffers returns a plan in which each offer has the effect that it would have alone.
@@ -31,7 +32,7 @@ func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *uni
 	return plan, err
 }
 
-// findCurrentVersions sets present and current. The plan must have an offer.
+// findCurrentVersions sets present, current and unoffered. The plan must have an offer.
 func (p *unitPlan) findCurrentVersions(s *Shard, source cursorSource) error {
 	key, isOffered := p.offers[0].Key.GetObjectKey(), map[object.Key]bool{}
 	for index := range p.offers {
@@ -50,6 +51,7 @@ func (p *unitPlan) findCurrentVersions(s *Shard, source cursorSource) error {
 			return true
 		}
 		p.raiseCurrent(record)
+		p.unoffered = *record
 		return false
 	})
 	return cmp.Or(err, s.loadCurrentVersion(source, &p.present, key))
@@ -94,15 +96,16 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	if err != nil {
 		return nil, err
 	}
-	missing, hasKeyEdits := plan.findHighestMissing(), false
+	missing := plan.findHighestMissing()
 	if len(plan.offers) == 0 || missing < 0 && unit.Floor == (object.Key{}) && source.state.PendingCount == 0 {
 		return plan.effects, nil
 	}
 	if err := plan.findCurrentVersions(s, source); err != nil {
 		return nil, err
 	}
+	var targets editTargets
 	if missing >= 0 {
-		if hasKeyEdits, err = source.hasKeyEditsWith(plan.offers); err != nil {
+		if targets, err = plan.loadEditTargets(source.view); err != nil {
 			return nil, err
 		}
 	}
@@ -121,11 +124,11 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedLowerVersions}
 		case index == missing:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedContentFirst}
-		case movesCurrent && isCurrentMissing,
-			hasKeyEdits && merged.HasContent() && isAbove(&plan.merged[missing], merged): // It would get the grants that target the missing one.
+		case movesCurrent && isCurrentMissing, merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
 		}
 	}
+	plan.deferSelfCopies()
 	if isCurrentUnknown {
 		plan.deferKeyEdits(OutcomeNeedLowerVersions, true)
 	} else if missing >= 0 || isCurrentMissing {
@@ -134,19 +137,32 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	return plan.effects, nil
 }
 
+// deferSelfCopies makes a self-copy wait with an earlier removal. It merges with its key edit, which would reach the removed version.
+func (p *unitPlan) deferSelfCopies() {
+	earliestRemoval := object.HighestVersion
+	for index, effect := range p.effects {
+		if offer := &p.offers[index]; effect.Outcome == OutcomeWaiting && offer.mayRemoveVersion() {
+			earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
+		}
+	}
+	for index := range p.offers {
+		content := &p.merged[index].Content
+		if outcome := p.effects[index].Outcome; p.changesContent(index) && content.Source != nil && content.Version.After(earliestRemoval) && (outcome.IsSettled() || outcome == OutcomeNeedContent) {
+			p.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
+		}
+	}
+}
+
 // deferKeyEdits gives outcome to the key edits that write more than a revocation, and follow a change that has not merged.
 // Without that change, they could reach a version that was never their target.
 func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
-	earliestChange, earliestRemoval := object.HighestVersion, object.HighestVersion
+	earliestChange := object.HighestVersion
 	if isPresentStale && p.present.Record.IsVisible() {
 		earliestChange = p.present.Record.Content.Version
 	}
 	for index, effect := range p.effects {
 		if offer := &p.offers[index]; !effect.Outcome.IsSettled() {
 			earliestChange = object.MinVersion(earliestChange, offer.Record.Content.Version)
-			if offer.mayRemoveVersion() {
-				earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
-			}
 		}
 	}
 	for index := range p.offers {
@@ -158,7 +174,7 @@ func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
 		registers := edit.getEditedRegisters()
 		mustWait := registers != 0 && edit.Version.After(earliestChange)
 		if edit.isRevocation() { // addPendingRevocations applies its ACL at once, but only OutcomeWaiting stores pending offers.
-			mustWait = registers != object.ACLRegister && outcome == OutcomeWaiting && edit.Version.After(earliestRemoval)
+			mustWait = mustWait && registers != object.ACLRegister && outcome == OutcomeWaiting
 		}
 		if mustWait && !p.mergesCopy(name) {
 			p.effects[index] = OfferEffect{Outcome: outcome}
@@ -178,12 +194,6 @@ func (p *unitPlan) mergesCopy(edit object.KeyEdit) bool {
 		return record.HasContent() && record.Content.Version == edit.Version.GetPrevious()
 	})
 	return index >= 0 && p.effects[index].Outcome.IsSettled()
-}
-
-// hasKeyEditsWith reports whether the object of offers has key edits once they have merged.
-func (v view) hasKeyEditsWith(offers []Offer) (bool, error) {
-	_, found, err := v.rows.Get(makeRecordKey(makeKeyEditSentinel(offers[0].Key.GetObjectKey())))
-	return found || slices.ContainsFunc(offers, func(offer Offer) bool { return !offer.Key.IsObjectOrVersion() }), err
 }
 
 // EvaluateUnit is EvaluateOffer for the offers of a unit of merge. It also reports whether the unit needs a log write.

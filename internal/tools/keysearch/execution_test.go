@@ -220,7 +220,7 @@ func (e *execution) getKey() object.Key {
 
 func (e *execution) readAnonymously(id object.VersionID) {
 	response := e.sendRequest(anonymousName, &s3client.Request{Method: http.MethodHead}, id)
-	if len(response.Header.Peek(pulledHeader)) > 0 {
+	if e.canPull { // A denial may hide its pull.
 		e.observeCluster(e.control.getPrimary())
 	}
 	e.checkPulledRead(id, response)

@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -149,5 +152,62 @@ func TestSurvivorThatMissedVersioningGovernsItsKeys(t *testing.T) {
 		if body := f.requireStatus(b, s3client.Request{Method: http.MethodGet, Key: "restored"}, http.StatusOK, "the restored key").Body; string(body) != "original" {
 			f.t.Errorf("the restored body is %q, expected \"original\"", body)
 		}
+	})
+}
+
+func TestRestoreFindsAVersionBeneathASelfCopy(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putResource("photo", "", "content")
+		f.runFailback(func(topology.Site) {}, func(b topology.Site) {
+			f.putWithACL(b, makeLabellingCopy("photo", "first"), "private")
+			f.putWithACL(b, s3client.Request{Key: "photo"}, "private")
+		})
+		require.Value(f.admin.RestoreObject(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "photo", Epoch: 1, NewKey: "restored"}))
+	})
+}
+
+func makeLabellingCopy(key, label string) s3client.Request {
+	return s3client.Request{Key: key, Headers: []s3client.Header{
+		{Name: "x-amz-copy-source", Value: "simulation/" + key}, {Name: "x-amz-metadata-directive", Value: "REPLACE"}, {Name: "x-amz-meta-label", Value: label},
+	}}
+}
+
+func TestSelfCopyInTransitLabelsNoOtherVersion(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putWithACL(topology.ClusterA, s3client.Request{Key: "photo", Body: make([]byte, 2<<20)}, "private")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		heal := f.cutRoutes(isBetweenClusters)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		first := f.putWithACL(topology.ClusterB, makeLabellingCopy("photo", "first"), "private")
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterA))
+		f.putWithACL(topology.ClusterA, makeLabellingCopy("photo", "second"), "private")
+		f.setLinkDelay(100 * time.Millisecond)
+		heal()
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			response := f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead, Key: "photo", Query: first}, http.StatusOK, "a HEAD")
+			if label := string(response.Header.Peek("x-amz-meta-label")); label != "first" {
+				f.t.Fatalf("the first copy has the label %q", label)
+			}
+		}
+	})
+}
+
+func TestEditsOfAVersionedKeyShareTheirBacklogEntries(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putResource("photo", "", "content")
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.cutRoutes(isBetweenClusters)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		for range 20 {
+			f.putWithACL(topology.ClusterB, s3client.Request{Key: "photo", Query: "acl="}, "private")
+		}
+		var violation error
+		if count := require.Value(f.admin.GetDrainReport(f.t.Context(), 2, 0)).BacklogObjects; count > 2 {
+			violation = fmt.Errorf("the edits of one key have %d backlog entries", count)
+		}
+		knownbug.ExpectFailure(f.t, "hist-08", violation)
 	})
 }

@@ -70,6 +70,7 @@ func (i *injection) restoreStandbyShards() {
 		i.recordError(i.cluster.WipeNode(node))
 	}
 	i.start(nodes...)
+	i.addPackDisks(nodes[1:]...)
 	i.runUntilSuccess("shard", "restore", standby.String(), "--all")
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }

@@ -13,8 +13,22 @@ func (i *injection) wipeDisk() {
 	i.damageDisk(func(node topology.NodeID) error {
 		i.kill(node)
 		i.logEvent("wipe %s", node)
-		return i.cluster.WipeNode(node)
+		if err := i.cluster.WipeNode(node); err != nil {
+			return err
+		}
+		i.start(node)
+		i.addPackDisks(node)
+		return nil
 	})
+}
+
+// addPackDisks formats the pack disks of running nodes that were wiped. A node takes an empty directory for a disk that is not mounted.
+func (i *injection) addPackDisks(nodes ...topology.NodeID) {
+	for _, node := range nodes {
+		for _, directory := range i.cluster.ListPackDirectories(node) {
+			i.runUntilSuccess("disk", "add", node.String(), directory)
+		}
+	}
 }
 
 func (i *injection) rollBackDisk() {
@@ -39,7 +53,7 @@ func (i *injection) corruptDisk() {
 	})
 }
 
-// damageDisk applies damage, which leaves the node stopped, to one node or to the witness.
+// damageDisk applies damage, which may leave the node stopped, to one node or to the witness.
 func (i *injection) damageDisk(damage func(topology.NodeID) error) {
 	node := i.drawNodeOrWitness()
 	if i.recordError(i.waitUntilReplicated(i.ctx)); i.err != nil {

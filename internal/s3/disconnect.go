@@ -19,7 +19,8 @@ const (
 
 // clientPresence records in which epoch a request's client was last known to wait for the response.
 type clientPresence struct {
-	mutex           sync.Mutex // The writes of DeleteObjects are concurrent.
+	mutex           sync.Mutex    // The writes of DeleteObjects are concurrent.
+	probeDone       chan struct{} // Not nil during a probe.
 	epoch           object.Epoch
 	isProbed        bool
 	hasDisconnected bool
@@ -30,13 +31,31 @@ func (r *request) HasDisconnectedBefore(epoch object.Epoch) bool {
 	presence := &r.presence
 	presence.mutex.Lock()
 	defer presence.mutex.Unlock()
+	for presence.probeDone != nil {
+		probeDone := presence.probeDone
+		presence.mutex.Unlock()
+		<-probeDone
+		presence.mutex.Lock()
+	}
 	switch {
 	case !presence.isProbed && r.hasLoadBalancerHeader(headerHeld):
-		presence.epoch, presence.isProbed, presence.hasDisconnected = epoch, true, r.probeDisconnect(heldProbeTimeout)
+		presence.isProbed = true
+		r.updatePresence(epoch, heldProbeTimeout)
 	case epoch > presence.epoch && !presence.hasDisconnected:
-		presence.epoch, presence.hasDisconnected = epoch, r.probeDisconnect(disconnectProbeTimeout)
+		r.updatePresence(epoch, disconnectProbeTimeout)
 	}
 	return presence.hasDisconnected
+}
+
+// updatePresence needs presence.mutex. It releases it during the probe, because virtual time does not advance while a goroutine waits for a mutex.
+func (r *request) updatePresence(epoch object.Epoch, timeout time.Duration) {
+	presence := &r.presence
+	presence.probeDone = make(chan struct{})
+	presence.mutex.Unlock()
+	hasDisconnected := r.probeDisconnect(timeout)
+	presence.mutex.Lock()
+	close(presence.probeDone)
+	presence.epoch, presence.hasDisconnected, presence.probeDone = epoch, hasDisconnected, nil
 }
 
 // probeDisconnect reports whether the client has closed its connection. The handler must have read what it needs of the body.

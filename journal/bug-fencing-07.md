@@ -1,10 +1,10 @@
 # fencing-07: ListParts on the old primary goes backwards
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of failovers
-- Test: none yet
-- Cost: none
-- Known issue: Just after a switchover, ListParts on the old primary can list a part and then omit it until it has shipped.
+- Test: `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation)
+- Cost: while the old primary forwards, ListParts on it waits for the link, and gets 503 after 5 s like any forwarded read
 
-`handleReadUpload` does not use `replyOnceShipped`. A fix must spare the reads of forwarded completions, which would otherwise wait for the link. No fix has been tried, for lack of time.
+`handleReadUpload` replied at once, so a forwarded listing showed parts that the old primary lacked once it stopped forwarding. A listing now waits until the upload
+and its parts have shipped, or for an ended upload its object. The reads of a forwarded part or completion do not wait.

@@ -51,8 +51,9 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 		Part:       object.Part{Blob: stored.blob, Size: stored.size, Number: number, Checksum: stored.digests.Checksum.Digest},
 		MD5:        stored.digests.MD5,
 		ModifiedAt: write.Time,
-
-		HasUndrainedSource: body.HasUndrainedSource && g.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits,
+	}
+	if g.control.GetConfiguration().ClusterVersion >= release.VersionKeyUnits {
+		write.Part.HasUndrainedSource, write.Part.DatedSource = body.HasUndrainedSource, body.DatedSource
 	}
 	result, err := g.commitWrite(ctx, bucket, write, &stored)
 	g.discardBlob(ctx, write.Key, &stored, err)
@@ -62,7 +63,7 @@ func (g *Gateway) UploadPart(ctx context.Context, bucket Bucket, name string, id
 
 // ListParts returns up to limit parts whose number is above afterNumber.
 func (g *Gateway) ListParts(ctx context.Context, bucket Bucket, name string, id object.UploadID, afterNumber uint16, limit int) (PartPage, error) {
-	request := shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, AfterPart: afterNumber}
+	request := shardrpc.UploadRequest{Key: bucket.makeKey(name), ID: id, AfterPart: afterNumber, IsListing: true}
 	if limit > 0 {
 		request.PartLimit = limit + 1
 	}
@@ -124,7 +125,7 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 	content := &record.Content
 	content.Upload, content.MD5 = &id, completion.computeMD5()
 	selected := make([]UploadedPart, len(completion.Parts))
-	hasUndrainedSource := false
+	hasUndrainedSource, sources := false, map[uint64]DatedSource{}
 	for index, reference := range completion.Parts {
 		position, found := slices.BinarySearchFunc(reply.Parts, reference.Number, func(stored shard.UploadedPart, number uint16) int {
 			return cmp.Compare(stored.Part.Number, number)
@@ -136,6 +137,10 @@ func (g *Gateway) publishUpload(ctx context.Context, bucket Bucket, name string,
 		if stored.Part.Size < MinPartSize && index < len(selected)-1 {
 			return WriteResult{}, fmt.Errorf("part %d: %w", reference.Number, ErrPartTooSmall)
 		}
+		if other, found := sources[stored.DatedSource.NameHash]; found && other != stored.DatedSource {
+			return WriteResult{}, fmt.Errorf("part %d was copied after its source had changed: %w", reference.Number, ErrPreconditionFailed)
+		}
+		sources[stored.DatedSource.NameHash] = stored.DatedSource
 		selected[index], hasUndrainedSource = convertPart(stored), hasUndrainedSource || stored.HasUndrainedSource
 		content.Parts, content.Size = append(content.Parts, stored.Part), content.Size+stored.Part.Size
 	}

@@ -64,7 +64,8 @@ func TestPartIsCopiedToNewPrimary(t *testing.T) {
 			h.control.update(func(next *control.Configuration) { next.Epoch = 2 })
 			return getError(h.control.Refresh(h.ctx))
 		}))).Part
-		if stored := require.Value(h.ListParts(h.ctx, h.bucket, key.Name, id, 0, 1)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
+		request := shardrpc.UploadRequest{Key: key, ID: id, PartLimit: 2} // A forwarded ListParts would wait for replication, which does not run.
+		if stored := require.Value(h.readUpload(h.ctx, h.bucket, request)).Parts; len(stored) != 1 || stored[0].MD5 != part.MD5 {
 			t.Fatalf("the new primary has the parts %+v, expected %+v", stored, part)
 		}
 	})

@@ -187,6 +187,7 @@ func (g *Gateway) locateObject(ctx context.Context, bucket Bucket, name string, 
 		reply, err = g.router.ReadObject(ctx, address, key, maxBodySize)
 		bucket.recordPull(reply.Pull)
 		bucket.recordPending(key, reply.Pending)
+		bucket.recordUnpulled(reply.Unpulled)
 		return reply.Revision, err
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // S3's limits on bodies and multipart uploads.
@@ -24,7 +25,12 @@ type Body struct {
 	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
 	// The completion of an upload with such a part reports Lease.Undrained.
 	HasUndrainedSource bool
+	// DatedSource is set in a part that was copied under a condition on the date alone.
+	DatedSource DatedSource
 }
+
+// DatedSource identifies the source of a part. A completion refuses parts that name one source and have different contents.
+type DatedSource = shard.DatedSource
 
 // BodyReader reads a payload and computes its digests.
 type BodyReader interface {

@@ -1,6 +1,10 @@
 package object
 
-import "github.com/tinylib/msgp/msgp"
+import (
+	"maps"
+
+	"github.com/tinylib/msgp/msgp"
+)
 
 //msgp:ignore ACL
 //msgp:vartuple Grant
@@ -42,6 +46,22 @@ const (
 	PermissionWriteACL
 	PermissionFullControl = PermissionRead | PermissionWrite | PermissionReadACL | PermissionWriteACL
 )
+
+// CollectPermissions returns the permissions that g gives to each grantee but owner.
+func (g Grants) CollectPermissions(owner UserID) map[UserID]Permission {
+	permissions := map[UserID]Permission{}
+	for _, grant := range g {
+		permissions[grant.Grantee] |= grant.Permission
+	}
+	delete(permissions, owner)
+	return permissions
+}
+
+// Restates reports whether g gives anyone but owner a permission, and gives the same ones as current.
+func (g Grants) Restates(current Grants, owner UserID) bool {
+	requested := g.CollectPermissions(owner)
+	return len(requested) > 0 && maps.Equal(requested, current.CollectPermissions(owner))
+}
 
 // IntersectGrants returns the permissions of grants that limit gives to the same grantees.
 func IntersectGrants(grants, limit Grants) Grants {

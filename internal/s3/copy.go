@@ -2,10 +2,14 @@ package s3
 
 import (
 	"cmp"
+	"fmt"
 	"net/url"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/s3/auth"
 	"github.com/epochstore/epochstore/internal/s3/checksum"
@@ -72,13 +76,17 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	sourceAccess := access{action: policy.GetObject, key: r.key}
-	if r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+	mayPull := options.condition.IfMatch != "" && r.server.control.GetConfiguration().HasUndrainedEpoch() // selectSelfCopyGrants needs a read to do that.
+	if mayPull || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)
 		}
 		if err != nil {
 			return gateway.WriteResult{}, err
+		}
+		if source.hasVersionID && !source.conditions.namesContent() && r.hasPulledOtherContent(record) {
+			return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 		}
 		if !options.replacesTags {
 			if options.metadata.Tags = record.Tags.Values; len(record.Tags.Values) > 0 && !r.mayReadTags(r.bucket, r.key, r.versionID, record) {
@@ -95,6 +103,9 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	}
 	if err := r.authorizeNewObject(r.Headers, options.metadata); err != nil {
 		return gateway.WriteResult{}, err
+	}
+	if record := options.condition.Observed; record != nil {
+		options.metadata.Grants = r.selectSelfCopyGrants(options.metadata.Grants, record)
 	}
 	return r.editObject(r.makeSelfCopyEdit(source, options, options.condition.Observed), options.condition)
 }
@@ -121,6 +132,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
 		if source.bucketName == r.bucketName && source.key == r.key && !source.hasVersionID {
+			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, record)
 			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
 			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))
 		} else {
@@ -157,6 +169,7 @@ func copyPart(r *request) error {
 	}
 	var result gateway.WriteResult
 	err = r.copyRange(stored, selected, claim, func(body gateway.Body) (err error) {
+		body.DatedSource = source.describeDatedSource(&stored.Record)
 		result, err = r.reportWrite(r.server.gateway.UploadPart(r.server.ctx, r.bucket, r.key, upload.ID, number, body))
 		return err
 	})
@@ -168,6 +181,15 @@ func copyPart(r *request) error {
 	xml.AddString("ETag", quoteETag(getPartETag(result.Part)))
 	r.addDigestElement(upload.Checksum.Algorithm, result.Part.Checksum)
 	return r.sendXML()
+}
+
+// describeDatedSource returns the zero value unless only a date identifies record, the content that s has selected.
+func (s *copySource) describeDatedSource(record *object.Record) gateway.DatedSource {
+	seconds, isDate := parseSeconds(s.conditions.ifUnmodifiedSince)
+	if !isDate || s.conditions.ifMatch != "" {
+		return gateway.DatedSource{}
+	}
+	return gateway.DatedSource{NameHash: xxh3.HashString(fmt.Sprintf("%s %q %q %d", s.bucketName, s.key, s.versionID, seconds)), MD5: record.Content.MD5}
 }
 
 // copyRange passes a range of stored to write. It has its own bodyReader, so
@@ -215,9 +237,8 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if stored, err = r.readObject(bucket, source.key, id); err != nil {
 		return nil, false, err
 	}
-	// As in a ranged GET, a date that could name another content must not join ranges of both.
-	if seconds, isDate := parseSeconds(source.conditions.ifUnmodifiedSince); isDate && source.conditions.ifMatch == "" && r.Headers.Has("x-amz-copy-source-range") &&
-		!r.newDateValidator(configuration, bucket, source.key, id).IdentifiesContent(&stored.Record, seconds) {
+	// The client may have computed the range for an upload that has yet to drain.
+	if r.Headers.Has("x-amz-copy-source-range") && r.mayNameUndrainedContent(configuration, &stored.Record, source.conditions) {
 		return nil, false, gateway.ErrPreconditionFailed
 	}
 	if bucket.IsVersioned() {

@@ -42,11 +42,26 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 			return nil, err
 		}
 	}
-	if r.mayNameUndrainedContent(configuration, record, conditions) ||
+	if r.versionID == object.NullVersionID && !conditions.namesContent() && r.hasPulledOtherContent(record) ||
+		r.mayNameUndrainedContent(configuration, record, conditions) ||
 		r.mayNameUndrainedContent(configuration, record, parseReadConditions(r.Headers, copySourceHeader+"-if-")) {
 		return nil, gateway.ErrPreconditionFailed
 	}
 	return record, conditions.checkRecord(record)
+}
+
+// hasPulledOtherContent reports whether the request's own pull has brought the content of record, which its user thus cannot have seen.
+func (r *request) hasPulledOtherContent(record *object.Record) bool {
+	unpulled := r.pulls.GetUnpulled()
+	return unpulled != nil && unpulled.Content.Version != record.Content.Version
+}
+
+// selectSelfCopyGrants returns the grants of source if requested only restates those that the request's own pull has replaced.
+func (r *request) selectSelfCopyGrants(requested object.Grants, source *object.Record) object.Grants {
+	if unpulled := r.pulls.GetUnpulled(); unpulled != nil && requested.Restates(unpulled.ACL.Grants, r.bucket.GetEffectiveOwner(unpulled.Content.Owner)) {
+		return source.ACL.Grants
+	}
+	return requested
 }
 
 // mayNameUndrainedContent reports whether conditions accept record by a later date, which

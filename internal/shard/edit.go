@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"errors"
-	"maps"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
@@ -64,14 +63,10 @@ func (w *Write) restatesGrants(record *object.Record) bool {
 	if w.hasKeyUnits() { // The bucket's ownership controls may override the stored owner, who is then a grantee.
 		owner = cmp.Or(w.Record.Content.Owner, owner)
 	}
-	collectPermissions := func(grants []object.Grant) map[object.UserID]object.Permission {
-		permissions := map[object.UserID]object.Permission{}
-		for _, grant := range grants {
-			permissions[grant.Grantee] |= grant.Permission
-		}
-		delete(permissions, owner)
-		return permissions
-	}
-	requested := collectPermissions(w.Record.ACL.Grants)
-	return len(requested) > 0 && maps.Equal(requested, collectPermissions(record.ACL.Grants))
+	return w.Record.ACL.Grants.Restates(record.ACL.Grants, owner)
+}
+
+// IsRevocation reports whether w, an edit, stores no headers, no tags and no grant to another user than the owner.
+func (w *Write) IsRevocation() bool {
+	return !w.Registers.Has(object.HeadersRegister) && len(w.Record.Tags.Values) == 0 && len(w.Record.ACL.Grants.CollectPermissions(w.Record.Content.Owner)) == 0
 }

@@ -3,11 +3,12 @@ package shard
 import (
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
-//msgp:vartuple Upload UploadedPart
+//msgp:vartuple Upload UploadedPart DatedSource
 
 // A multipart upload is a record without a body in object.NamespaceUploads, and each part is
 // a record with one blob in object.NamespaceParts. The completed object refers to the same blobs.
@@ -32,6 +33,23 @@ type UploadedPart struct {
 	ModifiedAt int64 // Unix milliseconds.
 	// HasUndrainedSource marks a copy of an object that was read while an epoch was undrained.
 	HasUndrainedSource bool
+	DatedSource        DatedSource
+}
+
+// DatedSource is zero unless a part was copied under a condition on the date alone, which several contents can satisfy.
+type DatedSource struct {
+	NameHash uint64   // Of the source's bucket, key and version ID, and of the date.
+	MD5      [16]byte // Of the content that the copy read.
+}
+
+// datedSourceHeaderName names the header of a part's record that holds its encoded DatedSource.
+const datedSourceHeaderName = "dated-source"
+
+func findDatedSource(headers []object.Pair) (source DatedSource) {
+	if index := slices.IndexFunc(headers, func(header object.Pair) bool { return header.Name == datedSourceHeaderName }); index >= 0 {
+		_, _ = source.UnmarshalMsg([]byte(headers[index].Value)) // writePart has encoded it.
+	}
+	return source
 }
 
 // undrainedSourceHeader stores HasUndrainedSource among the headers of a part's record.
@@ -133,6 +151,9 @@ func (tx *transaction) writePart(uploadKey object.Key, uploaded *UploadedPart, t
 	}
 	if uploaded.HasUndrainedSource {
 		record.Headers.Values = []object.Pair{undrainedSourceHeader}
+	}
+	if uploaded.DatedSource != (DatedSource{}) {
+		record.Headers.Values = append(record.Headers.Values, object.Pair{Name: datedSourceHeaderName, Value: string(codec.Encode(&uploaded.DatedSource))})
 	}
 	if status, err := tx.referenceBlobs(record.Content.Parts); err != nil || status != StatusApplied {
 		return status, err
@@ -245,7 +266,7 @@ func (s *Shard) listParts(uploadKey object.Key, after uint16, limit int) (parts 
 		if record := &stored.Record; record.IsVisible() {
 			parts = append(parts, UploadedPart{
 				Part: record.Content.Parts[0], MD5: record.Content.MD5, ModifiedAt: record.Headers.ModifiedAt,
-				HasUndrainedSource: slices.Contains(record.Headers.Values, undrainedSourceHeader),
+				HasUndrainedSource: slices.Contains(record.Headers.Values, undrainedSourceHeader), DatedSource: findDatedSource(record.Headers.Values),
 			})
 		}
 		return len(parts) < limit

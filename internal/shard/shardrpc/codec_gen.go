@@ -446,8 +446,8 @@ func (z *ListQuery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Revision)
 	if z.Record == nil {
 		o = msgp.AppendNil(o)
@@ -474,6 +474,15 @@ func (z *ObjectReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Pending.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Pending")
+			return
+		}
+	}
+	if z.Unpulled == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Unpulled.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unpulled")
 			return
 		}
 	}
@@ -566,6 +575,25 @@ func (z *ObjectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Unpulled = nil
+		} else {
+			if z.Unpulled == nil {
+				z.Unpulled = new(object.Record)
+			}
+			bts, err = z.Unpulled.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unpulled")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -596,6 +624,11 @@ func (z *ObjectReply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Pending.Msgsize()
+	}
+	if z.Unpulled == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unpulled.Msgsize()
 	}
 	return
 }
@@ -713,8 +746,8 @@ func (z *UploadReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *UploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -727,6 +760,7 @@ func (z *UploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, z.AfterPart)
 	o = msgp.AppendInt(o, z.PartLimit)
+	o = msgp.AppendBool(o, z.IsListing)
 	return
 }
 
@@ -771,6 +805,14 @@ func (z *UploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsListing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsListing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -785,7 +827,7 @@ func (z *UploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UploadRequest) Msgsize() (s int) {
-	s = 1 + z.Key.Msgsize() + z.ID.Msgsize() + msgp.Uint16Size + msgp.IntSize
+	s = 1 + z.Key.Msgsize() + z.ID.Msgsize() + msgp.Uint16Size + msgp.IntSize + msgp.BoolSize
 	return
 }
 

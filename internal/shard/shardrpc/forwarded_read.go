@@ -43,6 +43,18 @@ func observeRead(replica *shard.Shard, readKey object.Key, record *object.Record
 	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
 }
 
+// observeUpload returns the observation of a listing of an upload's parts. A completed upload ends on the peer only with the arrival of its object.
+func observeUpload(replica *shard.Shard, uploadKey object.Key, isOpen bool) ([]observation, error) {
+	version, err := replica.ReadVersion()
+	includesKey := func(key object.Key) bool {
+		if key.IsObjectOrVersion() {
+			return !isOpen && key.GetObjectKey() == uploadKey.GetObjectKey()
+		}
+		return key == uploadKey || key.GetNamespace() == object.NamespaceParts && key.GetUploadKey() == uploadKey
+	}
+	return []observation{{shard: replica, version: version, includesKey: includesKey}}, err
+}
+
 // isShipped reports whether the peer has merged the observed changes. A large body
 // holds back the whole shard's shipped version, so the entries of other keys are skipped.
 func (o *observation) isShipped() (bool, error) {

@@ -71,7 +71,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if err != nil {
 		return err
 	}
-	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull, Pending: pending})
+	header := codec.Encode(&ObjectReply{Revision: request.Shard.GetRevision(), Record: record, Packed: packed, Pull: request.pull, Pending: pending, Unpulled: request.unpulled})
 	if !s.isForwarded(request.From) || record == nil && !input.Key.IsCurrentVersion() {
 		return request.replyWithBody(header, body)
 	}
@@ -98,7 +98,7 @@ func handleReadChunk(request Request) error {
 	return request.replyWithBody(codec.Encode(&chunkReply{Packed: packed, CRC: object.ComputeCRC(data)}), data)
 }
 
-func handleReadUpload(request Request) (err error) {
+func (s *Server) handleReadUpload(request Request) (err error) {
 	var input UploadRequest
 	if _, err := input.UnmarshalMsg(request.Payload); err != nil {
 		return fmt.Errorf("decode upload request: %w", err)
@@ -108,6 +108,14 @@ func handleReadUpload(request Request) (err error) {
 		return err
 	}
 	reply.Revision = request.Shard.GetRevision()
-	request.Reply(codec.Encode(&reply))
-	return nil
+	var observed []observation
+	if input.IsListing && s.isForwarded(request.From) {
+		if observed, err = observeUpload(request.Shard, input.Key.MakeUploadKey(input.ID), reply.Upload != nil); err != nil {
+			return err
+		}
+	}
+	return s.replyOnceShipped(request, observed, func() error {
+		request.Reply(codec.Encode(&reply))
+		return nil
+	})
 }

@@ -46,6 +46,7 @@ type ObjectReply struct {
 	Packed   *pack.Address  // Replaces Body if that is packed.
 	Pull     PullResult
 	Pending  *object.Record // The result of shard.Shard.FindPending.
+	Unpulled *object.Record // The record before the pull, if the read waited for one.
 	Body     []byte         `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.
 	Payload []byte `msg:"-"`
@@ -89,6 +90,7 @@ type UploadRequest struct {
 	ID        object.UploadID
 	AfterPart uint16
 	PartLimit int
+	IsListing bool // A client will see the reply, so a forwarded read waits until it has shipped.
 }
 
 // UploadReply is the result of Router.ReadUpload.

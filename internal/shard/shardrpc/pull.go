@@ -60,7 +60,7 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 		return false, nil
 	}
 	go func(request Request) {
-		request.pull = wait()
+		request.pull, request.unpulled = wait(), local
 		// A leader that was deposed meanwhile must leave the pull to its successor.
 		submitRead(request, s.readWorkers, s.handleReadObject)
 	}(request)
@@ -69,9 +69,11 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 
 // findDependency returns nil if the result of write does not depend on the state of its object.
 func findDependency(write *shard.Write, method transport.Method) *writeDependency {
-	isConditional := write.Condition != nil || write.EditFlags&shard.EditBound != 0
+	// A bound edit without a condition names no content. A pull would bind it to content that its user has not seen.
+	isBound := write.EditFlags&shard.EditBound != 0
+	isConditional := write.Condition != nil || isBound && write.IsRevocation()
 	// A copy onto itself fails without a source. Other unconditional edits succeed on an absent key.
-	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); isConditional || isSelfCopy {
+	if isSelfCopy := write.Operation == shard.OperationEdit && write.Registers.Has(object.HeadersRegister); isConditional || isBound || isSelfCopy {
 		return &writeDependency{Key: write.GetReadKey(), Method: method, IsOnExistence: !isConditional}
 	}
 	if write.Operation == shard.OperationDelete && write.Versioning == shard.VersioningExact {

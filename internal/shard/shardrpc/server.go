@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/shard"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -83,7 +84,7 @@ func NewServer(options ServerOptions) *Server {
 	s.Handle(methodRenewBlob, handleRenewBlob)
 	s.HandleBlocking(methodReadCopies, handleReadCopies)
 	s.HandleRead(methodReadObject, s.handleReadObject)
-	s.handleRead(methodReadUpload, s.bulkWorkers, handleReadUpload)
+	s.handleRead(methodReadUpload, s.bulkWorkers, s.handleReadUpload)
 	s.handleRead(methodReadChunk, s.bulkWorkers, handleReadChunk)
 	s.transport.Handle(methodList, s.handleList)
 	return s
@@ -114,6 +115,7 @@ type Request struct {
 	readTerm   uint64
 	receivedAt time.Time
 	pull       PullResult
+	unpulled   *object.Record // See ObjectReply.
 }
 
 // Reply answers the request. It may run on any goroutine and never blocks.

@@ -46,6 +46,7 @@ type testNode struct {
 	isApplyStalled atomic.Bool
 	isSyncStalled  atomic.Bool          // Of the log.
 	readDelay      atomic.Int64         // Of each read of the log, in nanoseconds.
+	syncDelay      atomic.Int64         // Of each sync of the log, in nanoseconds.
 	host           atomic.Pointer[Host] // Nil while the node is down.
 	watermarks     Watermarks           // What the control group would hold.
 }
@@ -104,6 +105,9 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		logDisk := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
 				time.Sleep(time.Duration(node.readDelay.Load()))
+			}
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(node.syncDelay.Load()))
 			}
 			for (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && node.isSyncStalled.Load() {
 				time.Sleep(tickInterval)

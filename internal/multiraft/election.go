@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -50,6 +52,13 @@ func (r *replica) breakElectionTie(from topology.NodeID, message *raftpb.Message
 	default:
 		return false
 	}
+}
+
+// isSyncingVote reports whether a vote of this replica, possibly for itself, waits for its disk. The election
+// timeout pauses meanwhile. Otherwise every election would expire while syncs take longer than that timeout.
+func (r *replica) isSyncingVote() bool {
+	isVote := func(message raftpb.Message) bool { return message.Type == raftpb.MsgVoteResp && !message.Reject }
+	return r.leaderID == 0 && slices.ContainsFunc(r.unsynced, func(pending unsyncedResponses) bool { return slices.ContainsFunc(pending.messages, isVote) })
 }
 
 // leaderContact describes the latest message from a leader.

@@ -164,7 +164,8 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	if next.class != scheduler.ClassUser {
 		byteLimit /= 2 // Background commands never cause the refusal of a user's.
 	}
-	if g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
+	isCongested := next.class == scheduler.ClassUser && g.isCongestedLocked(next.stageStart, admissionDelay)
+	if isCongested || g.outstandingBytes.Load() >= byteLimit || g.outstandingProposals.Load() >= maxOutstandingProposals {
 		g.host.counters.overloadRefusals.Add(1)
 		return false, false, ErrOverloaded
 	}
@@ -175,7 +176,7 @@ func (g *Group) enqueueProposal(next proposal) (isFull, isWaiting bool, err erro
 	} else {
 		g.proposals, g.queuedBytes = append(g.proposals, next), g.queuedBytes+len(next.data)
 	}
-	return g.queuedBytes >= pipelineBytes, g.isWaitingLocked(), nil
+	return g.fillsEntryLocked(), g.isWaitingLocked(), nil
 }
 
 // isWaitingLocked reports whether queued proposals wait for nothing but the entryPacer.
@@ -184,12 +185,16 @@ func (g *Group) isWaitingLocked() bool {
 }
 
 func (g *Group) admitsUserEntryLocked() bool {
-	return len(g.proposals) > 0 && g.inFlight.user < maxEntriesInFlight
+	return len(g.proposals) > 0 && g.inFlight.user < maxEntriesInFlight && g.inFlight.freeBytes > 0
 }
 
-// admitsBackgroundEntryLocked lets no background command overtake a user's.
+func (g *Group) fillsEntryLocked() bool {
+	return g.queuedBytes >= pipelineBytes && g.inFlight.freeBytes > 0
+}
+
+// admitsBackgroundEntryLocked lets a background command overtake only those of users that wait for the window. Otherwise overload would stop replication.
 func (g *Group) admitsBackgroundEntryLocked() bool {
-	return g.background.Len() > 0 && g.inFlight.background < maxEntriesInFlight && len(g.proposals) == 0
+	return g.background.Len() > 0 && g.inFlight.background < maxEntriesInFlight && (len(g.proposals) == 0 || g.inFlight.freeBytes <= 0)
 }
 
 // ReadIndex calls done with nil once the state machine reflects every command
@@ -234,9 +239,9 @@ func (g *Group) enqueueRead(done func(error)) (shouldWake bool, err error) {
 func (g *Group) takeProposals(inFlight entryCounts, isDue bool, tick int) (users, background []proposal, isWaiting bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.inFlight = inFlight; isDue && g.admitsUserEntryLocked() || g.queuedBytes >= pipelineBytes {
-		users, g.lastUserTick = g.proposals, tick
-		g.proposals, g.queuedBytes = make([]proposal, 0, len(users)), 0
+	if g.inFlight = inFlight; isDue && g.admitsUserEntryLocked() || g.fillsEntryLocked() {
+		users, g.lastUserTick = g.takeUsersLocked(g.countFittingLocked()), tick
+		g.inFlight.freeBytes -= sumCommandBytes(users)
 	}
 	if (isDue || users != nil) && g.admitsBackgroundEntryLocked() {
 		background = g.takeBackgroundSliceLocked(tick)
@@ -277,7 +282,7 @@ func (g *Group) setLeaderTerm(term uint64) {
 	for g.background.Len() > 0 {
 		proposals = append(proposals, g.background.Pop())
 	}
-	g.leaderTerm, g.inFlight, g.isReadInFlight = term, entryCounts{}, false
+	g.leaderTerm, g.inFlight, g.isReadInFlight = term, entryCounts{freeBytes: minWindowBytes}, false
 	g.proposals, g.queuedBytes, g.reads = nil, 0, nil
 	g.mutex.Unlock()
 	g.failProposals(proposals, ErrNotLeader)
@@ -286,11 +291,7 @@ func (g *Group) setLeaderTerm(term uint64) {
 
 // releaseProposals returns the capacity that proposals occupy.
 func (g *Group) releaseProposals(proposals []proposal) {
-	size := 0
-	for _, released := range proposals {
-		size += len(released.data)
-	}
-	g.outstandingBytes.Add(-int64(size))
+	g.outstandingBytes.Add(-int64(sumCommandBytes(proposals)))
 	g.outstandingProposals.Add(-int64(len(proposals)))
 }
 

@@ -30,16 +30,18 @@ type leadership struct {
 	// not be in the entry log yet. It is zero until the term's first entry is.
 	lastIndex uint64
 	followers map[topology.NodeID]*follower
+	window    writeWindow
 
 	isReadLeaseRevoked bool
 	readSequence       uint64
 	readBatches        []readBatch
 
-	commitSamples    [2]uint64 // The older first.
-	nextChangeTick   int       // The earliest tick for the next membership change.
-	nextTransferTick int
-	followerShortage segmentlog.Shortage
-	lastChangeIndex  uint64 // Of the latest membership change that this leader proposed, or of the entry that recorded its commit.
+	commitSamples     [2]uint64 // The older first.
+	nextChangeTick    int       // The earliest tick for the next membership change.
+	nextTransferTick  int
+	slowQuorumEndTick int
+	followerShortage  segmentlog.Shortage
+	lastChangeIndex   uint64 // Of the latest membership change that this leader proposed, or of the entry that recorded its commit.
 	// hasUnrecordedChange is set while no entry follows the commit of a membership change. The commit index is
 	// stored only with entries, so the replicas would restart in the previous membership.
 	hasUnrecordedChange bool
@@ -145,6 +147,9 @@ func (r *replica) tickLeadership() {
 	}
 	leader.followerShortage = r.findFollowerShortage()
 	r.recordAbsences()
+	r.observeCommitDelay()
+	leader.window.advanceTick()
+	r.group.refuseExpiredProposals()
 	if len(r.desiredVoters) > 0 && leader.commitSamples[0] != 0 {
 		r.convergeMembership()
 		r.convergeLeadership()
@@ -189,6 +194,20 @@ func (r *replica) isWitnessCutOff() bool {
 	})
 }
 
+// isQuorumSlow reports whether an entry of a shard has recently waited an election timeout for its commit.
+// A successor would then be as slow as this leader, and its election would interrupt the shard.
+func (r *replica) isQuorumSlow() bool { return r.loop.tick < r.leader.slowQuorumEndTick }
+
+func (r *replica) observeCommitDelay() {
+	const slowQuorumTicks = 50
+	isOverdue := func(proposed proposedEntry) bool {
+		return proposed.id.Term == r.leader.term && proposed.id.Index > r.hardState.Commit && r.loop.tick-proposed.tick > shardElectionTicks
+	}
+	if !r.group.id.IsControl() && slices.ContainsFunc(r.proposed, isOverdue) {
+		r.leader.slowQuorumEndTick = r.loop.tick + slowQuorumTicks
+	}
+}
+
 // listTransferTargets returns the replicas that should lead instead of this one, in order of preference.
 func (r *replica) listTransferTargets() []topology.NodeID {
 	const stalledTicks = 20
@@ -196,7 +215,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	switch {
 	case r.applied.membership.outgoing == r.self:
 		return r.applied.membership.voters
-	case isStalled || r.isLeaving() || r.group.host.isHandingOff.Load():
+	case isStalled && !r.isQuorumSlow() || r.isLeaving() || r.group.host.isHandingOff.Load():
 		return r.desiredVoters
 	case r.isWitnessCutOff():
 		return r.desiredVoters

@@ -197,7 +197,9 @@ func (r *replica) handleTick() {
 		return
 	}
 	r.tickSalvage()
-	r.node.Tick()
+	if !r.isSyncingVote() {
+		r.node.Tick()
+	}
 	if r.leader != nil {
 		r.tickLeadership()
 	} else {

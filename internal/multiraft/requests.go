@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const maxEntryBytes = 1 << 20
 type proposedEntry struct {
 	id        EntryID
 	proposals []proposal
+	userBytes int           // Zero for background commands.
 	tick      int           // When it was proposed, or when its leadership ended.
 	uptime    time.Duration // When it was proposed.
 }
@@ -49,15 +51,23 @@ func (r *replica) submitReads() {
 }
 
 // entryCounts counts the entries of users' commands and of background commands.
-type entryCounts struct{ user, background int }
+type entryCounts struct {
+	user, background int
+	freeBytes        int // The part of the writeWindow that the users' entries leave. It may be negative.
+}
 
 // countEntriesInFlight counts the proposed entries that further ones should wait for. Control
 // groups cross slow links and have little traffic, so they wait for none.
 func (r *replica) countEntriesInFlight() (counts entryCounts) {
+	if r.group.id.IsControl() {
+		return entryCounts{freeBytes: math.MaxInt}
+	}
 	commitIndex := r.node.BasicStatus().Commit
+	counts.freeBytes = r.leader.window.getSize()
 	for _, proposed := range r.proposed {
+		counts.freeBytes -= proposed.userBytes
 		switch {
-		case r.group.id.IsControl() || proposed.id.Term != r.leader.term || proposed.id.Index <= commitIndex:
+		case proposed.id.Term != r.leader.term || proposed.id.Index <= commitIndex:
 		case isUserEntry(proposed.proposals):
 			counts.user++
 		default:
@@ -82,7 +92,11 @@ func (r *replica) proposeCommands(proposals []proposal) {
 		}
 		r.leader.lastIndex++
 		id := EntryID{Term: r.leader.term, Index: r.leader.lastIndex}
-		r.proposed = append(r.proposed, proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick, uptime: host.getUptime()})
+		proposed := proposedEntry{id: id, proposals: proposals[:count], tick: r.loop.tick, uptime: host.getUptime()}
+		if isUserEntry(proposals) {
+			proposed.userBytes = sumCommandBytes(proposed.proposals)
+		}
+		r.proposed = append(r.proposed, proposed)
 		r.group.endStage(proposals[:count], stage.Queue)
 		proposals = proposals[count:]
 		host.counters.proposedEntries.Add(1)
@@ -120,6 +134,9 @@ func (r *replica) takeProposals(id EntryID) []proposal {
 		switch {
 		case proposed.id == id:
 			taken, proposedAt = proposed.proposals, proposed.uptime
+			if r.leader != nil {
+				r.leader.window.addCommitted(proposed.userBytes)
+			}
 		case proposed.id.Index == id.Index || proposed.id.Index > id.Index && proposed.id.Term < id.Term:
 			// No log can hold both entries, and id is committed.
 			r.group.failProposals(proposed.proposals, ErrNotLeader)

@@ -1,12 +1,8 @@
 -- The hold covers an automatic failover, and is below the 60 s after which the AWS SDKs give up on a response.
 local hold_timeout_milliseconds = 30000
 local poll_milliseconds = 100
--- Every node has had its first health check within this time.
-local startup_milliseconds = 2000
 -- A node is frozen once its health checks have timed out for this long.
 local frozen_timeout_seconds = 5
-
-local is_starting = true
 
 -- HAProxy starts with every server up, including those of the standby.
 core.register_init(function()
@@ -15,11 +11,6 @@ core.register_init(function()
             server:check_force_down()
         end
     end
-end)
-
-core.register_task(function()
-    core.msleep(startup_milliseconds)
-    is_starting = false
 end)
 
 -- Holds a request until a node is primary or a reload replaces this process. Sets txn.may_be_abandoned
@@ -33,7 +24,7 @@ core.register_action("wait_for_primary", { "http-req" }, function(transaction)
         end
     end
     local buffered_size = fetches:req_body_len() or 0
-    if not is_starting and buffered_size > 0 and buffered_size ~= fetches:req_hdr_val("content-length") then
+    if buffered_size > 0 and buffered_size ~= fetches:req_hdr_val("content-length") then
         transaction:set_var("txn.may_be_abandoned", true)
     end
 end)

@@ -30,7 +30,7 @@ import (
 const (
 	// responseTimeout is below HAProxy's "timeout server".
 	responseTimeout = 45 * time.Second
-	// startupDuration exceeds startup_milliseconds of haproxy.lua.
+	// startupDuration exceeds the time until the first health check of every node.
 	startupDuration = 3 * time.Second
 )
 
@@ -191,6 +191,42 @@ func TestAbandonedWriteIsNotDelivered(t *testing.T) {
 	t.Parallel()
 	successor := startMockNode(t, false)
 	testHeldWrites(t, startHAProxy(t, []*mockNode{successor}, config.S3{}), successor, 0, 100, 30_000, 31_500, 32_000, 33_000, 60_000)
+}
+
+func TestAbandonedWriteIsNotDeliveredJustAfterAStart(t *testing.T) {
+	t.Parallel()
+	successor := startMockNode(t, false)
+	// A single thread reads the write before it answers the health check.
+	address := startHAProxy(t, []*mockNode{successor}, config.S3{}, "default-path config", "default-path config\n    nbthread 1")
+	abandoned := sendRequest(t, address, "PUT /photos/abandoned", 60_000)
+	requireStatus(t, sendRequest(t, address, "GET /_epochstore/health/primary", 0), http.StatusServiceUnavailable)
+	require.NoError(t, abandoned.Close())
+	successor.isPrimary.Store(true)
+	requireStatus(t, sendRequest(t, address, "GET /photos/key", 0), http.StatusOK)
+	time.Sleep(2 * time.Second)
+	if count := successor.requestCount.Load(); count != 1 {
+		t.Errorf("the new primary got %d requests, expected only the read", count)
+	}
+}
+
+func TestRefusalForOverloadIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	node, attemptCount := startMockNode(t, true), new(atomic.Int64)
+	node.intercept.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		if isHealthCheck(request) {
+			return false
+		}
+		if attemptCount.Add(1); request.Header.Get("x-epochstore-repeats-503") != "" {
+			writer.WriteHeader(http.StatusTooManyRequests)
+		} else {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return true
+	}))
+	requireStatus(t, sendRequest(t, startHAProxy(t, []*mockNode{node}, config.S3{}), "GET /photos/key", 0), http.StatusServiceUnavailable)
+	if count := attemptCount.Load(); count != 1 {
+		t.Errorf("the node got %d attempts, expected 1", count)
+	}
 }
 
 func TestLargeHeldWriteIsDelivered(t *testing.T) {

@@ -37,7 +37,7 @@ func (*maintainedShard) ReleaseWrite() {}
 
 func (s *maintainedShard) ReadMajorityTime(context.Context) (controlrpc.MajorityTime, error) {
 	now := time.Now().Add(time.Duration(s.clockOffset.Load()))
-	return controlrpc.MajorityTime{Earliest: now, Latest: now}, nil
+	return controlrpc.MajorityTime{Earliest: now, Latest: now, Median: now}, nil
 }
 
 func (s *maintainedShard) Refresh(context.Context) (*control.Configuration, error) {

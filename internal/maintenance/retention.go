@@ -29,6 +29,9 @@ func (w *worker) expireRetained(ctx context.Context) error {
 
 func (w *worker) advanceRetention(ctx context.Context, period shard.RetentionPeriod) error {
 	configuration := w.options.GetConfiguration()
+	if !mayDeleteByAge(configuration) {
+		return nil
+	}
 	now, err := w.readAgeClock(ctx, configuration)
 	switch {
 	case err != nil:

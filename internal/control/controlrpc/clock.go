@@ -22,6 +22,8 @@ const (
 type MajorityTime struct {
 	Earliest time.Time // A majority has reached it. An age ends here.
 	Latest   time.Time // A majority has not passed it. An age starts here.
+	// Median is that of the voters that answered, so one clock of a bare quorum does not decide it. It dates writes.
+	Median time.Time
 }
 
 type clockSample struct {
@@ -31,7 +33,7 @@ type clockSample struct {
 
 func (s *clockSample) extrapolateTime() MajorityTime {
 	elapsed := time.Since(s.receivedAt)
-	return MajorityTime{Earliest: s.Earliest.Add(elapsed), Latest: s.Latest.Add(elapsed)}
+	return MajorityTime{Earliest: s.Earliest.Add(elapsed), Latest: s.Latest.Add(elapsed), Median: s.Median.Add(elapsed)}
 }
 
 // ReadMajorityTime returns ErrUnavailable unless a majority of the control voters answers.
@@ -52,7 +54,7 @@ func (c *Client) ReadMajorityTime(ctx context.Context) (MajorityTime, error) {
 		return MajorityTime{}, control.ErrUnavailable
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	sample := clockSample{MajorityTime{Earliest: times[len(times)-quorum], Latest: times[quorum-1]}, time.Now()}
+	sample := clockSample{MajorityTime{Earliest: times[len(times)-quorum], Latest: times[quorum-1], Median: times[len(times)/2]}, time.Now()}
 	c.clockSample.Store(&sample)
 	return sample.MajorityTime, nil
 }
@@ -65,8 +67,8 @@ func (c *Client) CorrectWriteTime(ctx context.Context, local time.Time) time.Tim
 		_, _ = c.ReadMajorityTime(ctx) // After a failure, sampleClocks tries again.
 	}
 	if sample := c.clockSample.Load(); sample != nil {
-		if latest := sample.extrapolateTime().Latest; latest.Sub(local) > maxClockLag {
-			return latest
+		if median := sample.extrapolateTime().Median; median.Sub(local) > maxClockLag {
+			return median
 		}
 	}
 	return local

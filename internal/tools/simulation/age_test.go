@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -103,5 +104,38 @@ func TestSlowClockDoesNotAgeNewUploads(t *testing.T) {
 		f.setLifecycleRule("<Filter/><Expiration><Days>2</Days></Expiration>") // It starts a new scan.
 		time.Sleep(expiryTimeout)
 		f.requireObjectStatus("key", http.StatusOK, "the new upload")
+	})
+}
+
+func TestOneClockOfABareQuorumDatesNoWrite(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		for _, m := range f.listMachines(topology.ClusterB) {
+			m.stop(0)
+		}
+		f.listMachines(topology.Witness)[0].clockOffset.Store(int64(30 * 24 * time.Hour))
+		time.Sleep(pastLease)
+		f.putResource("key", "", "content")
+		response := f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodHead, Key: "key"}, http.StatusOK, "a HEAD")
+		if date := require.Value(http.ParseTime(string(response.Header.Peek("Last-Modified")))); time.Until(date) > time.Minute {
+			f.t.Errorf("Last-Modified is %v ahead", time.Until(date))
+		}
+	})
+}
+
+func TestCompactRunsWhileAgesAreSuspended(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		for _, site := range []topology.Site{topology.ClusterB, topology.ClusterA} {
+			heal := f.cutRoutes(isBetweenClusters)
+			f.putResource("superseded", "", "content")
+			require.Value(f.operator.Failover(f.t.Context(), site))
+			f.putResource("superseded", "", "content")
+			if site == topology.ClusterB {
+				heal()
+				require.NoError(f.t, f.waitUntilReplicated())
+			}
+		}
+		if _, err := f.operator.Compact(f.t.Context()); err != nil && strings.Contains(err.Error(), control.ErrUnavailable.Error()) {
+			f.t.Errorf("compact returned %v, although the control group is available", err)
+		}
 	})
 }

@@ -37,3 +37,14 @@ func TestHeldWriteNeedsAnOpenConnection(t *testing.T) {
 		f.requireStatus(topology.ClusterA, request, http.StatusOK, "an awaited upload")
 	})
 }
+
+func TestUnavailableShardAsksForNoRepetition(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		for _, m := range f.listMachines(topology.ClusterA)[1:] {
+			m.stop(0)
+		}
+		time.Sleep(2 * time.Second) // The read lease expires.
+		request := s3client.Request{Method: http.MethodGet, Key: "key", Headers: []s3client.Header{{Name: "x-epochstore-repeats-503", Value: "true"}}}
+		f.requireStatus(topology.ClusterA, request, http.StatusTooManyRequests, "a read of a shard without a quorum")
+	})
+}

@@ -8,6 +8,7 @@ func (w *worker) listTasks() []Task {
 		{"sweep deleted prefixes", sweepInterval, w.sweepPrefixes},
 		{"expire superseded changes", retentionInterval, w.expireRetained},
 		{"count the usage of buckets", usageInterval, w.countUsage},
+		{"scan for bound edits", boundEditInterval, w.scanBoundEdits},
 		{"apply lifecycle rules", lifecycleInterval, (&lifecycleScanner{worker: w}).expireVersions},
 		{"abort abandoned uploads", uploadInterval, w.abortAbandonedUploads},
 		{"convert local uploads", uploadInterval, w.convertLocalUploads},

@@ -66,6 +66,7 @@ const (
 	kindMergePurgeHistory
 	kindAdoptUpload
 	kindEraseDrainedKeys
+	kindScanBoundEdits
 )
 
 func (*Write) getKind() commandKind                 { return kindWrite }
@@ -102,6 +103,7 @@ func (*DeleteRetained) getKind() commandKind        { return kindDeleteRetained 
 func (*MergePurgeHistory) getKind() commandKind     { return kindMergePurgeHistory }
 func (*AdoptUpload) getKind() commandKind           { return kindAdoptUpload }
 func (*EraseDrainedKeys) getKind() commandKind      { return kindEraseDrainedKeys }
+func (*ScanBoundEdits) getKind() commandKind        { return kindScanBoundEdits }
 
 var commandConstructors = [...]func() Command{
 	kindWrite:                 func() Command { return new(Write) },
@@ -138,6 +140,7 @@ var commandConstructors = [...]func() Command{
 	kindMergePurgeHistory:     func() Command { return new(MergePurgeHistory) },
 	kindAdoptUpload:           func() Command { return new(AdoptUpload) },
 	kindEraseDrainedKeys:      func() Command { return new(EraseDrainedKeys) },
+	kindScanBoundEdits:        func() Command { return new(ScanBoundEdits) },
 }
 
 // EncodeCommand returns the encoding of command followed by bodies. A caller

@@ -118,7 +118,7 @@ func (tx *transaction) replaceRecord(row *recordRow, record *object.Record, body
 		}
 		return tx.scheduleCollection(row.key, record.GetLatestVersion())
 	}
-	return nil
+	return tx.scheduleUnboundErasure(row.key, record)
 }
 
 // removeRecord deletes row without leaving a tombstone.

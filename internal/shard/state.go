@@ -46,6 +46,8 @@ type state struct {
 	SentinelsEnd uint64 // Once Tombstones.Head has reached it, no object needs settleKey.
 	PendingCount int64  // The number of objects with pending offers.
 
+	BoundEditsScannedBelow []byte // A row key; empty before the first ScanBoundEdits. It is replaced, never modified.
+
 	prefixes prefixSummary `msg:"-"` // It rarely changes, so it has a row of its own.
 }
 

@@ -69,6 +69,9 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 				return nil, err
 			}
 		}
+		if err := tx.eraseStableUnbound(row); err != nil {
+			return nil, err
+		}
 		if err := tx.collectPending(entry.Key); err != nil {
 			return nil, err
 		}
@@ -80,7 +83,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 
 // mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
 func (c *CollectTombstones) mustWaitFor(current *state, entry *tombstoneEntry, row *recordRow) bool {
-	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() // See sweepRow.
+	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() && !row.Record.IsVisible() // See sweepRow.
 	return isUnshipped || c.isDateAhead(&row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
 }
 

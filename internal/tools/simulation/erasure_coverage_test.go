@@ -12,26 +12,10 @@ import (
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/disksearch"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
 )
-
-// expectRemainingTrace ends the test of the open bug id, which leaves a trace on a disk.
-func (f *erasureFixture) expectRemainingTrace(id string) {
-	var violation error
-	for _, m := range f.machines {
-		files := require.Value(disksearch.ReadFiles(m.disk, "/"))
-		for description, data := range f.traces {
-			if paths := files.FindPaths(data); len(paths) > 0 {
-				violation = fmt.Errorf("%s is not erased from %v", description, paths)
-			}
-		}
-	}
-	knownbug.ExpectFailure(f.t, id, violation)
-}
 
 // loseRetainedPack leaves cluster a with a pack that nothing can heal, and whose manifest names a deleted object.
 func (f *erasureFixture) loseRetainedPack() {
@@ -146,6 +130,6 @@ func TestCompactErasesTagsThatABoundEditReplaced(t *testing.T) {
 			Headers: []s3client.Header{{Name: "if-match", Value: fmt.Sprintf(`"%x"`, md5.Sum(photo.body))}},
 		})
 		f.runCompact()
-		f.expectRemainingTrace("guards-09")
+		f.requireTraces(false)
 	})
 }

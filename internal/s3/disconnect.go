@@ -15,14 +15,16 @@ const (
 	disconnectProbeTimeout = 25 * time.Millisecond
 	// heldProbeTimeout lets a load balancer relay the close that follows the body of a held write.
 	heldProbeTimeout = time.Second
+	// probeLifetime lets the writes of one DeleteObjects share a probe.
+	probeLifetime = 100 * time.Millisecond
 )
 
-// clientPresence records in which epoch a request's client was last known to wait for the response.
+// clientPresence records when a request's client was last known to wait for the response.
 type clientPresence struct {
 	mutex           sync.Mutex    // The writes of DeleteObjects are concurrent.
 	probeDone       chan struct{} // Not nil during a probe.
-	epoch           object.Epoch
-	isProbed        bool
+	epoch           object.Epoch  // In which the request arrived.
+	probedAt        time.Time
 	hasDisconnected bool
 }
 
@@ -37,25 +39,24 @@ func (r *request) HasDisconnectedBefore(epoch object.Epoch) bool {
 		<-probeDone
 		presence.mutex.Lock()
 	}
-	switch {
-	case !presence.isProbed && r.hasLoadBalancerHeader(headerHeld):
-		presence.isProbed = true
-		r.updatePresence(epoch, heldProbeTimeout)
-	case epoch > presence.epoch && !presence.hasDisconnected:
-		r.updatePresence(epoch, disconnectProbeTimeout)
+	switch isHeld := r.hasLoadBalancerHeader(headerHeld); {
+	case isHeld && presence.probedAt.IsZero():
+		r.updatePresence(heldProbeTimeout)
+	case (isHeld || epoch > presence.epoch) && !presence.hasDisconnected && time.Since(presence.probedAt) > probeLifetime:
+		r.updatePresence(disconnectProbeTimeout)
 	}
 	return presence.hasDisconnected
 }
 
 // updatePresence needs presence.mutex. It releases it during the probe, because virtual time does not advance while a goroutine waits for a mutex.
-func (r *request) updatePresence(epoch object.Epoch, timeout time.Duration) {
+func (r *request) updatePresence(timeout time.Duration) {
 	presence := &r.presence
 	presence.probeDone = make(chan struct{})
 	presence.mutex.Unlock()
 	hasDisconnected := r.probeDisconnect(timeout)
 	presence.mutex.Lock()
 	close(presence.probeDone)
-	presence.epoch, presence.hasDisconnected, presence.probeDone = epoch, hasDisconnected, nil
+	presence.probedAt, presence.hasDisconnected, presence.probeDone = time.Now(), hasDisconnected, nil
 }
 
 // probeDisconnect reports whether the client has closed its connection. The handler must have read what it needs of the body.

@@ -28,3 +28,20 @@ func TestConcurrentWritesShareOneDisconnectProbe(t *testing.T) {
 		writes.Wait()
 	})
 }
+
+// A write is sent again after its body has been copied to the new primary, which can take minutes.
+func TestLaterAttemptOfAWriteProbesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, client := net.Pipe()
+		r := &request{server: new(Server), http: new(fasthttp.RequestCtx)}
+		r.http.Init2(connection, nil, false)
+		if r.HasDisconnectedBefore(2) {
+			t.Fatal("HasDisconnectedBefore = true for a connected client")
+		}
+		_ = client.Close()
+		time.Sleep(time.Second)
+		if !r.HasDisconnectedBefore(2) {
+			t.Error("HasDisconnectedBefore = false for a client that closed after the first probe")
+		}
+	})
+}

@@ -237,8 +237,9 @@ func (r *request) readCopySource(source *copySource) (stored *gateway.Object, ca
 	if stored, err = r.readObject(bucket, source.key, id); err != nil {
 		return nil, false, err
 	}
-	// The client may have computed the range for an upload that has yet to drain.
-	if r.Headers.Has("x-amz-copy-source-range") && r.mayNameUndrainedContent(configuration, &stored.Record, source.conditions) {
+	// The client may have computed a range, or chosen the metadata of a self-copy, for an upload that has yet to drain.
+	isSelfCopy := source.bucketName == r.bucketName && source.key == r.key && (id == object.CurrentVersionID || id == object.NullVersionID)
+	if (isSelfCopy || r.Headers.Has("x-amz-copy-source-range")) && r.mayNameUndrainedContent(configuration, &stored.Record, source.conditions) {
 		return nil, false, gateway.ErrPreconditionFailed
 	}
 	if bucket.IsVersioned() {

@@ -146,3 +146,22 @@ func TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload(t *testing.T) {
 		guest.requireObjectStatus("photo", http.StatusForbidden, "the guest's read of the owner's upload")
 	})
 }
+
+func TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("", "versioning=", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		f.putResource("photo", "", "stale content")
+		staleDate := string(f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodHead, Key: "photo"}, http.StatusOK, "a read").Header.Peek("Last-Modified"))
+		time.Sleep(5 * time.Second)
+		unshippedDate := time.Now().UTC().Format(http.TimeFormat)
+		f.failOverWithUnshippedUpload("photo")
+		makeSelfCopy := func(date string) s3client.Request {
+			return s3client.Request{Method: http.MethodPut, Key: "photo", Headers: []s3client.Header{
+				publicACLHeader, {Name: "x-amz-copy-source", Value: "simulation/photo"},
+				{Name: "x-amz-copy-source-if-unmodified-since", Value: date}, {Name: "x-amz-metadata-directive", Value: "REPLACE"},
+			}}
+		}
+		f.requireStatus(topology.ClusterB, makeSelfCopy(unshippedDate), http.StatusPreconditionFailed, "a self-copy with the date of the unshipped upload")
+		f.requireStatus(topology.ClusterB, makeSelfCopy(staleDate), http.StatusOK, "a self-copy with the object's own date")
+	})
+}

@@ -243,7 +243,7 @@ func (w *worker) addBatch(command *shard.Acknowledge, batch *offerBatch) {
 		record := &batch.merge.Offers[index].Record
 		if outcome := batch.outcomes[index]; !outcome.IsSettled() {
 			deferred := deferEntry(entry, record)
-			if outcome == shard.OutcomeNeedLowerVersions && record.Content.Deleted { // A removal needs only further offers.
+			if outcome.NeedsLowerVersions() && record.Content.Deleted { // A removal needs only further offers.
 				deferred.Priority = shard.PriorityUrgent
 			}
 			w.addDeferred(command, deferred)

@@ -247,14 +247,21 @@ type pulledUnit struct {
 // isConclusive reports whether the records that the limits of the unit left out cannot change a read of key.
 func (p *puller) isConclusive(key object.Key, pulled pulledUnit) bool {
 	unit := pulled.units[0]
-	if unit.OmitsEdits || slices.Contains(pulled.outcomes, shard.OutcomeNeedLowerVersions) {
+	if unit.OmitsEdits || slices.ContainsFunc(pulled.outcomes, shard.Outcome.NeedsLowerVersions) {
 		return false
 	}
-	if unit.IsComplete() || !key.IsCurrentVersion() {
+	if unit.IsComplete() {
 		return true
 	}
-	current, _ := p.worker.Shard.GetRecord(key)
-	return current != nil && current.IsVisible() && current.GetPosition().Compare(unit.Floor.GetVersionID()) >= 0
+	record, err := p.worker.Shard.GetRecord(key)
+	if record == nil || !record.IsVisible() {
+		return err == nil && !key.IsCurrentVersion()
+	}
+	if record.GetPosition().Compare(unit.Floor.GetVersionID()) >= 0 {
+		return true
+	}
+	hasKeyEdits, err := p.worker.Shard.MayHaveKeyEdits(key) // The unread versions decide which edits reach the record.
+	return err == nil && !hasKeyEdits && !key.IsCurrentVersion()
 }
 
 func (p *puller) mergePeerUnit(query *pullRequest) (pulled pulledUnit, err error) {

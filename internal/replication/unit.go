@@ -196,7 +196,7 @@ func findHighestVersion(offers []shard.Offer) int {
 }
 
 // offerUnit offers the unit that begins with due, and returns its outcomes. It continues with lower versions until the peer
-// can name the merged current one. If due must wait for another version, it promotes that one to the front of priority.
+// can name the merged current one and the targets of key edits. If due must wait for another version, it promotes that one to the front of priority.
 func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priority, due shard.Offer, body []byte) ([]shard.Outcome, error) {
 	query, err := w.makeUnitQuery(maxOfferedUnitRows)
 	if err != nil {
@@ -220,14 +220,22 @@ func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priori
 		if first := slices.Index(outcomes, shard.OutcomeNeedContentFirst); first >= 0 && outcomes[0] == shard.OutcomeWaiting {
 			w.requestPromotion(merge.Offers[first].Key, priority)
 		}
-		if outcomes[0] != shard.OutcomeNeedLowerVersions {
+		if !outcomes[0].NeedsLowerVersions() {
 			return outcomes, nil
 		}
 		hasCapacity := (&shard.Merge{Offers: query.Offers}).Msgsize() < maxBatchUnitsSize // An omitted key edit has a dirty entry of its own.
+		// Lower versions may have to wait for a missing one.
+		var earliestMissing *shard.Offer
 		for index := len(query.Offers); index < len(outcomes); index++ {
-			if outcomes[index] == shard.OutcomeNeedLowerVersions && (hasCapacity || merge.Offers[index].Key.IsObjectOrVersion()) {
-				query.Offers = append(query.Offers, merge.Offers[index])
+			switch offer := &merge.Offers[index]; {
+			case outcomes[index].NeedsLowerVersions() && (hasCapacity || offer.Key.IsObjectOrVersion()):
+				query.Offers = append(query.Offers, *offer)
+			case outcomes[index].NeedsContent() && (earliestMissing == nil || earliestMissing.Record.Content.Version.After(offer.Record.Content.Version)):
+				earliestMissing = offer
 			}
+		}
+		if earliestMissing != nil {
+			query.Offers = append(query.Offers, *earliestMissing)
 		}
 	}
 }

@@ -50,6 +50,12 @@ func (t *editTargets) wouldReplaceMissingTarget(record *object.Record) bool {
 	return first < len(t.edits) && findEarliestVersionAbove(t.uploads, record).After(t.edits[first])
 }
 
+// findLastReachingEdit returns the last edit that precedes every stored upload above record. wouldReplaceMissingTarget must hold for record.
+func (t *editTargets) findLastReachingEdit(record *object.Record) object.Version {
+	end, _ := slices.BinarySearchFunc(t.edits, findEarliestVersionAbove(t.uploads, record), object.Version.Compare)
+	return t.edits[end-1]
+}
+
 // findEarliestVersionAbove returns object.HighestVersion if none of candidates is above record.
 func findEarliestVersionAbove(candidates []*object.Record, record *object.Record) object.Version {
 	earliest := object.HighestVersion

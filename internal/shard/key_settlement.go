@@ -44,6 +44,9 @@ func (v view) isUnsettled(key object.Key) (found bool, err error) {
 	return found, err
 }
 
+// MayHaveKeyEdits reports false if the object of key has no key edit.
+func (s *Shard) MayHaveKeyEdits(key object.Key) (bool, error) { return s.getView().isUnsettled(key) }
+
 // manyKeyEdits is the number of key edits for which settleKey takes about 0.1 ms.
 const manyKeyEdits = 64
 

@@ -54,9 +54,10 @@ type Outcome uint8
 // The outcomes of an offer of which nothing was merged. All but the first occur only in a Unit.
 const (
 	OutcomeNeedContent       Outcome = (iota + 1) << object.RegisterCount // The content wins, but its bytes are absent.
-	OutcomeNeedContentFirst                                               // The same, for the highest such version of the unit.
+	OutcomeNeedContentFirst                                               // The same, for the version that the waiting offers need next.
 	OutcomeWaiting                                                        // The version with OutcomeNeedContentFirst must merge first.
 	OutcomeNeedLowerVersions                                              // The merged current version may be beneath Unit.Floor.
+	OutcomeNeedEditTarget                                                 // The target of a key edit may be beneath Unit.Floor.
 )
 
 // IsSettled reports whether the receiver has merged the offer.
@@ -64,6 +65,11 @@ func (o Outcome) IsSettled() bool { return o < OutcomeNeedContent }
 
 // NeedsContent reports whether the offer would merge with its body.
 func (o Outcome) NeedsContent() bool { return o == OutcomeNeedContent || o == OutcomeNeedContentFirst }
+
+// NeedsLowerVersions reports whether the receiver needs the rows beneath Unit.Floor to decide on the offer.
+func (o Outcome) NeedsLowerVersions() bool {
+	return o == OutcomeNeedLowerVersions || o == OutcomeNeedEditTarget
+}
 
 // GetSuperseded returns the offered registers that the merged record does not show.
 func (o Outcome) GetSuperseded() object.Registers { return object.Registers(o) & object.AllRegisters }

@@ -74,11 +74,11 @@ func (p *unitPlan) changesContent(index int) bool {
 	return p.offers[index].Key.IsObjectOrVersion() && (!effect.Outcome.IsSettled() || effect.Changed.Has(object.ContentRegister))
 }
 
-// findHighestMissing returns the index of the highest version that lacks its body, or -1.
-func (p *unitPlan) findHighestMissing() int {
+// findHighestMissing returns the index of the highest version that lacks its body and was written before end, or -1.
+func (p *unitPlan) findHighestMissing(end object.Version) int {
 	highest := -1
 	for index, effect := range p.effects {
-		if effect.Outcome == OutcomeNeedContent && (highest < 0 || isAbove(&p.merged[index], &p.merged[highest])) {
+		if effect.Outcome == OutcomeNeedContent && end.After(p.merged[index].Content.Version) && (highest < 0 || isAbove(&p.merged[index], &p.merged[highest])) {
 			highest = index
 		}
 	}
@@ -96,7 +96,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	if err != nil {
 		return nil, err
 	}
-	missing := plan.findHighestMissing()
+	missing := plan.findHighestMissing(object.HighestVersion)
 	if len(plan.offers) == 0 || missing < 0 && unit.Floor == (object.Key{}) && source.state.PendingCount == 0 {
 		return plan.effects, nil
 	}
@@ -104,7 +104,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		return nil, err
 	}
 	var targets editTargets
-	if missing >= 0 {
+	if missing >= 0 || unit.Floor != (object.Key{}) {
 		if targets, err = plan.loadEditTargets(source.view); err != nil {
 			return nil, err
 		}
@@ -115,6 +115,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		return nil, err
 	}
 	isCurrentMissing = isCurrentMissing || missing >= 0 && !isAbove(&plan.current, &plan.merged[missing])
+	neededFirst := missing
 	for index := range plan.offers {
 		merged := &plan.merged[index]
 		movesCurrent := isAbove(merged, &plan.present.Record) || plan.offers[index].Key == plan.present.key && plan.present.Record.IsVisible()
@@ -123,16 +124,30 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		case movesCurrent && isCurrentUnknown:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedLowerVersions}
 		case index == missing:
-			plan.effects[index] = OfferEffect{Outcome: OutcomeNeedContentFirst}
-		case movesCurrent && isCurrentMissing, merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
+		case movesCurrent && isCurrentMissing:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
+		case merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
+			if plan.effects[index] = (OfferEffect{Outcome: OutcomeWaiting}); index == 0 { // Later uploads may never stop.
+				neededFirst = plan.findHighestMissing(targets.findLastReachingEdit(merged))
+			}
+		}
+	}
+	if neededFirst >= 0 && plan.effects[neededFirst].Outcome != OutcomeNeedLowerVersions {
+		plan.effects[neededFirst] = OfferEffect{Outcome: OutcomeNeedContentFirst}
+	}
+	if unit.Floor != (object.Key{}) && len(targets.edits) > 0 {
+		if err := plan.deferUnreadTargets(source.view, unit.Floor.GetVersionID(), targets.edits); err != nil {
+			return nil, err
 		}
 	}
 	plan.deferSelfCopies()
-	if isCurrentUnknown {
+	switch {
+	case isCurrentUnknown:
 		plan.deferKeyEdits(OutcomeNeedLowerVersions, true)
-	} else if missing >= 0 || isCurrentMissing {
+	case missing >= 0 || isCurrentMissing:
 		plan.deferKeyEdits(OutcomeWaiting, isCurrentMissing)
+	case slices.Contains(plan.effects, OfferEffect{Outcome: OutcomeNeedEditTarget}):
+		plan.deferKeyEdits(OutcomeNeedEditTarget, false)
 	}
 	return plan.effects, nil
 }
@@ -141,7 +156,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 func (p *unitPlan) deferSelfCopies() {
 	earliestRemoval := object.HighestVersion
 	for index, effect := range p.effects {
-		if offer := &p.offers[index]; effect.Outcome == OutcomeWaiting && offer.mayRemoveVersion() {
+		if offer := &p.offers[index]; (effect.Outcome == OutcomeWaiting || effect.Outcome == OutcomeNeedEditTarget) && offer.mayRemoveVersion() {
 			earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
 		}
 	}
@@ -187,13 +202,18 @@ func (o *Offer) mayRemoveVersion() bool { return o.Key.IsObject() || isRemoval(o
 
 // mergesCopy reports whether edit belongs to a self-copy that does not wait. That version must not appear without it.
 func (p *unitPlan) mergesCopy(edit object.KeyEdit) bool {
+	index := p.findCopy(edit)
+	return index >= 0 && p.effects[index].Outcome.IsSettled()
+}
+
+// findCopy returns the index of the self-copy to which edit belongs, or -1.
+func (p *unitPlan) findCopy(edit object.KeyEdit) int {
 	if edit.Flags&object.KeyEditIsCopy == 0 {
-		return false
+		return -1
 	}
-	index := slices.IndexFunc(p.merged, func(record object.Record) bool {
+	return slices.IndexFunc(p.merged, func(record object.Record) bool {
 		return record.HasContent() && record.Content.Version == edit.Version.GetPrevious()
 	})
-	return index >= 0 && p.effects[index].Outcome.IsSettled()
 }
 
 // EvaluateUnit is EvaluateOffer for the offers of a unit of merge. It also reports whether the unit needs a log write.

@@ -88,7 +88,7 @@ func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
 	if err != nil {
 		return err
 	}
-	first := query.Key.MakeVersionKey(object.VersionID{Version: r.cut})
+	first := query.Key.MakeVersionKey(object.VersionID{Version: r.findHighestOfferedVersion()})
 	if query.Below != (object.Key{}) {
 		first = makeFollowingKey(query.Below)
 	}
@@ -176,6 +176,15 @@ func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.
 		isValid = iterator.rows.Next()
 	}
 	return object.Key{}, nil
+}
+
+// findHighestOfferedVersion returns the version at which the scan of versions starts. It skips
+// the peer's current epoch, whose versions the peer has and this cluster cannot have changed.
+func (r *unitReader) findHighestOfferedVersion() object.Version {
+	if epoch := r.source.state.Version.Epoch; !r.shard.ownsEpoch(epoch) && r.Shipped != (object.Version{}) {
+		return object.MinVersion(r.cut, object.Version{Epoch: epoch})
+	}
+	return r.cut
 }
 
 // isKnownToPeer reports whether the peer wrote edit and still has it as it is here. Shipped is zero during the copy to a rebuilt or restored peer.

@@ -69,7 +69,7 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 			"internal/gateway/versioning.go", "configuration.CatalogRevision-1", "0",
 		}, "./internal/gateway", "TestStaleNodeNeitherOverwritesNorHidesVersions", "expected"},
 		"the delete of a version overtakes its successor": {patch{
-			"internal/shard/unit_merge.go", "case movesCurrent && isCurrentMissing,", "case false && isCurrentMissing,",
+			"internal/shard/unit_merge.go", "case movesCurrent && isCurrentMissing:", "case false && isCurrentMissing:",
 		}, "./internal/replication", "TestDeleteOfAVersionWaitsForItsSuccessor", "the standby regressed"},
 		"a pull keeps a version that the peer has deleted": {patch{
 			"internal/shard/unit_read.go", "if !record.GetLatestVersion().After(r.Shipped) ||", "if record.Content.Deleted || !record.GetLatestVersion().After(r.Shipped) ||",

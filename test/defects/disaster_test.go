@@ -11,10 +11,10 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		testName, expectedOutput string
 	}{
 		"skipped epochs are ignored": {patch{
-			"internal/control/force.go",
-			"next.SkipsEpochs = true",
-			"next.SkipsEpochs = false",
-		}, "TestSeededForcedFailoverPastUnknownEpochs", "wait until cluster a accepts writes"},
+			"internal/control/epoch.go",
+			"if c.SkipsEpochs {",
+			"if false {",
+		}, "TestSeededForcedFailoverPastUnknownEpochs", "although cluster b has not shipped"},
 		"a restore ignores collected deletes": {patch{
 			"internal/replication/restore/restore.go",
 			"len(collected.Deletes.Keys) > 0",

@@ -108,68 +108,18 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [core-01](bug-core-01.md) | LOSS | open | none yet |
-| [core-04](bug-core-04.md) | LOSS | open | none yet |
-| [fencing-11](bug-fencing-11.md) | LOSS | open | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica` (internal/multiraft) |
-| [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | open | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
-| [operator-09](bug-operator-09.md) | LOSS | open | `TestRestoreWithoutWriteOffKeepsRetainedCopies` (internal/tools/simulation) |
-| [storage-K01](bug-storage-K01.md) | LOSS | open | `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft) |
-| lifecycle-03 | LOSS | open | none yet |
-| [21.8](bug-21.8.md) | SECURITY | open | `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation) |
-| [core-03](bug-core-03.md) | SECURITY | open | none yet |
-| [guards-09](bug-guards-09.md) | SECURITY | open | `TestCompactErasesTagsThatABoundEditReplaced` (internal/tools/simulation) |
-| [operator-08](bug-operator-08.md) | SECURITY | open | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
-| [s3-01](bug-s3-01.md) | SECURITY | open | none yet |
-| [s3-02](bug-s3-02.md) | SECURITY | open | none yet |
-| [s3-03](bug-s3-03.md) | SECURITY | open | none yet |
-| [s3-04](bug-s3-04.md) | SECURITY | open | none yet |
-| [storage-04](bug-storage-04.md) | SECURITY | open | `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation) |
-| [22.12](bug-22.12.md) | WRONG | open | none yet |
-| [drain-07](bug-drain-07.md) | WRONG | open | `TestAbortedUploadStaysEnded` (internal/shard) |
-| [fencing-07](bug-fencing-07.md) | WRONG | open | none yet |
+| [fencing-11-window](bug-fencing-11-window.md) | LOSS | open | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica` (internal/multiraft) |
+| [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
+| [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
-| [history-02](bug-history-02.md) | WRONG | open | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
-| [record-19](bug-record-19.md) | WRONG | open | none yet |
-| [record-20](bug-record-20.md) | WRONG | open | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
-| [record-9](bug-record-9.md) | WRONG | open | none yet |
-| [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | open | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation) |
-| [retention-05](bug-retention-05.md) | WRONG | open | none yet |
-| retention-04 | WRONG | open | none yet |
-| retention-07 | WRONG | open | none yet |
-| recovery-08 | WRONG | open | none yet |
-| lifecycle-08 | WRONG | open | none yet |
-| operator-10 | WRONG | open | none yet |
-| record-28 | WRONG | open | none yet |
-| operator-05 | WRONG | open | none yet |
-| fencing-09 | WRONG | open | none yet |
-| lifecycle-06 | WRONG | open | none yet |
-| lifecycle-07 | WRONG | open | none yet |
-| [core-02](bug-core-02.md) | HANG | open | none yet |
-| drain-04 | HANG | open | none yet |
-| batch-size | HANG | open | none yet |
-| drain-K21 | HANG | open | none yet |
-| storage-K15 | HANG | open | none yet |
-| recovery-10 | HANG | open | none yet |
-| recovery-11 | HANG | open | none yet |
-| overload | HANG | open | none yet |
-| record-23 | HANG | open | none yet |
-| [21.9](bug-21.9.md) | PROMISE | open | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
-| [s3-05](bug-s3-05.md) | PROMISE | open | none yet |
-| storage-01 | PROMISE | open | none yet |
-| storage-02 | PROMISE | open | none yet |
-| storage-03 | PROMISE | open | none yet |
-| storage-08 | PROMISE | open | none yet |
-| clients-08 | PROMISE | open | none yet |
-| review-04 | PROMISE | open | none yet |
-| review-05 | PROMISE | open | none yet |
-| clients-04 | PROMISE | open | none yet |
-| clients-05 | PROMISE | open | none yet |
-| clients-06 | PROMISE | open | none yet |
-| record-16 | PROMISE | open | none yet |
-| lifecycle-04 | PROMISE | open | none yet |
-| console | PROMISE | open | none yet |
-| headers | PROMISE | open | none yet |
-| C-1..C-20 | PROMISE | open | none yet |
+| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates` (internal/shard) |
+| [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
+| [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
+| [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
+| [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
+| [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
+| [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
+| [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [21.1](bug-21.1.md) | LOSS | fixed | `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (internal/tools/simulation) |
 | [21.10](bug-21.10.md) | LOSS | fixed | `TestDamageInAdjacentBlocksIsDecodedAndRepaired` (internal/storage/pack/packstore) |
 | [21.12](bug-21.12.md) | LOSS | fixed | `TestDamagedManifestNeverRollsTheStoreBack` (internal/storage/writeback) |
@@ -179,24 +129,33 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [21.4](bug-21.4.md) | LOSS | fixed | `TestRestoredShardRegainsFullStrength` (internal/tools/simulation) |
 | [21.5](bug-21.5.md) | LOSS | fixed | `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (internal/tools/simulation) |
 | [22.8](bug-22.8.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
+| [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
 | [clients-03](bug-clients-03.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
+| [core-01](bug-core-01.md) | LOSS | fixed | `TestSwitchoverDropsAbandonedWrite` (internal/tools/simulation) |
+| [core-04](bug-core-04.md) | LOSS | fixed | `TestCopiesOfADeletedBucketCanBeRestoredAndPurged` (internal/tools/simulation) |
 | [drain-01](bug-drain-01.md) | LOSS | fixed | `TestFirstDeferredIsTheOldestChangeOfABatch` in `internal/replication` |
 | [drain-03](bug-drain-03.md) | LOSS | fixed | `TestUploadTimeoutNeedsTheLeaseAndTheMajorityClock` (internal/maintenance) |
 | [drain-08](bug-drain-08.md) | LOSS | fixed | `TestFirstDeferredIsTheOldestChangeOfABatch` in `internal/replication` |
 | [drain-K10](bug-drain-K10.md) | LOSS | fixed | `TestRetentionIgnoresAMinorityOfWrongClocks` (internal/tools/simulation) |
 | [fencing-01](bug-fencing-01.md) | LOSS | fixed | `TestReturningClusterKeepsItsMovedReplicas` (internal/control/coordinator) |
 | [fencing-08](bug-fencing-08.md) | LOSS | fixed | `TestUnmergedBucketDoesNotCountAsDeleted` (internal/control) |
+| [fencing-11](bug-fencing-11.md) | LOSS | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestVoteFloorOutlastsTheAbsenceOfItsSource` (internal/multiraft) |
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
+| [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
+| [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
+| [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
 | [operator-02](bug-operator-02.md) | LOSS | fixed | `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation) |
 | [operator-07](bug-operator-07.md) | LOSS | fixed | `TestRetentionStartsAfterTheDrain` (internal/tools/simulation) |
+| [operator-09](bug-operator-09.md) | LOSS | fixed | `TestRestoreWithoutWriteOffKeepsRetainedCopies` (internal/tools/simulation) |
 | [operator-11](bug-operator-11.md) | LOSS | fixed | `TestReturningClusterKeepsItsMovedReplicas` (internal/control/coordinator) |
 | [operator-12](bug-operator-12.md) | LOSS | fixed | `TestMergeKeepsTheLatestChangeOfEachRegisterInAnyOrderOfNodes` (internal/control) |
 | [operator-13](bug-operator-13.md) | LOSS | fixed | `TestRestoreRefusesASourceWithoutAQuorum` (internal/tools/simulation) |
+| [ops-03](bug-ops-03.md) | LOSS | fixed | `TestRevivedBucketKeepsItsOpenUploads` (internal/tools/simulation) |
+| [ops-06](bug-ops-06.md) | LOSS | fixed | `TestControlRecoveryNeedsAMajorityOfThePrimary` (internal/tools/simulation) |
 | [record-12](bug-record-12.md) | LOSS | fixed | `TestMergeKeepsTheUsersAndKeysOfBothGroups` (internal/control) |
-| [record-22](bug-record-22.md) | LOSS | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
 | [recovery-02](bug-recovery-02.md) | LOSS | fixed | `TestMergeTakesEveryMergedField` (internal/control) |
 | [recovery-04](bug-recovery-04.md) | LOSS | fixed | `TestRepeatedForcedFailoversLoseNoBucketAndNoRevocation` (internal/control) |
 | [recovery-05](bug-recovery-05.md) | LOSS | fixed | `TestPurgeHistoryDistinguishesCollidingPrefixes` (internal/shard) |
@@ -205,7 +164,9 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [retention-03](bug-retention-03.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch), for the copy's position; none for the race |
 | [retention-06](bug-retention-06.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
 | [storage-07](bug-storage-07.md) | LOSS | fixed | `TestBodyOfAnEditedRowIsServedAndReusedOnlyIfItIsTheSame` (internal/storage/rowstore) |
+| [storage-K01](bug-storage-K01.md) | LOSS | fixed | `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft) |
 | [storage-K05](bug-storage-K05.md) | LOSS | fixed | `TestUnreadablePageCostsOnlyItsRecords` (internal/storage/segmentlog) |
+| [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation) |
 | [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [23.1](bug-23.1.md) | SECURITY | fixed | `TestProtocol/HealthCheckMethods` (test/protocol) |
 | [23.2](bug-23.2.md) | SECURITY | fixed | `TestProtocol/OnlyOwnerManagesPolicy` (test/protocol) |
@@ -213,22 +174,34 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [23.4](bug-23.4.md) | SECURITY | fixed | `TestProtocol/TagConditionsIgnoreCase` (test/protocol) |
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
+| [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
+| [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
 | [guards-04](bug-guards-04.md) | SECURITY | fixed | `TestFieldsOfVersion2CannotBeJoined` (internal/s3/auth) |
 | [guards-06](bug-guards-06.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch), for the added version; none for the policy |
 | [guards-07](bug-guards-07.md) | SECURITY | fixed | `TestProtocol/PresignedLength` (test/protocol) |
 | [guards-08](bug-guards-08.md) | SECURITY | fixed | `TestProtocol/OwnershipChangeStopsUpload` (test/protocol) |
-| [guards-10](bug-guards-10.md) | SECURITY | open | none yet |
+| [guards-09](bug-guards-09.md) | SECURITY | fixed | `TestCompactErasesTagsThatABoundEditReplaced` (internal/tools/simulation), `TestUnboundValuesAreErasedWhetherTheEditPrecedesOrFollowsTheScan` (internal/shard) |
+| [guards-10](bug-guards-10.md) | SECURITY | fixed | `TestDenialReportsAPullOnlyToPermittedReaders` (internal/tools/simulation) |
 | [guards-11](bug-guards-11.md) | SECURITY | fixed | `TestProtocol/LaterUserInheritsNothing` (test/protocol) |
 | [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
+| [hist-09](bug-hist-09.md) | SECURITY | fixed | `TestGrantSparesAVersionBeneathAnUnreadTarget`, `TestPullGrantsNothingBeneathAnUnreadTarget`, `TestGrantWaitsForAnUnreadRemoval` (internal/replication) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
-| [retention-02](bug-retention-02.md) | SECURITY | fixed | no dedicated Go test |
+| [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
+| [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
+| [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (internal/tools/simulation) |
+| [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
+| [s3-02](bug-s3-02.md) | SECURITY | fixed | `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol) |
+| [s3-03](bug-s3-03.md) | SECURITY | fixed | `TestProtocol/TagInAnotherCaseGrantsNothing` (test/protocol) |
+| [s3-04](bug-s3-04.md) | SECURITY | fixed | `TestProtocol/LifecycleCannotBypassDenyOfAbortsOrVersions` (test/protocol) |
+| [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation) |
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
+| [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
 | [22.2](bug-22.2.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.3](bug-22.3.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.4](bug-22.4.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
@@ -236,41 +209,106 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [22.6](bug-22.6.md) | WRONG | fixed | `TestUndeleteShowsNoRevokedVersion` (internal/replication) |
 | [22.7](bug-22.7.md) | WRONG | fixed | `TestPendingRecordDecidesConditionsUntilItMerges` (internal/replication) |
 | [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
+| [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
-| [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
+| [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
+| [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
 | [drain-02](bug-drain-02.md) | WRONG | fixed | `TestCompletionReplacesThePeersCompletion` (internal/shard) |
+| [drain-07](bug-drain-07.md) | WRONG | fixed | `TestAbortedUploadStaysEnded` (internal/shard) |
 | [drain-K18](bug-drain-K18.md) | WRONG | fixed | `TestSearch` (internal/tools/keysearch), with `-search.events 1`; no dedicated test |
 | [fencing-02](bug-fencing-02.md) | WRONG | fixed | `TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster` (internal/control/coordinator) |
+| [fencing-07](bug-fencing-07.md) | WRONG | fixed | `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation) |
+| [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
+| [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
+| [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (internal/tools/simulation) |
+| [history-02](bug-history-02.md) | WRONG | fixed | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
 | [history-03](bug-history-03.md) | WRONG | fixed | `TestNullVersionStaysTheTargetWhenVersioningBegins` (internal/gateway) |
-| [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified` (test/protocol) |
+| [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
+| [lifecycle-06](bug-lifecycle-06.md) | WRONG | fixed | `TestProtocol/HTTPTrailerIsNotIgnored` (test/protocol) |
+| [lifecycle-07](bug-lifecycle-07.md) | WRONG | fixed | `TestProtocol/PlusInCopySourceIsASpace` (test/protocol) |
+| [lifecycle-08](bug-lifecycle-08.md) | WRONG | fixed | `TestIdempotencyKeyDoesNotRepeatADelete` (internal/tools/devcluster) |
+| [operator-05](bug-operator-05.md) | WRONG | fixed | `TestLeavingNodeCannotBeAdded` (internal/control/coordinator) |
+| [operator-10](bug-operator-10.md) | WRONG | fixed | `TestVerifyComparesOpenUploads` (internal/admin) |
+| [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
+| [record-20](bug-record-20.md) | WRONG | fixed | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
+| [record-22](bug-record-22.md) | WRONG | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
+| [record-9](bug-record-9.md) | WRONG | fixed | `TestOverwriteWithinOneSecondNeverValidatesOtherContent`, `TestDateOfOtherContentNeverValidates` (internal/shard) |
 | [recovery-01](bug-recovery-01.md) | WRONG | fixed | `TestForcedFailoverKeepsTheWatermarks` (internal/control/coordinator) |
+| [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation) |
+| [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation) |
+| [retention-04](bug-retention-04.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
+| [retention-05](bug-retention-05.md) | WRONG | fixed | `TestOverwrittenContentShipsWithItsLastMetadata` (internal/replication) |
+| [retention-07](bug-retention-07.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
+| [review-04](bug-review-04.md) | WRONG | fixed | `TestCompletionMayEchoEveryListedPart` (internal/s3) |
+| [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (internal/tools/simulation) |
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
+| [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
+| [ops-02](bug-ops-02.md) | CRASH | fixed | `TestServerCommandConvertsADirectoryOfTheFirstRelease` (test/upgrade) |
 | [recovery-09](bug-recovery-09.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [storage-05](bug-storage-05.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [storage-06](bug-storage-06.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (internal/tools/simulation) |
 | [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation) |
 | [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation) |
-| [clients-07](bug-clients-07.md) | HANG | fixed | `TestWriteIsHeldAfterItFindsEveryNodeDead` (internal/deploy) |
+| [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
+| [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
+| [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
+| [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
+| [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
+| [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
+| [earlier-02](bug-earlier-02.md) | HANG | fixed | `TestRefusalEndsReplicationCallOfUnknownOutcome` (internal/shard/shardrpc) |
+| [earlier-04](bug-earlier-04.md) | HANG | fixed | `TestMovingTheLeadersReplicaDoesNotStallWrites` (internal/multiraft) |
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
 | [fencing-06](bug-fencing-06.md) | HANG | fixed | `TestClusterReturnsOneNodeShortAfterAMove` (internal/control/coordinator) |
 | [fencing-10](bug-fencing-10.md) | HANG | fixed | `TestEveryChangeOfABucketSettingIsWindowedAndCheckedAgainstItsOrigin` (internal/control) |
-| [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers`, `TestHostHeaderDoesNotSelectCertificateName` (internal/deploy) |
+| [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers` (internal/deploy) |
+| [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
+| [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
+| [hist-03](bug-hist-03.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
+| [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
+| [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |
+| [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
 | [recovery-12](bug-recovery-12.md) | HANG | fixed | `TestStoreWithoutPebbleMarkersIsDamaged` (internal/storage/writeback) |
 | [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation) |
+| [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
+| [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation) |
+| [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
 | [ci-1](bug-ci-1.md) | PROMISE | fixed | `TestTransfersOfMixedSizesFillALinkWithAShortQueue` (internal/scheduler) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
+| [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
+| [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
+| [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |
+| [clients-06](bug-clients-06.md) | PROMISE | fixed | `TestLongCopyOutlastsTheReadTimeoutOfItsClient`, `TestAbandonedCopyIsNotCommitted` (internal/s3), `TestEndpointForwardsInterimResponsesOfACopy` (internal/tools/devcluster) |
+| [clients-07](bug-clients-07.md) | PROMISE | fixed | `TestWriteIsHeldAfterItFindsEveryNodeDead` (internal/deploy) |
+| [compact-undrained](bug-compact-undrained.md) | PROMISE | fixed | `TestCompactRunsWhileAgesAreSuspended` (internal/tools/simulation) |
+| [console](bug-console.md) | PROMISE | fixed | `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (internal/tools/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring) |
+| [contradictions](bug-contradictions.md) | PROMISE | fixed | none; the text was corrected |
+| [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
+| [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
+| [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |
+| [hist-05](bug-hist-05.md) | PROMISE | fixed | `TestRemovalOfManyVersionsOvertakesQueuedBodies` (internal/replication) |
+| [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation) |
 | [operator-03](bug-operator-03.md) | PROMISE | fixed | `TestRepeatedRebuildReportsOnlyACopyThatServes` (test/operation) |
 | [operator-06](bug-operator-06.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
+| [presigned-whitespace](bug-presigned-whitespace.md) | PROMISE | fixed | `TestPresignedMetadataMayHaveSurroundingWhitespace` (internal/s3/auth) |
+| [record-28](bug-record-28.md) | PROMISE | fixed | `TestDataOfFirstReleaseOpensInPlace` (test/upgrade) |
+| [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation) |
+| [s3-05](bug-s3-05.md) | PROMISE | fixed | `TestProtocol/GranteeOwnsItsUploads` (test/protocol) |
+| [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore) |
+| [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk) |
+| [storage-03](bug-storage-03.md) | PROMISE | fixed | `TestDiskFailsWhileAnyOperationIsBlocked` (internal/storage/disk) |
+| [storage-08](bug-storage-08.md) | PROMISE | fixed | `TestFragmentThatCannotBeOpenedIsDamagedAndCanBeDeleted` (internal/storage/disk) |
 | [storage-10](bug-storage-10.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
+| [suppressed-scrape-alert](bug-suppressed-scrape-alert.md) | PROMISE | fixed | `TestNoProblemSuppressesTheScrapeAlert` (internal/admin/problem) |
 | [tools-03](bug-tools-03.md) | PROMISE | fixed | `TestOldMountPointOfAMovedDiskIsNotFormatted` (internal/tools/simulation) |

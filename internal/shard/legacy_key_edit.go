@@ -83,3 +83,15 @@ func applyLegacyKeyEdit(version object.Record, base object.Version, edit object.
 	edit.SetVersions(object.AllRegisters&^edited, object.Version{})
 	return object.Merge(version, edit)
 }
+
+// restoreModifiedAt copies Headers.ModifiedAt from offered if merged has the same headers from a legacy key edit, which lacks
+// that field. A self-copy of a null version writes both at one version. It reports whether it has changed merged.
+func restoreModifiedAt(merged, offered *object.Record) bool {
+	if !merged.IsVisible() || merged.Headers.Version != offered.Headers.Version || merged.Headers.ModifiedAt >= offered.Headers.ModifiedAt {
+		return false
+	}
+	date := merged.GetDate()
+	merged.Headers.ModifiedAt = offered.Headers.ModifiedAt
+	merged.SetDate(date)
+	return true
+}

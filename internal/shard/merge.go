@@ -115,6 +115,9 @@ func (m *Merge) evaluateOffer(source view, holdsEpoch bool, row *recordRow, offe
 	if changesHistory {
 		effect.Changed |= object.ACLRegister
 	}
+	if m.HasUnits && restoreModifiedAt(&merged, &offer.Record) {
+		effect.Changed |= object.HeadersRegister
+	}
 	if merged.Unbound != nil {
 		effect.Changed |= new(merged.WithoutBoundEdits()).FindNewerRegisters(new(local.WithoutBoundEdits()))
 	}

@@ -115,6 +115,14 @@ groups:
           summary: 'Automatic failover is blocked'
           action: 'Restart cluster {{ $labels.affected_site }}. To promote {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }} without those changes, run "epochstore failover --to {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}".'
 
+      - alert: EpochstoreWatermarksMissing
+        expr: max by (affected_site, affected_node) (epochstore_problem{kind="WatermarksMissing"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Cluster {{ $labels.affected_site }} cannot check its disks'
+          action: 'Start the witness and every node of cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}. If one has lost its disk, start it on an empty one or replace it.'
+
       - alert: EpochstoreClusterDown
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ClusterDown"})
         for: 60s

@@ -29,6 +29,9 @@ func (d *diagnoser) checkCluster(site topology.Site) {
 		return formatIf(node.DivergedReplicas > 0, "Holding the only copy")
 	})
 	switch {
+	case len(cluster.AwaitedNodes) > 0 && cluster.ReachableNodes > 0:
+		d.addProblem(problem.WatermarksMissing, site, "Only the nodes %v, which missed the forced failover, may know whether its disks are old. Its shards neither serve nor ship.", cluster.AwaitedNodes)
+		d.checkReachability(site)
 	case cluster.State == ClusterDown:
 		d.addProblem(problem.ClusterDown, site, "None of its shards reports to the control group. %s %s", d.status.DescribeUnshipped(site), d.status.DescribeUnshipped(site.GetPeer()))
 	case cluster.ReachableNodes == 0:

@@ -59,6 +59,7 @@ type deployment struct {
 	Clusters       map[topology.Site]*control.Cluster
 	ClusterVersion release.ClusterVersion
 	RevivedBuckets []string
+	AwaitedNodes   map[topology.Site][]topology.NodeID `json:",omitempty"`
 }
 
 func getRevision(configuration *control.Configuration) revision {
@@ -69,6 +70,12 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 	var revivedBuckets []string
 	for _, bucket := range configuration.ListRevivedBuckets(true) {
 		revivedBuckets = append(revivedBuckets, bucket.Name)
+	}
+	awaitedNodes := map[topology.Site][]topology.NodeID{}
+	for _, site := range topology.Clusters {
+		if nodes := configuration.ListAwaitedNodes(site); len(nodes) > 0 {
+			awaitedNodes[site] = nodes
+		}
 	}
 	return &deployment{
 		Revision:       getRevision(configuration),
@@ -83,6 +90,7 @@ func describeDeployment(configuration *control.Configuration) *deployment {
 		Clusters:       configuration.Clusters,
 		ClusterVersion: configuration.ClusterVersion,
 		RevivedBuckets: revivedBuckets,
+		AwaitedNodes:   awaitedNodes,
 	}
 }
 

@@ -63,6 +63,8 @@ type ClusterStatus struct {
 	// DegradedShards counts the shards that lack such a replica.
 	DegradedShards int  `json:"degraded_shards"`
 	Rebuilding     bool `json:"rebuilding"`
+	// AwaitedNodes missed a forced failover. The cluster cannot check its disks without them.
+	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
 	RestoringShards []topology.ShardID `json:"restoring_shards"`
 	control.Health
@@ -182,6 +184,7 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	current := taken.deployment
 	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
 	status.RestoringShards, status.Health = current.Clusters[cluster].ListRestoringShards(), current.Clusters[cluster].Health
+	status.AwaitedNodes = current.AwaitedNodes[cluster]
 	if len(status.UnknownShards) > 0 {
 		status.LastReportedBacklog = taken.findReportedBacklog(cluster)
 	}

@@ -42,6 +42,8 @@ var commandTypes = map[string]reflect.Type{
 	"merge_configuration": reflect.TypeFor[MergeConfiguration](),
 	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
 
+	"record_watermark_transfer": reflect.TypeFor[RecordWatermarkTransfer](),
+
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
 
 	"begin_epoch":      reflect.TypeFor[BeginEpoch](),

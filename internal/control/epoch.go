@@ -168,6 +168,9 @@ func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
 	if err := c.checkPromotable(b.Cluster); err != nil {
 		return err
 	}
+	if err := c.checkWatermarksComplete(b.Cluster); err != nil {
+		return err
+	}
 	if b.ExpectedEpoch != 0 && (b.ExpectedEpoch != c.Epoch || c.Pending != nil) {
 		return fmt.Errorf("%w: epoch %d is ending or has ended", ErrConflict, b.ExpectedEpoch)
 	}

@@ -17,9 +17,12 @@ func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeI
 	if c.ClusterVersion < release.VersionKeyUnits {
 		return nil, newInvalidError("the cluster version is %d, expected at least %d; stop one cluster and use failover --force", c.ClusterVersion, release.VersionKeyUnits)
 	}
-	// The generation's parity is the primary's. Two groups of one parity must share a node, or they would issue the same revisions and bucket IDs.
-	if members := c.ListNodeIDs(c.GetPrimary()); 2*len(SubtractNodes(members, stopped)) <= len(members) {
-		return nil, newInvalidError("half or more of the nodes of the primary, cluster %s, are stopped; start them, or use failover --force", c.GetPrimary())
+	// The new group must share a node with an earlier or later forced failover of either cluster. Otherwise the two
+	// could issue the same revisions and bucket IDs, or the later one could get the lower epoch.
+	for _, site := range topology.Clusters {
+		if members := c.ListNodeIDs(site); 2*len(SubtractNodes(members, stopped)) <= len(members) {
+			return nil, newInvalidError("half or more of the nodes of cluster %s are stopped; start them, on empty disks if necessary, or use failover --force", site)
+		}
 	}
 	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(node topology.Node) bool { return slices.Contains(stopped, node.ID) })
 	next, err := c.ForceFailoverAfter(generation, c.GetPrimary(), running)

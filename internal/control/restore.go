@@ -70,6 +70,8 @@ func (r RestoreShards) apply(c *Configuration, now time.Time) error {
 	switch {
 	case cluster == nil:
 		return newInvalidError("site %q is not a cluster", r.Cluster)
+	case len(c.ListAwaitedNodes(r.Cluster)) > 0:
+		return c.checkWatermarksComplete(r.Cluster)
 	case c.Pending != nil:
 		return fmt.Errorf("%w: epoch %d is pending", ErrConflict, c.Pending.Epoch)
 	case c.GetPrimary() == r.Cluster:

@@ -45,6 +45,8 @@ type readResponse struct {
 	Revision         uint64                 `json:"revision"`
 	Configuration    *control.Configuration `json:"configuration,omitempty"` // Set if it is newer than the request's.
 	StoredWatermarks multiraft.Watermarks   `json:"stored_marks,omitempty"`  // Set if the request had no Watermarks.
+	// AreWatermarksWithheld replaces StoredWatermarks while the sender's cluster waits for Configuration.AwaitedNodes.
+	AreWatermarksWithheld bool `json:"are_marks_withheld,omitempty"`
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side

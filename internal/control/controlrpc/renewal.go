@@ -67,7 +67,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		}
 		c.renewalCount.Add(1)
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
-		if !areWatermarksConfirmed {
+		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
 			areWatermarksConfirmed = true
 		}

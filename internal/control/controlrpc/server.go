@@ -81,8 +81,10 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	if err != nil {
 		return readResponse{}, err
 	}
-	if request.Report != nil && !control.GetState(group).Configuration.IsRetired(from) {
-		s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
+	if !control.GetState(group).Configuration.IsRetired(from) {
+		if request.Report != nil {
+			s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
+		}
 		if inherited := request.InheritedWatermarks; inherited != nil && proposeEntry(ctx, group, control.LogEntry{Watermarks: *inherited}) != nil {
 			return readResponse{}, control.ErrNotLeader
 		}
@@ -98,7 +100,8 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	case response.Revision > request.Revision:
 		response.Configuration = state.Configuration
 	}
-	if request.Watermarks == nil {
+	response.AreWatermarksWithheld = len(state.Configuration.ListAwaitedNodes(from.GetSite())) > 0
+	if request.Watermarks == nil && !response.AreWatermarksWithheld {
 		response.StoredWatermarks = state.Watermarks[from]
 	}
 	return response, nil

@@ -43,7 +43,7 @@ func (c *Client) checkSuccessor(next *control.Configuration) error {
 	}
 	isMerged := next.IncludesState(known) || c.lastMerge.replacedRevision == known.Revision && c.lastMerge.successorRevision <= next.Revision
 	// A retired node may submit nothing, and a new group cannot take a merge without its first voters.
-	isAdoptable := isMerged || next.IsRetired(c.self) || next.SkipsEpochs && slices.Contains(next.InitialVoters, c.self)
+	isAdoptable := isMerged && !slices.Contains(next.AwaitedNodes, c.self) || next.IsRetired(c.self) || next.SkipsEpochs && slices.Contains(next.InitialVoters, c.self)
 	if recorded := c.successor.Load(); recorded == nil || recorded.Revision < next.Revision {
 		c.successor.Store(next.WithCatalog(nil))
 		c.updateLease(func(state *leaseState) {
@@ -116,6 +116,11 @@ func (c *Client) joinSuccessor(ctx context.Context, successor *control.Configura
 	latest, err := remote.Refresh(ctx)
 	if err != nil {
 		return err
+	}
+	if slices.Contains(latest.AwaitedNodes, c.self) && !latest.IsRetired(c.self) {
+		if latest, err = c.transferWatermarks(ctx, remote); err != nil {
+			return err
+		}
 	}
 	if !latest.IncludesState(replaced) && !latest.IsRetired(c.self) {
 		if latest, err = c.mergeState(ctx, remote, replaced); err != nil {

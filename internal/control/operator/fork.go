@@ -53,6 +53,7 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 		first.RequestCompleteCopy()
 	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
+	first.UpdateAwaitedNodes(nodes)
 	if err := o.AdoptFork(base.source, first); err != nil {
 		return err
 	}

@@ -91,3 +91,20 @@ func TestControlRecoveryNeedsAMajorityOfThePrimary(t *testing.T) {
 		}
 	})
 }
+
+// A later forced failover of the stopped standby would not know the new epoch, and would get a lower one.
+func TestControlRecoveryNeedsAMajorityOfTheStandby(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		wipeMachines(f.listMachines(topology.Witness))
+		var stopped []topology.NodeID
+		for _, m := range f.listMachines(topology.ClusterB)[:2] {
+			m.stop(0)
+			stopped = append(stopped, m.id)
+		}
+		f.listMachines(topology.Witness)[0].start()
+		time.Sleep(pastLease)
+		if err := f.recoverControlGroup(stopped...); err == nil || !strings.Contains(err.Error(), "nodes of cluster b are stopped") {
+			f.t.Errorf("the recovery returned %v, expected a refusal that names cluster b", err)
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// A node that misses a forced failover may be the only one outside the stopped cluster that has that cluster's last
+// watermarks. A node compares its disks with its watermarks once per start, and a drain from old disks cannot be undone.
+// The nodes of the stopped cluster therefore get no watermarks until every such node has transferred those that it has.
+
+// UpdateAwaitedNodes sets AwaitedNodes in c, the first Configuration of a new
+// control group, whose SeedWatermarks include those of contributors.
+func (c *Configuration) UpdateAwaitedNodes(contributors []topology.NodeID) {
+	forced := c.GetForcedCluster()
+	if c.Pending.Reason == ReasonForced && c.ClusterVersion >= release.VersionKeyUnits && !c.Clusters[forced.GetPeer()].Rebuilding {
+		c.AwaitedNodes = c.ListNodeIDs(forced, topology.Witness)
+	}
+	c.AwaitedNodes = SubtractNodes(c.AwaitedNodes, contributors)
+}
+
+// ListAwaitedNodes returns the nodes without which the nodes at site cannot tell
+// whether their disks are old. The removal of a node gives up its watermarks.
+func (c *Configuration) ListAwaitedNodes(site topology.Site) []topology.NodeID {
+	if len(c.AwaitedNodes) == 0 || site != c.GetForcedCluster().GetPeer() {
+		return nil
+	}
+	return SubtractNodes(c.AwaitedNodes, slices.Concat(c.Leaving, c.Retired))
+}
+
+// checkWatermarksComplete returns an error if ListAwaitedNodes is not empty for cluster.
+func (c *Configuration) checkWatermarksComplete(cluster topology.Site) error {
+	if nodes := c.ListAwaitedNodes(cluster); len(nodes) > 0 {
+		return newInvalidError("cluster %s cannot check its disks until the nodes %v, which missed the forced failover, have returned; start or replace them", cluster, nodes)
+	}
+	return nil
+}
+
+// RecordWatermarkTransfer states that the control group of Generation has committed all watermarks that Node stores.
+type RecordWatermarkTransfer struct {
+	Node       topology.NodeID
+	Generation uint32
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (RecordWatermarkTransfer) GetClusterVersion() release.ClusterVersion {
+	return release.VersionKeyUnits
+}
+
+func (r RecordWatermarkTransfer) apply(c *Configuration, _ time.Time) error {
+	if r.Generation != c.GetGeneration() {
+		return fmt.Errorf("%w: the watermarks went to generation %d, expected %d", ErrConflict, r.Generation, c.GetGeneration())
+	}
+	c.AwaitedNodes = SubtractNodes(c.AwaitedNodes, []topology.NodeID{r.Node})
+	return nil
+}

@@ -31,6 +31,9 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	if len(summary.LostShards) > 0 {
 		command.PrintErrf("The list is incomplete: %d shards lost the results of epoch %d in a restore or rebuild.\n", len(summary.LostShards), summary.Epoch)
 	}
+	if len(summary.CoveredEpochs) > 0 {
+		command.PrintErr(formatCoveredEpochs(summary.CoveredEpochs))
+	}
 	if summary.HasExpired {
 		command.PrintErrf("The list may be incomplete: the retention period of epoch %d or a later one has ended.\n", summary.Epoch)
 	}

@@ -74,8 +74,15 @@ func formatDrainReport(report *admin.DrainReport) string {
 	if len(report.LostShards) > 0 {
 		fmt.Fprintf(&text, "This omits %d shards, which lost their results in a restore or rebuild.\n", len(report.LostShards))
 	}
+	if len(report.CoveredEpochs) > 0 {
+		text.WriteString(formatCoveredEpochs(report.CoveredEpochs))
+	}
 	if report.AreKeysIncomplete {
 		text.WriteString("This is not every superseded key. --list prints all until their retention period ends.\n")
 	}
 	return text.String()
+}
+
+func formatCoveredEpochs(epochs []object.Epoch) string {
+	return fmt.Sprintf("This omits the changes of epochs %v, which a forced failover skipped. Run drain-report for each.\n", epochs)
 }

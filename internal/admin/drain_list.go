@@ -80,6 +80,7 @@ type DrainListSummary struct {
 	BacklogObjects int64              // Not yet shipped when the listing began.
 	HasExpired     bool               // The retention period has ended on some shard.
 	LostShards     []topology.ShardID // See DrainReport. Only their retained copies are listed.
+	CoveredEpochs  []object.Epoch     // See DrainReport.
 }
 
 // ListDrainedKeys calls visit, one call at a time, once for every key that query selects.
@@ -98,7 +99,7 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 		return DrainListSummary{}, err
 	}
 	summary := DrainListSummary{Epoch: record.Epoch, BacklogObjects: sumCounters(taken.shards[owner])[record.Epoch].BacklogObjects}
-	summary.LostShards = taken.listLostResults(record.Epoch)
+	summary.LostShards, summary.CoveredEpochs = taken.listLostResults(record.Epoch), taken.listCoveredEpochs(record.Epoch)
 
 	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
@@ -33,6 +34,8 @@ type DrainReport struct {
 	AreKeysIncomplete bool             `json:"are_keys_incomplete"`
 	// LostShards lost their results in a restore or rebuild. The other fields omit them.
 	LostShards []topology.ShardID `json:"lost_shards,omitempty"`
+	// CoveredEpochs have changes and reports of their own, but no record: only a replaced control group knew them.
+	CoveredEpochs []object.Epoch `json:"covered_epochs,omitempty"`
 }
 
 // SupersededKey names an object whose changes lost to later writes.
@@ -51,16 +54,19 @@ func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, 
 	}
 	records := taken.deployment.Epochs
 	epoch = cmp.Or(epoch, records[max(0, len(records)-2)].Epoch)
-	index := slices.IndexFunc(records, func(record control.EpochRecord) bool { return record.Epoch == epoch })
-	if index < 0 {
+	record, found := taken.deployment.findEpochRecord(epoch)
+	if !found {
 		return nil, nil, fmt.Errorf("epoch %d was never activated; the current epoch is %d", epoch, taken.deployment.Epoch)
 	}
 	owner := topology.GetOwner(epoch)
-	if records[index].State == control.EpochAbandoned {
+	if record.Epoch != epoch {
+		record.Epoch, record.Reason, record.ActivatedAt = epoch, control.ReasonSkipped, time.Time{}
+	}
+	if record.State == control.EpochAbandoned {
 		return nil, nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
 	}
 	taken, err = c.waitForSnapshot(ctx, taken, func(polled *snapshot) error { return polled.requireAllShards(owner) })
-	return taken, &records[index], err
+	return taken, &record, err
 }
 
 // GetDrainReport returns the report of epoch, as findEpoch selects it, with at most maxKeyCount superseded keys.
@@ -85,6 +91,7 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 		EpochRecord:       *record,
 		Owner:             owner,
 		LostShards:        lostShards,
+		CoveredEpochs:     taken.listCoveredEpochs(epoch),
 		BacklogObjects:    counters.BacklogObjects,
 		SettledObjects:    counters.SettledObjects,
 		SettledBytes:      counters.SettledBytes,
@@ -118,8 +125,9 @@ func (c *Client) GetDrainReport(ctx context.Context, epoch object.Epoch, maxKeyC
 // listLostResults returns the shards that have lost the results of epoch. What they have counted since is unreliable:
 // an old replica offers its dirty list again, and a change that was applied and later replaced then looks superseded.
 func (s *snapshot) listLostResults(epoch object.Epoch) (shards []topology.ShardID) {
+	record, _ := s.deployment.findEpochRecord(epoch)
 	for id, epochs := range s.deployment.Clusters[topology.GetOwner(epoch)].LostResults {
-		if epochs.Contains(epoch) {
+		if epochs.Contains(record.Epoch) {
 			shards = append(shards, id)
 		}
 	}

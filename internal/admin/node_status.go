@@ -33,6 +33,7 @@ type NodeStatus struct {
 // NodeUsage is what a node reports about itself. Its counters start with the process.
 type NodeUsage struct {
 	Release            string `json:"release"`
+	HistoryID          string `json:"history_id,omitempty"` // See control.Configuration.GetHistoryID.
 	Replicas           int    `json:"replicas"`
 	RecoveringReplicas int    `json:"recovering_replicas"`
 	StaleReplicas      int    `json:"stale_replicas,omitempty"`    // Of the recovering ones: their whole group lacks committed entries.
@@ -65,6 +66,7 @@ func (s *Server) GetUsage() NodeUsage {
 	space, store := s.options.Log.GetSpace(), s.options.Store.GetStatistics()
 	usage := NodeUsage{
 		Release:             release.GetName(),
+		HistoryID:           s.options.Control.GetConfiguration().GetHistoryID(),
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),
 		LogAvailableBytes:   space.AvailableBytes,

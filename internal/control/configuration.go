@@ -24,6 +24,8 @@ import (
 type Configuration struct {
 	FormatVersion  int                    `json:"format_version"`
 	ClusterVersion release.ClusterVersion `json:"cluster_version"`
+	// HistoryID is random, and is chosen when the first control group is seeded. See GetHistoryID.
+	HistoryID string `json:"history_id,omitempty"`
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
 	// TopologyRevision is the Revision of the last change that was not to the catalog alone.

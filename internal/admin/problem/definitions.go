@@ -4,6 +4,7 @@ import "time"
 
 // The kinds of problems.
 const (
+	HistoriesDiffer        Kind = "HistoriesDiffer"
 	ViewOutdated           Kind = "ViewOutdated"
 	ControlUnavailable     Kind = "ControlUnavailable"
 	DisksOutdated          Kind = "DisksOutdated"
@@ -47,6 +48,8 @@ const (
 
 // definitions is in the order of urgency, with causes before their effects.
 var definitions = []definition{
+	{HistoriesDiffer, Critical, 0, "Nodes on empty disks have started a second deployment",
+		`Stop those nodes, and copy out what was written to them if you need it. Start them on empty disks while the intact nodes run, and then run "epochstore control recover".`},
 	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",

@@ -31,6 +31,9 @@ func (r *Remote) checkBeforeTransfer(configuration *control.Configuration) error
 		return nil
 	}
 	defer r.lockAdoption()()
+	if err := r.GetConfiguration().CheckHistory(configuration); err != nil {
+		return err
+	}
 	return r.checkAdoptable(configuration)
 }
 

@@ -104,6 +104,9 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *contr
 	if configuration.Revision <= known.Revision || configuration.Revision < r.minRevision {
 		return nil
 	}
+	if err := known.CheckHistory(configuration); err != nil {
+		return err
+	}
 	if err := r.checkAdoptable(configuration); err != nil {
 		return err
 	}

@@ -80,6 +80,7 @@ func (c *Client) setPeers(known *control.Configuration) {
 	if successor := c.successor.Load(); successor != nil && successor.GetGeneration() > known.GetGeneration() {
 		nodes = slices.Concat(nodes, slices.DeleteFunc(slices.Clone(successor.Nodes), func(node topology.Node) bool { return known.IsMember(node.ID) }))
 	}
+	c.options.Transport.SetHistoryID(known.GetHistoryID())
 	c.options.Transport.SetNodes(nodes)
 	c.options.Transport.SetRetiredNodes(known.Retired)
 }

@@ -24,7 +24,8 @@ type connection struct {
 	context   context.Context // Canceled by close, which also closes the socket.
 	cancel    context.CancelFunc
 	calls     callTable
-	hasSocket atomic.Bool // The dial has succeeded; the handshake may still run.
+	hasSocket atomic.Bool                   // The dial has succeeded; the handshake may still run.
+	dialer    atomic.Pointer[dialerHistory] // Set by the handshake of an accepted connection.
 	// hasReceived is set by every socket read and cleared by the monitor.
 	hasReceived atomic.Bool
 	// isAwaitingBytes is set by every request and cleared by every socket read.

@@ -90,6 +90,7 @@ func (t *Transport) dialSession(c *connection, node topology.Node, lane Lane) (*
 	}
 	config := t.newTLSConfig()
 	config.ServerName = node.ID.String()
+	t.offerHistory(config)
 	s := &session{socket: newSocket(c, raw)}
 	s.tls = tls.Client(s.socket, config)
 	if err := s.handshake(c.context); err != nil {
@@ -128,11 +129,18 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 
 func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 	s := &session{socket: newSocket(c, raw)}
-	s.tls = tls.Server(s.socket, t.newTLSConfig())
+	var historyID string
+	config := t.newTLSConfig()
+	captureHistory(config, &historyID)
+	s.tls = tls.Server(s.socket, config)
 	timeout := time.AfterFunc(acceptHandshakeTimeout, c.cancel)
 	defer timeout.Stop()
 	if err := s.handshake(c.context); err != nil {
 		t.options.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
+		return err
+	}
+	c.dialer.Store(&dialerHistory{node: s.peer, historyID: historyID})
+	if err := t.checkDialerHistory(c); err != nil {
 		return err
 	}
 	preface := make([]byte, 1)

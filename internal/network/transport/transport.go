@@ -102,6 +102,9 @@ type Transport struct {
 	handlers     atomic.Pointer[map[Method]registration]
 	retiredNodes atomic.Pointer[map[topology.NodeID]bool]
 
+	historyID      atomic.Pointer[string]
+	foreignDialers sync.Map // The set of each dialerHistory whose refusal was logged.
+
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	goroutines  sync.WaitGroup

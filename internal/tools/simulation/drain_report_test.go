@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -36,5 +38,23 @@ func TestRestoreWaitsForAStalledShard(t *testing.T) {
 		_, err := f.admin.RestoreObject(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "photo", Epoch: 1, NewKey: "restored"})
 		require.NoError(f.t, err)
 		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodGet, Key: "restored"}, http.StatusOK, "the restored object")
+	})
+}
+
+func TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		const skippedEpoch, unknownEpoch = 2, 1002
+		for _, site := range topology.Clusters {
+			f.forceAlone(site)
+			f.requireStatus(site, s3client.Request{Method: http.MethodPut, Key: "key"}, http.StatusOK, "a PUT")
+		}
+		f.startStoppedMachines()
+		require.NoError(f.t, f.waitUntilReplicated())
+		if covered := require.Value(f.admin.GetDrainReport(f.t.Context(), skippedEpoch, 1)).CoveredEpochs; !slices.Equal(covered, []object.Epoch{unknownEpoch}) {
+			f.t.Errorf("the report of epoch %d names the epochs %v, expected %d", skippedEpoch, covered, unknownEpoch)
+		}
+		if keys := require.Value(f.admin.GetDrainReport(f.t.Context(), unknownEpoch, 1)).SupersededKeys; len(keys) != 1 {
+			f.t.Errorf("the superseded keys of epoch %d are %v, expected one", unknownEpoch, keys)
+		}
 	})
 }

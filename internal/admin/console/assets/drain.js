@@ -34,6 +34,8 @@ function renderReport(report) {
       createElement("li", {}, createElement("code", {}, `${bucket}/${key}`), createElement("span", { class: "muted" }, registers.join(", "))))),
     report.lost_shards && createElement("p", { class: "action" },
       `This omits ${report.lost_shards.length} shards, which lost their results in a restore or rebuild.`),
+    report.covered_epochs && createElement("p", { class: "action" },
+      `This omits the changes of epochs ${report.covered_epochs.join(", ")}, which a forced failover skipped. Run "epochstore drain-report" for each.`),
     report.are_keys_incomplete && createElement("p", { class: "action" },
       `This is not every superseded key. "epochstore drain-report ${report.epoch} --list" prints all until their retention period ends.`),
   ];

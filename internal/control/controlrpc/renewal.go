@@ -124,12 +124,13 @@ func (c *Client) adoptRenewals(ctx context.Context) {
 
 // extendLease records a renewal, before or after the adoption of its Configuration.
 // If the node became eligible only at a later revision, it renews again.
+// A renewal that was sent during an adoption may carry no Configuration, although that of the lease is older.
 func (c *Client) extendLease(answer *renewal) {
 	c.updateLease(func(state *leaseState) {
 		known, revision := state.configuration, answer.response.Revision
 		if known.Revision >= revision {
 			state.catalogExpiresAt, state.allowsStaleReads = getLaterTime(state.catalogExpiresAt, answer.sentAt.Add(MaxCatalogAge)), false
-		} else if latest := answer.response.Configuration; latest.Epoch != known.Epoch || !latest.GrantsLease(c.self) || latest.RevocationRevision > known.CatalogRevision {
+		} else if latest := answer.response.Configuration; latest == nil || latest.Epoch != known.Epoch || !latest.GrantsLease(c.self) || latest.RevocationRevision > known.CatalogRevision {
 			return
 		}
 		expiresAt := answer.sentAt.Add(LeaseDuration)

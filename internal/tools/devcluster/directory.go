@@ -124,6 +124,9 @@ func (c *Cluster) writeDeployment(nodeCount int) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := c.createPackDirectories(); err != nil {
+		return err
+	}
 	return writeJSON(c.getPath(settingsFile), settings{BasePort: c.basePort})
 }
 

@@ -30,6 +30,22 @@ func (c *Cluster) createMountPoints() (mountPoints []string, err error) {
 	return mountPoints, nil
 }
 
+// createPackDirectories makes the nodes of a new cluster format their disks before they serve requests. The mount
+// points are plain directories, so a node would otherwise first ask the control group whether a disk is not mounted.
+func (c *Cluster) createPackDirectories() error {
+	if c.options.DiskCount == 0 {
+		return nil
+	}
+	for _, id := range c.ListNodes(topology.ClusterA, topology.ClusterB) {
+		for _, directory := range c.ListPackDirectories(id) {
+			if err := os.MkdirAll(directory, 0o700); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // ListPackDirectories returns the directory of each pack disk of node id.
 func (c *Cluster) ListPackDirectories(id topology.NodeID) []string {
 	file := c.GetConfig()

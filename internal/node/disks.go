@@ -50,7 +50,7 @@ func (n *Node) openDisks() {
 		tasks.Go(func() { n.openConfiguredDisk(ctx, directory) })
 	}
 	opening.Wait()
-	n.reconcileDisks()
+	listed := n.reconcileDisks(nil)
 
 	changed := make(chan struct{}, 1)
 	n.control.Subscribe(func(*control.Configuration) { wait.Notify(changed) })
@@ -58,7 +58,7 @@ func (n *Node) openDisks() {
 		for {
 			select {
 			case <-changed:
-				n.reconcileDisks()
+				listed = n.reconcileDisks(listed)
 			case <-ctx.Done():
 				return
 			}
@@ -122,12 +122,15 @@ func (n *Node) listOwnDisks(configuration *control.Configuration) []control.Disk
 	return slices.DeleteFunc(slices.Clone(configuration.Disks), func(entry control.Disk) bool { return entry.ID.GetNode() != n.options.ID })
 }
 
-func (n *Node) reconcileDisks() {
+// reconcileDisks applies the control group's list of this node's disks, and returns it. previous is the result of the last call.
+func (n *Node) reconcileDisks(previous []control.Disk) []control.Disk {
 	configuration := n.control.GetConfiguration()
 	n.disks.SetRetiring(configuration.ListEvacuatingDisks())
+	listed := n.listOwnDisks(configuration)
+	n.removeVacatedDirectories(previous, listed)
 	var changes sync.WaitGroup
 	defer changes.Wait()
-	for _, entry := range n.listOwnDisks(configuration) {
+	for _, entry := range listed {
 		changes.Go(func() {
 			d, occupant := n.disks.Find(entry.ID), n.disks.FindDirectory(entry.Directory)
 			switch {
@@ -139,6 +142,20 @@ func (n *Node) reconcileDisks() {
 				_, _ = n.disks.Open(entry.Directory, false)
 			}
 		})
+	}
+	return listed
+}
+
+// removeVacatedDirectories stops monitoring each directory of previous whose disk is listed in another directory, unless it has a new disk.
+func (n *Node) removeVacatedDirectories(previous, listed []control.Disk) {
+	for _, entry := range previous {
+		isDiskListed := slices.ContainsFunc(listed, func(other control.Disk) bool { return other.ID == entry.ID })
+		isDirectoryListed := slices.ContainsFunc(listed, func(other control.Disk) bool { return other.Directory == entry.Directory })
+		if d := n.disks.FindDirectory(entry.Directory); d != nil && isDiskListed && !isDirectoryListed {
+			if status := d.GetStatus(); status.State.IsLost() && (status.ID == 0 || status.ID == entry.ID) {
+				n.disks.Remove(d)
+			}
+		}
 	}
 }
 

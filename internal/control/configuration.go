@@ -78,6 +78,8 @@ type Configuration struct {
 	ChangeRevisions map[RegisterName]uint64 `json:"change_revisions,omitempty"`
 	// SeedWatermarks carries the watermarks of a replaced control group to the first leader of the new one. It is never logged.
 	SeedWatermarks NodeWatermarks `json:"seed_marks,omitempty"`
+	// SeedBacklogs does the same for the Backlogs in a recovery, whose primary may never report again.
+	SeedBacklogs *Backlogs `json:"seed_backlogs,omitempty"`
 	// AwaitedNodes missed the last forced failover, and have yet to transfer the watermarks of the cluster that it took for stopped.
 	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
 	// Voters is the desired membership of the control group, and InitialVoters

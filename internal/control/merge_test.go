@@ -33,7 +33,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		combined: []string{"HistoryID", "Catalog", "Clusters", "Epochs", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID"},
-		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "AwaitedNodes"},
+		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes"},
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},

@@ -21,6 +21,7 @@ type ForkState struct {
 	// Generation is the latest that the node has learned of. It may not have joined that group.
 	Generation uint32                 `json:"generation"`
 	Watermarks control.NodeWatermarks `json:"marks,omitempty"`
+	Backlogs   control.Backlogs       `json:"backlogs,omitzero"`
 }
 
 // GetForkState returns the ForkState of node.
@@ -37,7 +38,9 @@ func (r *Remote) AdoptFork(source topology.NodeID, configuration *control.Config
 
 func (c *Client) handleGetForkState(context.Context, topology.NodeID, struct{}) (ForkState, error) {
 	known := c.GetConfiguration()
-	return ForkState{Configuration: known, Generation: cmp.Or(c.successor.Load(), known).GetGeneration(), Watermarks: c.getStoredWatermarks()}, nil
+	state := ForkState{Configuration: known, Generation: cmp.Or(c.successor.Load(), known).GetGeneration(), Watermarks: c.getStoredWatermarks()}
+	state.Backlogs = control.GetBacklogs(c.replicas.GetGroup(known.GetControlGroup()))
+	return state, nil
 }
 
 // getStoredWatermarks returns the watermarks in the node's replica of its control group, if it has one.

@@ -38,6 +38,13 @@ func seedGroup(ctx context.Context, group *multiraft.Group, known *control.Confi
 		known = new(*known)
 		known.SeedWatermarks = nil
 	}
+	if known.SeedBacklogs != nil {
+		if err := proposeEntry(ctx, group, control.LogEntry{Backlogs: known.SeedBacklogs}); err != nil {
+			return err
+		}
+		known = new(*known)
+		known.SeedBacklogs = nil
+	}
 	for page := (control.SeedPage{AttemptID: rand.Text()}); control.GetState(group).Configuration == nil; {
 		// A new witness has no root user until it has adopted another voter's Configuration.
 		// A group that has lost its state must not start again from a copy that may be old.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ type forkBase struct {
 	source        topology.NodeID // Has the catalog of configuration. Zero selects the node that sent it to the Operator.
 	generation    uint32          // The latest that any node has learned of.
 	watermarks    control.NodeWatermarks
+	backlogs      *control.Backlogs // The latest that any node has of the newest generation, or nil.
 	// candidates are the nodes that can vote from the start, because they have no state to merge first.
 	candidates []topology.Node
 }
@@ -36,6 +38,10 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 		}
 		states[node] = state.Configuration
 		base.generation, base.watermarks = max(base.generation, state.Generation), base.watermarks.MergeWatermarks(state.Watermarks)
+		isCurrent := state.Configuration.GetGeneration() == newest.GetGeneration()
+		if isCurrent && state.Backlogs.Sequence > cmp.Or(base.backlogs, new(control.Backlogs)).Sequence {
+			base.backlogs = &state.Backlogs
+		}
 		if !newest.IncludesState(state.Configuration) && (base.source == 0 || state.Configuration.Revision > base.configuration.Revision) {
 			base.configuration, base.source = state.Configuration, node
 		}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.N
 	if err != nil {
 		return nil, err
 	}
+	recovered.SeedBacklogs = cmp.Or(base.backlogs, recovered.SeedBacklogs)
 	if err := o.startControlGroup(ctx, base, recovered, running); err != nil {
 		return nil, err
 	}

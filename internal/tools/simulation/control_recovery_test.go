@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin/problem"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -105,6 +106,24 @@ func TestControlRecoveryNeedsAMajorityOfTheStandby(t *testing.T) {
 		time.Sleep(pastLease)
 		if err := f.recoverControlGroup(stopped...); err == nil || !strings.Contains(err.Error(), "nodes of cluster b are stopped") {
 			f.t.Errorf("the recovery returned %v, expected a refusal that names cluster b", err)
+		}
+	})
+}
+
+func TestControlRecoveryKeepsTheBacklogThatBlocksAFailover(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(true), MaxFailoverLag: new(time.Second)}))
+		heal := f.cutRoutes(isBetweenClusters)
+		f.putResource("unshipped", "", "content")
+		time.Sleep(2 * pastLease)
+		wipeMachines(append(f.listMachines(topology.ClusterA), f.listMachines(topology.Witness)...))
+		heal()
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		require.NoError(f.t, f.recoverControlGroup())
+		time.Sleep(4 * pastLease)
+		if c := require.Value(f.operator.Refresh(f.t.Context())); c.GetPrimary() != topology.ClusterA || !c.Clusters[topology.ClusterA].Health.IsFailoverBlocked {
+			f.t.Errorf("the epochs are %+v, expected a blocked failover", c.Epochs)
 		}
 	})
 }

@@ -143,3 +143,26 @@ func BenchmarkSettleHotKey(b *testing.B) {
 		offer.deliver()
 	}
 }
+
+func TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion(t *testing.T) {
+	// Both links run the same writes, so cluster b of outdated is a backup of that of link.
+	link, outdated := newTestLink(t), newTestLink(t)
+	var version object.Key
+	for _, each := range []*testLink{link, outdated} {
+		version = each.a.addKeyVersion()
+		each.finishMaintenance()
+	}
+	link.a.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationDelete, Versioning: VersioningExact, Key: version})
+	link.finishMaintenance()
+
+	forced := outdated.b
+	forced.editKey(2, object.TagsRegister)
+	require.NoError(t, forced.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
+		link.a.run(&Merge{Epoch: 2, HasUnits: true, Offers: []Offer{{Key: key, Record: *record}}})
+		return true
+	}))
+	forced.run(new(require.Value(link.a.FindCollected(&CollectedQuery{Keys: forced.listStoredKeys()})).Deletes))
+	if versions := forced.listKeyVersions(); len(versions) != 0 {
+		t.Errorf("the forced shard holds %v, expected no version", versions)
+	}
+}

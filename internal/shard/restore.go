@@ -7,7 +7,7 @@ import (
 
 //msgp:vartuple CollectedQuery Collected ApplyCollectedDeletes FinishRestore
 
-// CollectedQuery asks the peer of a restored shard which of Keys it has no record of.
+// CollectedQuery asks the peer of a restored shard for which of Keys it has no record, or only a stable tombstone.
 type CollectedQuery struct {
 	Incarnation uint32 // Of the restored shard.
 	Keys        []object.Key
@@ -30,11 +30,11 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 	for stable := status.Stable; ; {
 		deletes := ApplyCollectedDeletes{Stable: stable}
 		for _, key := range query.Keys {
-			_, found, err := table.Get(makeRecordKey(key))
-			if err != nil {
+			var row recordRow
+			if err := row.loadStored(table, key); err != nil {
 				return Collected{}, err
 			}
-			if !found {
+			if row.isCollected(stable) {
 				deletes.Keys = append(deletes.Keys, key)
 			}
 		}
@@ -45,6 +45,13 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 		}
 		stable = stored.Stable
 	}
+}
+
+// isCollected reports whether the record is missing, or has a tombstone at or below stable. An edit from a forced cluster,
+// which ships while it reconciles, stores such a tombstone for a missing record, possibly after the copy has passed its key.
+func (r *recordRow) isCollected(stable object.Version) bool {
+	_, isKeyEdit := r.key.ParseKeyEdit()
+	return !r.exists || !isKeyEdit && !r.Record.IsVisible() && !r.Record.Content.Version.After(stable)
 }
 
 // ApplyCollectedDeletes merges a tombstone at the peer's stable version into the records of Keys, which

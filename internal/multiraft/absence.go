@@ -51,19 +51,40 @@ func (h *Host) hasExtendedFormats() bool {
 	return h.options.GetClusterVersion() >= release.VersionKeyUnits
 }
 
+// inheritAbsences sends the first report of a term. The voters in the latest known report stay absent until they answer,
+// because the leader may lose its quorum before absentVoterTicks have passed, as it does after a handoff.
+func (r *replica) inheritAbsences() {
+	latest := r.absence.report
+	for _, reply := range r.confirmation.replies {
+		if reply.absence.isAfter(latest) {
+			latest = reply.absence
+		}
+	}
+	var absent []topology.NodeID
+	for _, voter := range removeNode(r.applied.membership.voters, r.self) {
+		if slices.Contains(latest.voters, voter) {
+			r.leader.getFollower(voter).wasAbsent = true
+			absent = append(absent, voter)
+		}
+	}
+	r.sendAbsenceReport(absent)
+}
+
 // recordAbsences runs on the leader in every tick.
 func (r *replica) recordAbsences() {
 	current := r.applied.membership
-	if !current.hasQuorum(r.isActive) {
+	wasQuorumInactive := r.leader.wasQuorumInactive
+	if r.leader.wasQuorumInactive = !current.hasQuorum(r.isActive); r.leader.wasQuorumInactive {
 		return
 	}
 	var absent []topology.NodeID
 	for _, voter := range removeNode(current.voters, r.self) {
 		peer := r.leader.getFollower(voter)
-		if r.loop.tick-max(peer.heartbeatTick, r.leader.startTick) <= absentVoterTicks {
+		if !peer.wasAbsent && r.loop.tick-max(peer.heartbeatTick, r.leader.startTick) <= absentVoterTicks {
 			continue
 		}
-		if peer.progress.Match == r.leader.lastIndex {
+		// After an inactive quorum a follower may have restarted. Its watermark must then pass the log that it stopped with.
+		if peer.progress.Match == r.leader.lastIndex || wasQuorumInactive && !r.group.id.IsControl() {
 			r.proposeEmptyEntry() // It raises the other replicas' watermarks above the voter's log, even if the group is idle.
 		}
 		absent = append(absent, voter)
@@ -98,7 +119,7 @@ func (r *replica) handleAbsenceReport(report absenceReport) {
 func (r *replica) hasCurrentQuorum(voters membership, committed EntryID) bool {
 	return voters.hasQuorum(func(voter topology.NodeID) bool {
 		reply, hasReplied := r.confirmation.replies[voter]
-		return voter == r.self || hasReplied && findLater(reply.last, reply.detachedLast).reaches(committed)
+		return voter == r.self || hasReplied && (findLater(reply.last, reply.detachedLast).reaches(committed) || r.hasStoppedIdleWith(reply, committed))
 	})
 }
 

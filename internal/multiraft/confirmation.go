@@ -48,13 +48,14 @@ type probeReply struct {
 	isSenderBehind bool
 
 	// isExtended means that the remaining fields are sent, which needs release.VersionKeyUnits.
-	isExtended      bool
-	baseline        EntryID // Of persistentState.
-	isRecovering    bool
-	isVerified      bool    // The replica is confirmed, and Group.isVerified is true.
-	lostLast        EntryID // Of salvage.
-	absence         absenceReport
-	isAbsenceRecent bool
+	isExtended          bool
+	baseline            EntryID // Of persistentState.
+	isRecovering        bool
+	isVerified          bool    // The replica is confirmed, and Group.isVerified is true.
+	lostLast            EntryID // Of salvage.
+	absence             absenceReport
+	isAbsenceRecent     bool
+	followsGracefulStop bool // Of confirmation.
 }
 
 type confirmation struct {
@@ -64,6 +65,8 @@ type confirmation struct {
 	// before, and may have voted in the group's first election without receiving the winner's entry.
 	isEmpty  bool
 	ageTicks int
+	// followsGracefulStop means that the disk was undamaged, and had persistentState.hasStoppedGracefully set.
+	followsGracefulStop bool
 	// replies also lists the peers whose Raft messages are admitted: a peer that has
 	// replied no longer counts on acknowledgements from before this start.
 	replies map[topology.NodeID]probeReply
@@ -163,6 +166,7 @@ func (r *replica) handleProbe(from topology.NodeID, request probe) {
 		reply.baseline, reply.isRecovering = r.state.baseline, r.isRecovering()
 		reply.isVerified, reply.lostLast = r.confirmation.isConfirmed && r.group.isVerified(), r.salvage.lostLast
 		reply.absence, reply.isAbsenceRecent = r.absence.report, r.absence.isRecent(r.group.host.getUptime())
+		reply.followsGracefulStop = r.confirmation.followsGracefulStop
 		reply.appliedIndex, reply.membership = r.applied.entry.Index, r.applied.membership
 		reply.isConfirmed, reply.isLeader = r.confirmation.isConfirmed && !r.state.isDamaged, r.leader != nil
 	}
@@ -311,6 +315,10 @@ func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {
 		r.state.baseline = summary.baseline
 		r.saveState()
+	}
+	if r.state.hasStoppedGracefully {
+		r.state.hasStoppedGracefully = false
+		r.saveState() // Every acknowledgement waits for this record's sync.
 	}
 	r.group.hasVerifiedPeers.Store(len(summary.membership.voters) > 1 && summary.membership.intersectsQuorums(r.self, func(peer topology.NodeID) bool { return c.replies[peer].isVerified }))
 	r.raiseTerm(summary.term)

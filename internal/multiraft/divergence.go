@@ -17,7 +17,7 @@ func (r *replica) stopIfDiverged(message *raftpb.Message) bool {
 		}
 		if own := r.log.getID(index); own.Term != term {
 			r.logger.Error("stopping the replica: its leader lacks a committed entry", "entry", own, "leader_term", term, "commit_index", commitIndex)
-			r.state.hasLostWrites = r.mayHoldCommands(index)
+			r.state.hasLostWrites = r.mayHoldCommands(index, r.log.getLastIndex())
 			r.markStale()
 			r.saveState()
 			r.publishStatus()
@@ -27,9 +27,9 @@ func (r *replica) stopIfDiverged(message *raftpb.Message) bool {
 	return false
 }
 
-// mayHoldCommands reports whether an entry from firstIndex on has data or is no longer retained.
-func (r *replica) mayHoldCommands(firstIndex uint64) bool {
-	for index := firstIndex; index <= r.log.getLastIndex(); index++ {
+// mayHoldCommands reports whether an entry from firstIndex through lastIndex has data or is no longer retained.
+func (r *replica) mayHoldCommands(firstIndex, lastIndex uint64) bool {
+	for index := firstIndex; index <= lastIndex; index++ {
 		if entry := r.log.getEntry(index); entry == nil || entry.location.Length > 0 {
 			return true
 		}

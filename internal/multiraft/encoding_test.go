@@ -59,7 +59,7 @@ var sampleItems = []frameItem{
 	}},
 	{kind: itemProbeReply, reply: probeReply{
 		membership: membership{voters: threeNodes, learners: allNodes[4:]}, isExtended: true, baseline: EntryID{1, 2}, isVerified: true,
-		lostLast: unknownEntry, absence: absenceReport{term: 3, tick: 4, voters: allNodes[3:]}, isAbsenceRecent: true,
+		lostLast: unknownEntry, absence: absenceReport{term: 3, tick: 4, voters: allNodes[3:]}, isAbsenceRecent: true, followsGracefulStop: true,
 	}},
 	{group: ControlGroup, kind: itemAbsenceReport, absence: absenceReport{term: 3, tick: 4, voters: allNodes[3:]}},
 }

@@ -74,6 +74,7 @@ func (w *partWriter) writeProbeReply(group GroupID, reply probeReply) {
 	if reply.isExtended {
 		w.writeUvarints(reply.baseline.Term, reply.baseline.Index, encodeBool(reply.isRecovering), encodeBool(reply.isVerified), reply.lostLast.Term, reply.lostLast.Index, encodeBool(reply.isAbsenceRecent))
 		w.writeAbsenceFields(reply.absence)
+		w.writeUvarints(encodeBool(reply.followsGracefulStop))
 	}
 }
 
@@ -112,6 +113,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 			item.kind, item.reply.baseline, item.reply.isRecovering = itemProbeReply, d.readEntryID(), d.readBool()
 			item.reply.isVerified, item.reply.lostLast = d.readBool(), d.readEntryID()
 			item.reply.isAbsenceRecent, item.reply.absence = d.readBool(), d.readAbsenceReport()
+			item.reply.followsGracefulStop = d.readBool()
 		}
 	case itemAbsenceReport:
 		item.absence = d.readAbsenceReport()

@@ -52,7 +52,7 @@ func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Mess
 
 func (r *replica) recordHeartbeatResponse(from topology.NodeID, term uint64, fields heartbeatFields) {
 	peer := r.leader.getFollower(from)
-	peer.heartbeatFields, peer.heartbeatTick = fields, r.loop.tick
+	peer.heartbeatFields, peer.heartbeatTick, peer.wasAbsent = fields, r.loop.tick, false
 	if term == r.leader.term && fields.sendTime != 0 && !r.group.id.IsControl() {
 		r.loop.latencies.addRoundTrip(from, r.group.host.getUptime()-fields.sendTime)
 		peer.leaseExpiry = fields.sendTime + readLeaseDuration

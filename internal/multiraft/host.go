@@ -233,10 +233,14 @@ func (h *Host) raiseWatermarks(watermarks Watermarks) {
 
 // Close stops every replica and completes every outstanding callback.
 func (h *Host) Close() {
+	isGraceful := h.isHandingOff.Load() && h.ctx.Err() == nil
 	h.cancel()
 	h.groupsLock <- struct{}{}
 	defer h.unlockGroups()
 	h.workers.stop()
+	if isGraceful {
+		h.loop.recordGracefulStop()
+	}
 	h.loop.stopReplicas()
 	h.exports.closeIf(func(*exportSession) bool { return true })
 }

@@ -45,6 +45,8 @@ type leadership struct {
 	// hasUnrecordedChange is set while no entry follows the commit of a membership change. The commit index is
 	// stored only with entries, so the replicas would restart in the previous membership.
 	hasUnrecordedChange bool
+	// wasQuorumInactive is set from a tick without an active quorum until the next tick with one.
+	wasQuorumInactive bool
 }
 
 // follower is what a leader knows of a peer.
@@ -52,6 +54,7 @@ type follower struct {
 	heartbeatFields                   // Of its last response.
 	progress         tracker.Progress // Raft's, as of refreshProgress.
 	heartbeatTick    int              // When the last heartbeat response arrived.
+	wasAbsent        bool             // An earlier leader reported it absent, and it has not answered this one.
 	leaseExpiry      time.Duration    // The read lease that its last response supports.
 	lastAppendTick   int
 	lastMatch        uint64 // progress.Match as of updateGroupProgress.
@@ -82,7 +85,7 @@ func (r *replica) updateLeadership() {
 		r.group.setLeaderTerm(status.Term)
 		r.group.host.counters.electionsWon.Add(1)
 		r.announceLeadership()
-		r.sendAbsenceReport(nil)
+		r.inheritAbsences()
 	}
 	r.publishStatus()
 }

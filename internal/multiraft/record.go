@@ -43,6 +43,8 @@ type persistentState struct {
 	baseline EntryID
 	// hasLostWrites means that the replica is stale because it holds committed commands that its group lacks.
 	hasLostWrites bool
+	// hasStoppedGracefully is set from a graceful stop until the next confirmation.
+	hasStoppedGracefully bool
 }
 
 // recordWriter appends records to the segment log. Only the Raft loop uses it.
@@ -79,7 +81,7 @@ func (w *recordWriter) writeState(r *replica) {
 	w.writeHeader(r)
 	w.writer.writeUvarints(r.state.recoveryTarget.Term, r.state.recoveryTarget.Index, encodeBool(r.state.isStale))
 	w.writer.scratch = appendNodes(w.writer.scratch, r.state.initialVoters)
-	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index, encodeBool(r.state.hasLostWrites))
+	w.writer.writeUvarints(encodeBool(r.state.isDamaged), r.state.baseline.Term, r.state.baseline.Index, encodeBool(r.state.hasLostWrites), encodeBool(r.state.hasStoppedGracefully))
 	w.finishRecord(recordState)
 }
 
@@ -131,6 +133,7 @@ func decodeRecord(kind uint8, payload []byte) (decoded record, err error) {
 			decoded.state.baseline = input.readEntryID()
 		}
 		decoded.state.hasLostWrites = len(input.remaining) > 0 && input.readBool()
+		decoded.state.hasStoppedGracefully = len(input.remaining) > 0 && input.readBool()
 	case recordReset, recordDestroy:
 	default:
 		input.fail()

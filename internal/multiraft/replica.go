@@ -84,6 +84,7 @@ func openReplica(host *Host, id GroupID, stored *storedReplica) (*replica, error
 		applied: applied, applyingIndex: applied.entry.Index,
 		confirmation: newConfirmation(findLater(stored.log.getLast(), stored.salvage.last), stored.hardState.Term),
 	}
+	r.confirmation.followsGracefulStop = stored.state.hasStoppedGracefully && !stored.state.isDamaged
 	r.applier = newApplier(r)
 	r.suspendVotes()
 	if r.node, err = raft.NewRawNode(r.newRaftConfig()); err != nil {

@@ -1,0 +1,147 @@
+package multiraft
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+// stopGracefully stops the nodes in order, as SIGTERM does. Each reports its watermarks until it exits.
+func (c *testCluster) stopGracefully(ids ...topology.NodeID) {
+	for _, id := range ids {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
+		_ = c.getHost(id).HandOffLeadership(ctx) // The last nodes have no successor.
+		cancel()
+		for _, node := range c.nodes {
+			if host := node.host.Load(); host != nil {
+				node.watermarks.Merge(host.GetWatermarks())
+			}
+		}
+		c.crash(id)
+		time.Sleep(time.Second)
+	}
+}
+
+func TestControlVotersRestartGracefullyWhileTwoAreAbsent(t *testing.T) {
+	for _, order := range [][]topology.NodeID{{node0, node1, node2}, {node1, node0, node0}, {node2, node1, node0}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+				c.crash(node3, node4)
+				time.Sleep(2 * time.Second)
+				for _, id := range order {
+					c.stopGracefully(id)
+					time.Sleep(3 * time.Second)
+					c.start(id)
+					c.verify(threeNodes...)
+				}
+			})
+		})
+	}
+}
+
+func TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.crash(node3, node4)
+		time.Sleep(2 * time.Second)
+		for _, id := range []topology.NodeID{node0, node1, node2, node0} {
+			c.crash(id)
+			time.Sleep(5 * time.Second)
+			c.start(id)
+			c.write(1)
+		}
+	})
+}
+
+func TestAbsentControlVoterReturnsAfterTwoStoppedGracefully(t *testing.T) {
+	runCluster(t, ControlGroup, allNodes, func(c *testCluster) {
+		c.crash(node4)
+		time.Sleep(2 * time.Second)
+		c.stopGracefully(node0, node1)
+		time.Sleep(3 * time.Second)
+		c.start(node4)
+		c.verify(node2, node3, node4)
+	})
+}
+
+func TestIdleShardReturnsOneNodeShortAfterGracefulStops(t *testing.T) {
+	for _, order := range [][]topology.NodeID{
+		{node0, node1, node2}, {node0, node2, node1}, {node1, node0, node2},
+		{node1, node2, node0}, {node2, node0, node1}, {node2, node1, node0},
+	} {
+		for _, absent := range threeNodes {
+			t.Run(fmt.Sprint(order, absent), func(t *testing.T) {
+				runCluster(t, 0, threeNodes, func(c *testCluster) {
+					c.verify(threeNodes...)
+					time.Sleep(time.Second)
+					c.stopGracefully(order...)
+					started := removeNode(threeNodes, absent)
+					c.start(started[1]) // A start without a peer must keep the record of the graceful stop.
+					time.Sleep(time.Second)
+					c.crash(started[1])
+					c.start(started...)
+					c.verify(started...)
+				})
+			})
+		}
+	}
+}
+
+func TestRollbackAfterGracefulStopsWaitsForTheOtherHolder(t *testing.T) {
+	restartNode1 := func(c *testCluster) {
+		c.start(node1)
+		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
+	}
+	// Each function stops node2, and leaves node1 stopped or running on the disk to which it is rolled back.
+	for name, prepare := range map[string]func(*testCluster){
+		"snapshot of a running node": func(c *testCluster) { c.stopGracefully(node2); c.reportWatermarks() },
+		"snapshot after a restart":   func(c *testCluster) { c.stopGracefully(node2, node1); restartNode1(c) },
+		"peer crashed":               func(c *testCluster) { c.crash(node2); time.Sleep(2 * time.Second); c.stopGracefully(node1) },
+		"peer missed a write": func(c *testCluster) {
+			c.stopGracefully(node2)
+			c.write(1)
+			c.reportWatermarks()
+			c.stopGracefully(node1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				prepare(c)
+				disk := c.copyDisk(node1)
+				if c.getHost(node1) == nil {
+					restartNode1(c)
+				}
+				c.write(10)
+				c.crash(node0)
+				c.restartWithDisk(node1, disk)
+				c.stopGracefully(node1) // The graceful stop of an unconfirmed replica is no evidence.
+				c.start(node1, node2)
+				c.expectNoLeader()
+				c.start(node0)
+				c.verify(threeNodes...)
+			})
+		})
+	}
+}
+
+func TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.stopGracefully(node2)
+		c.reportWatermarks()
+		c.check(c.getHost(node1).HandOffLeadership(t.Context()))
+		c.crash(node1)
+		disk := c.copyDisk(node1)
+		c.start(node1)
+		time.Sleep(3 * time.Second)
+		c.reportWatermarks()
+		c.write(10)
+		c.crash(node0)
+		c.restartWithDisk(node1, disk)
+		c.start(node2)
+		c.expectNoLeader()
+	})
+}

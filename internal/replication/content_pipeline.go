@@ -154,15 +154,17 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 			<-slots
 			return record, outcome, nil
 		}
-		if errors.Is(err, errWaiting) { // The other version has been promoted, so it needs none of slots.
+		if !errors.Is(err, errWaiting) {
+			w.counters.shippingFailures.Add(1)
+			if backoff == maxShipmentBackoff {
+				w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
+			}
+		} else if backoff <= maxWaitingBackoff || len(slots) < cap(slots) {
+			// The other version has been promoted, so it needs none of slots. But it may never ship, so a long wait must not block other keys.
 			if backoff = min(backoff, maxWaitingBackoff); wait.Sleep(ctx, backoff) != nil {
 				break
 			}
 			continue
-		}
-		w.counters.shippingFailures.Add(1)
-		if backoff == maxShipmentBackoff {
-			w.Logger.Warn("cannot ship object; it stays in the backlog", "bucket", s.key.Bucket, "key", s.key.Name, "error", err)
 		}
 		if wait.AcquireSlot(ctx, w.retrySlots) != nil {
 			break

@@ -56,3 +56,21 @@ func TestRemovalOfManyVersionsOvertakesQueuedBodies(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitingVersionsLeaveSlotsForOtherKeys(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.cutLink()
+		time.Sleep(2 * heartbeatTimeout)
+		h.uploadEmptyVersions("key", maxShipmentsInFlight+1)
+		h.uploadObject("key", videoSize)
+		other := h.uploadObject("other", deferredBodySize)
+		// While the test holds the locks of its blobs, the current version cannot ship.
+		sender := h.getWorker(clusterA)
+		unlock := require.Value(sender.blobLocks.lockBlobs(h.t.Context(), require.Value(sender.Shard.GetRecord(makeKey("key"))).Content.Parts))
+		h.failOver()
+		h.network.Heal()
+		h.requireShippedWithin(15*time.Second, "other", other)
+		unlock()
+		h.requireConvergence()
+	})
+}

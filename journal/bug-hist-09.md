@@ -11,5 +11,7 @@ A version waited for the target of a key edit only if that target was in its uni
 
 The receiver now answers `OutcomeNeedEditTarget` if an edit's target may be beneath the floor, and the sender continues with lower versions. A pull that stops above a version of an edited key is incomplete.
 A unit skips the versions of the receiver's current epoch, so the reported case needs no further round trip. A waiting version promotes the missing target instead of the latest upload.
+A self-copy asks for lower versions together with an earlier removal. At first it waited instead, while the removal waited for its body (`TestSelfCopyMergesWithRemovalsThatNeedAnUnreadTarget`).
+The history search found that deadlock once the row limit was set to 1.
 
 On real processes no draft became public, with or without a second outage of the old primary. The cases of hist-01 to [hist-03](bug-hist-03.md) still pass.

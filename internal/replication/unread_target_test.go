@@ -120,3 +120,30 @@ func TestGrantWaitsForAnUnreadRemoval(t *testing.T) {
 		}
 	})
 }
+
+// The self-copy is the last row of the first unit. The removals need its body, and it needs them.
+func TestSelfCopyMergesWithRemovalsThatNeedAnUnreadTarget(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		source := h.uploadVersion("key")
+		var removed []object.VersionID
+		for range maxOfferedUnitRows - 1 {
+			removed = append(removed, h.uploadEmptyVersions("key", 1))
+		}
+		h.requireConvergence()
+		h.cutLink()
+		time.Sleep(2 * heartbeatTimeout)
+		for _, id := range removed {
+			h.deleteVersion("key", id)
+		}
+		h.failOver()
+		h.revokeCurrentVersion("key")
+		h.failOver()
+		body := make([]byte, photoSize)
+		record := &object.Record{Content: object.Content{Size: photoSize, InlineCRC: object.ComputeCRC(body), Source: &source.Version}}
+		h.applyWrite("key", shard.Write{
+			Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Record: record, Registers: object.HeadersRegister, ClusterVersion: release.VersionKeyUnits,
+		}, body)
+		h.network.Heal()
+		h.waitUntil("a has shipped its changes", func() bool { return h.getBacklog(clusterA) == 0 })
+	})
+}

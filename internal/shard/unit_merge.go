@@ -117,8 +117,7 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	isCurrentMissing = isCurrentMissing || missing >= 0 && !isAbove(&plan.current, &plan.merged[missing])
 	neededFirst := missing
 	for index := range plan.offers {
-		merged := &plan.merged[index]
-		movesCurrent := isAbove(merged, &plan.present.Record) || plan.offers[index].Key == plan.present.key && plan.present.Record.IsVisible()
+		merged, movesCurrent := &plan.merged[index], plan.movesCurrent(index)
 		switch {
 		case !plan.changesContent(index):
 		case movesCurrent && isCurrentUnknown:
@@ -140,7 +139,9 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 			return nil, err
 		}
 	}
-	plan.deferSelfCopies()
+	for _, outcome := range [...]Outcome{OutcomeWaiting, OutcomeNeedLowerVersions, OutcomeNeedEditTarget} {
+		plan.deferSelfCopies(outcome)
+	}
 	switch {
 	case isCurrentUnknown:
 		plan.deferKeyEdits(OutcomeNeedLowerVersions, true)
@@ -152,18 +153,23 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	return plan.effects, nil
 }
 
-// deferSelfCopies makes a self-copy wait with an earlier removal. It merges with its key edit, which would reach the removed version.
-func (p *unitPlan) deferSelfCopies() {
+// movesCurrent reports whether the offer adds a version above the present one, or changes that.
+func (p *unitPlan) movesCurrent(index int) bool {
+	return isAbove(&p.merged[index], &p.present.Record) || p.offers[index].Key == p.present.key && p.present.Record.IsVisible()
+}
+
+// deferSelfCopies gives outcome to each self-copy that follows a removal with it. The copy merges with its key edit, which would reach the removed version.
+func (p *unitPlan) deferSelfCopies(outcome Outcome) {
 	earliestRemoval := object.HighestVersion
 	for index, effect := range p.effects {
-		if offer := &p.offers[index]; (effect.Outcome == OutcomeWaiting || effect.Outcome == OutcomeNeedEditTarget) && offer.mayRemoveVersion() {
+		if offer := &p.offers[index]; effect.Outcome == outcome && offer.mayRemoveVersion() {
 			earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
 		}
 	}
 	for index := range p.offers {
 		content := &p.merged[index].Content
-		if outcome := p.effects[index].Outcome; p.changesContent(index) && content.Source != nil && content.Version.After(earliestRemoval) && (outcome.IsSettled() || outcome == OutcomeNeedContent) {
-			p.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
+		if own := p.effects[index].Outcome; p.changesContent(index) && content.Source != nil && content.Version.After(earliestRemoval) && (own.IsSettled() || own == OutcomeNeedContent) {
+			p.effects[index] = OfferEffect{Outcome: outcome}
 		}
 	}
 }

@@ -40,7 +40,22 @@ func (p *unitPlan) deferUnreadTargets(source view, floor object.VersionID, edits
 		}
 		p.effects[index] = OfferEffect{Outcome: OutcomeNeedEditTarget}
 	}
+	p.deferCurrentChanges()
 	return nil
+}
+
+// deferCurrentChanges defers every offer that would move the current version now, if a change of content has OutcomeNeedEditTarget.
+// Without that change, they could uncover a version that was never current.
+func (p *unitPlan) deferCurrentChanges() {
+	isDeferred := false
+	for index, effect := range p.effects {
+		isDeferred = isDeferred || effect.Outcome == OutcomeNeedEditTarget && p.changesContent(index)
+	}
+	for index, effect := range p.effects {
+		if isDeferred && effect.Outcome.IsSettled() && p.changesContent(index) && p.movesCurrent(index) {
+			p.effects[index] = OfferEffect{Outcome: OutcomeNeedEditTarget}
+		}
+	}
 }
 
 // deferChangesBeforeEdits defers each addition or removal of a version that a key edit of a later epoch follows, if the

@@ -207,7 +207,10 @@ type Allocation struct {
 }
 
 // GetHeadroomBytes returns the space above the reserve that repair leaves to uploads on a disk of totalBytes.
-func GetHeadroomBytes(totalBytes uint64) uint64 { return totalBytes / 10 }
+// A tenth of a large disk would leave packs degraded beside far more free space than their repair needs.
+func GetHeadroomBytes(totalBytes uint64) uint64 {
+	return min(totalBytes/10, max(10<<30, totalBytes/100))
+}
 
 // Allocate chooses a disk at random, weighted by free space and against slow syncs. The
 // caller must call release when its Write has returned.

@@ -91,7 +91,8 @@ func TestForcedFailoverKeepsTheWatermarks(t *testing.T) {
 				for _, id := range nodes {
 					d.disks[id] = backups[id]
 				}
-				d.startNodes(stopped[:testNodeCount]...)
+				delete(d.disks, topology.NewNodeID(witness, 0)) // Cluster a waits for it, but only the watermarks of b must count.
+				d.startNodes(stopped...)
 				time.Sleep(10 * time.Second)
 				if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
 					t.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)

@@ -119,7 +119,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	losesShards := slices.ContainsFunc(result.Faults, func(name string) bool { return strings.Contains(name, "rebuild") || strings.Contains(name, "restore") })
 	if err == nil {
-		err = clients.checkRetention(ctx, target.admin, &result.Report)
+		err = clients.checkRetention(ctx, target.admin, losesShards, &result.Report)
 	}
 	if ctx.Err() != nil {
 		return result, ctx.Err()

@@ -71,7 +71,7 @@ func (i *injection) restoreStandbyShards() {
 	}
 	i.start(nodes...)
 	i.addPackDisks(nodes[1:]...)
-	i.runUntilSuccess("shard", "restore", standby.String(), "--all")
+	i.runWithWriteOff("shard", "restore", standby.String(), "--all")
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
@@ -91,20 +91,32 @@ func (i *injection) rebuildStandby() {
 	}
 	successors := i.listMembers(standby)
 	i.start(successors...)
-	i.runUntilSuccess(append([]string{"rebuild", standby.String()}, formatNodes(successors)...)...)
+	i.runWithWriteOff(append([]string{"rebuild", standby.String()}, formatNodes(successors)...)...)
 	i.recordError(i.waitUntilReplicated(i.ctx))
 }
 
-// runUntilSuccess repeats an operator command that is safe to run again. It adds --write-off only after a refusal for retained copies.
+// runUntilSuccess repeats an operator command that is safe to run again.
 func (i *injection) runUntilSuccess(arguments ...string) {
-	i.recordError(retryUntilSuccess(i.ctx, func() error {
-		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
-		defer cancel()
+	i.retryCommand(func(ctx context.Context) error { return i.runCommand(ctx, arguments...) })
+}
+
+// runWithWriteOff is runUntilSuccess for a fault that loses shards. It adds --write-off only after a refusal for retained copies.
+func (i *injection) runWithWriteOff(arguments ...string) {
+	i.retryCommand(func(ctx context.Context) error {
 		err := i.runCommand(ctx, arguments...)
 		if err != nil && strings.Contains(err.Error(), control.ErrRetainedCopies.Error()) {
 			err = i.runCommand(ctx, append(arguments, "--write-off")...)
 		}
 		return err
+	})
+}
+
+// retryCommand repeats runAttempt until it succeeds, and limits each attempt to recoveryTimeout.
+func (i *injection) retryCommand(runAttempt func(context.Context) error) {
+	i.recordError(retryUntilSuccess(i.ctx, func() error {
+		ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+		defer cancel()
+		return runAttempt(ctx)
 	}))
 }
 

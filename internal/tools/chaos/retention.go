@@ -67,7 +67,8 @@ func findLastUpload(operations []*history.Operation, cluster topology.Site) (las
 }
 
 // checkRetention compares the drain lists with the history, and restores superseded uploads.
-func (l *load) checkRetention(ctx context.Context, client *admin.Client, report *history.Report) error {
+// Only if losesShards is set may a drain list report lost shards.
+func (l *load) checkRetention(ctx context.Context, client *admin.Client, losesShards bool, report *history.Report) error {
 	restoreCount := 0
 	for epoch, uploads := range findLastUploads(l.driver.GetHistory()) {
 		listed := map[string]admin.DrainedKey{}
@@ -83,6 +84,9 @@ func (l *load) checkRetention(ctx context.Context, client *admin.Client, report 
 			return fmt.Errorf("list the drain of epoch %d: %w", epoch, err)
 		}
 		if len(summary.LostShards) > 0 { // A restore or rebuild has given up this list and its copies.
+			if !losesShards {
+				addViolation(report, ruleRetention, "the drain list of epoch %d reports the lost shards %v, but no fault lost a shard", epoch, summary.LostShards)
+			}
 			continue
 		}
 		for _, upload := range uploads {

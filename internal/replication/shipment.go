@@ -36,8 +36,9 @@ type shipment struct {
 	answeredAt      time.Time            // When the peer last answered an offer.
 	readEpoch       object.Epoch         // See header.ReadEpoch.
 	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
-	watch           *shard.ContentWatch  // Nil unless the content has chunks.
+	watch           *shard.ContentWatch  // Nil unless the content has chunks or is pinned.
 	isPinned        bool                 // See pinnedVersions.
+	pinnedBody      []byte               // See loadPinnedBody.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
@@ -49,10 +50,16 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
-	if s.watch, s.isPinned = nil, false; !record.Content.IsInline() {
+	s.watch, s.isPinned = nil, false
+	defer w.beginVersionTransfer(s, record)()
+	if s.isPinned || !record.Content.IsInline() {
 		var stopWatch func()
 		s.watch, stopWatch = w.Shard.WatchContent(s.key, record.Content.Version)
 		defer stopWatch()
+	}
+	if s.isPinned && record.Content.IsInline() {
+		defer w.loadPinnedBody(ctx, s, record)()
+		s.isPinned = s.pinnedBody != nil
 	}
 	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	switch {
@@ -60,7 +67,6 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	case record.Content.IsInline():
 		record, outcome, err = w.shipInlineBody(ctx, s, record)
 	default:
-		defer w.beginVersionTransfer(s, record)()
 		if err = w.shipChunks(ctx, s, record); err == nil || errors.Is(err, errContentObsolete) {
 			record, outcome, err = w.offerLatestMetadata(ctx, s, record)
 		}
@@ -139,7 +145,7 @@ func (w *worker) isSuperseded(s *shipment, shipped *object.Record) bool {
 
 // isCancelledBy reports whether current is a tombstone that ends the transfer of shipped.
 func (w *worker) isCancelledBy(current *object.Record, s *shipment, shipped *object.Record) bool {
-	return current.Content.Deleted && (!s.isPinned || !w.isReplacedVersion(s.key, shipped))
+	return current.Content.Deleted && (!s.isPinned || !w.isInCurrentEpoch(shipped) || w.findReplacingVersion(s.key, shipped) == nil)
 }
 
 func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, shard.Outcome, error) {
@@ -151,7 +157,7 @@ func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *objec
 		return nil, 0, err
 	}
 	defer end()
-	record, body, err := w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
+	record, body, err := w.readInlineObject(ctx, s, offered)
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
@@ -159,20 +165,36 @@ func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *objec
 	return record, outcome, err
 }
 
+// readInlineObject returns the record to offer in place of offered, with its body if it has one.
+func (w *worker) readInlineObject(ctx context.Context, s *shipment, offered *object.Record) (*object.Record, []byte, error) {
+	if !s.isPinned {
+		return w.Shard.ReadObject(ctx, s.key, func(*object.Record) bool { return true })
+	}
+	record, err := w.readLatestMetadata(s, offered)
+	if err != nil || record.Content.Version != offered.Content.Version {
+		return record, nil, err
+	}
+	return record, s.pinnedBody, nil
+}
+
 // offerLatestMetadata publishes the staged content of shipped. An edit that was
 // made during the transfer, such as a revocation, takes effect in the same step.
 func (w *worker) offerLatestMetadata(ctx context.Context, s *shipment, shipped *object.Record) (*object.Record, shard.Outcome, error) {
-	record, err := w.Shard.GetRecord(s.key)
+	record, err := w.readLatestMetadata(s, shipped)
 	if err != nil {
 		return nil, 0, err
 	}
-	if record == nil || record.Content.Version != shipped.Content.Version && !w.isCancelledBy(record, s, shipped) {
-		if record, err = s.getReplacedRecord(shipped); err != nil { // The newer content has a dirty entry of its own.
-			return nil, 0, err
-		}
-	}
 	outcome, err := w.offerRecord(ctx, request{}, s, record, nil)
 	return record, outcome, err
+}
+
+// readLatestMetadata returns the last state of shipped, or the tombstone that cancels its transfer.
+func (w *worker) readLatestMetadata(s *shipment, shipped *object.Record) (*object.Record, error) {
+	record, err := w.Shard.GetRecord(s.key)
+	if err == nil && (record == nil || record.Content.Version != shipped.Content.Version && !w.isCancelledBy(record, s, shipped)) {
+		return s.getReplacedRecord(shipped) // The newer content has a dirty entry of its own.
+	}
+	return record, err
 }
 
 // getReplacedRecord returns the last state of shipped, whose content has been replaced.

@@ -218,7 +218,7 @@ func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priori
 			return nil, err
 		}
 		if first := slices.Index(outcomes, shard.OutcomeNeedContentFirst); first >= 0 && outcomes[0] == shard.OutcomeWaiting {
-			w.requestPromotion(merge.Offers[first].Key, priority)
+			w.requestPromotion(w.selectPromotedKey(&merge.Offers[first]), priority)
 		}
 		if !outcomes[0].NeedsLowerVersions() {
 			return outcomes, nil

@@ -37,7 +37,8 @@ type UnitQuery struct {
 	// BacklogEnd, unless zero, is the last version of a backlog that users' writes follow. If the latest of Offers is an upload
 	// above it, the unit omits later content. Otherwise an object that changes faster than it ships would never ship.
 	BacklogEnd object.Version
-	// Pinned, unless zero, is a version whose removal the unit omits. If it is due with its content, the unit also omits later content.
+	// Pinned, unless zero, is a version whose removal the unit omits, unless it has a later key edit.
+	// If it is due with its content, the unit also omits later content.
 	Pinned   object.Key
 	Below    object.Key // The Floor of the previous unit, or zero to start at the highest version.
 	RowLimit int        // The number of versions to read.
@@ -143,12 +144,20 @@ func (r *unitReader) addNullVersion() error {
 
 // addRecord offers record unless the peer or the unit has it. It returns the size that it adds.
 func (r *unitReader) addRecord(key object.Key, record *object.Record) (size int) {
-	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted ||
+	if !record.GetLatestVersion().After(r.Shipped) || record.Content.Version.After(r.cut) || key == r.Pinned && record.Content.Deleted && !r.hasKeyEditAfterPinned() ||
 		slices.ContainsFunc(r.Offers, func(offer Offer) bool { return offer.Key == key }) {
 		return 0
 	}
 	r.offers = append(r.offers, Offer{Key: key, Record: *record})
 	return r.offers[len(r.offers)-1].Msgsize()
+}
+
+// hasKeyEditAfterPinned reports whether the unit has a key edit that could reach Pinned on a peer that lacks its removal.
+func (r *unitReader) hasKeyEditAfterPinned() bool {
+	return slices.ContainsFunc(r.offers, func(offer Offer) bool {
+		edit, isKeyEdit := offer.Key.ParseKeyEdit()
+		return isKeyEdit && edit.Version.After(r.Pinned.GetVersionID().Version)
+	})
 }
 
 // addRange adds the records in [first, end). If a limit leaves some unread, it returns the key of the last one that it has read.

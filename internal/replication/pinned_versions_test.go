@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/require"
+)
+
+func (h *harness) uploadInlineVersion(name string, size int64) object.VersionID {
+	body := make([]byte, size)
+	record := &object.Record{Content: object.Content{Size: size, InlineCRC: object.ComputeCRC(body)}}
+	return object.VersionID{Version: h.applyWrite(name, shard.Write{Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Record: record}, body)}
+}
+
+// replaceVersion uploads a version of size bytes and then removes previous.
+func (h *harness) replaceVersion(name string, previous object.VersionID, size int64) object.VersionID {
+	next := h.uploadInlineVersion(name, size)
+	h.deleteVersion(name, previous)
+	return next
+}
+
+// requireStandbyFollows replaces the current version once per interval until the standby has shown two further versions.
+func (h *harness) requireStandbyFollows(name string, current object.VersionID, size int64, interval time.Duration) {
+	h.t.Helper()
+	const maxUploadCount = 100
+	readStandby := func() *object.Record {
+		return require.Value(h.getWorker(clusterB).Shard.GetRecord(makeKey(name).MakeVersionKey(object.CurrentVersionID)))
+	}
+	shown := readStandby().Content.Version
+	for uploadCount, changeCount := 0, 0; changeCount < 2; uploadCount++ {
+		if uploadCount == maxUploadCount {
+			h.t.Fatalf("%d of %d versions reached the standby, expected at least 2", changeCount, uploadCount)
+		}
+		current = h.replaceVersion(name, current, size)
+		time.Sleep(interval)
+		record := readStandby()
+		if !record.HasContent() || shown.After(record.Content.Version) {
+			h.t.Fatalf("the standby regressed from version %v to %+v", shown, record.Content)
+		}
+		if record.Content.Version != shown {
+			shown, changeCount = record.Content.Version, changeCount+1
+		}
+	}
+	h.requireConvergence()
+}
+
+func TestInlineVersionReplacedWithinRoundTripShips(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const size = 2 * maxAttachedBodySize
+		first := h.uploadInlineVersion("key", size)
+		h.requireConvergence()
+		h.requireStandbyFollows("key", first, size, linkRoundTrip/2)
+	})
+}
+
+func TestReplacedVersionShipsWhileEpochIsUndrained(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const size = 2 * maxAttachedBodySize
+		first := h.uploadInlineVersion("key", size)
+		h.requireConvergence()
+		h.cutLink()
+		second := h.replaceVersion("key", first, size)
+		h.failOver()
+		h.failOver()
+		third := h.replaceVersion("key", second, size)
+		h.setRoundTrip(10 * linkRoundTrip)
+		h.network.Heal()
+		h.requireStandbyFollows("key", third, size, 5*linkRoundTrip)
+	})
+}
+
+func TestKeyEditShipsWithRemovalOfPinnedVersion(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.cutLink()
+		h.uploadPublicVersion("key")
+		h.failOver()
+		h.failOver()
+		pinned := h.uploadVersion("key")
+		h.deleteVersion("key", pinned)
+		query := shard.UnitQuery{Key: makeKey("key"), Pinned: makeKey("key").MakeVersionKey(pinned), RowLimit: maxUnitRows}
+		hasRemoval := func() bool {
+			var merge shard.Merge
+			require.Value(h.getWorker(clusterA).readUnit(&merge, query, nil))
+			return slices.ContainsFunc(merge.Offers, func(offer shard.Offer) bool { return offer.Key == query.Pinned && offer.Record.Content.Deleted })
+		}
+		if hasRemoval() {
+			h.t.Error("a unit without a key edit has the removal of the pinned version")
+		}
+		h.revokeCurrentVersion("key")
+		if !hasRemoval() {
+			h.t.Error("a unit with a later key edit lacks the removal of the pinned version")
+		}
+	})
+}

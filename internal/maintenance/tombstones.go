@@ -47,7 +47,7 @@ func (w *worker) storeStableVersion(ctx context.Context, stable object.Version) 
 	}
 	for _, cluster := range w.options.GetConfiguration().Clusters {
 		if cluster.GetShardIncarnation(w.ID) > 1 {
-			err := w.Commit(ctx, shard.NewStableVersionUpdate(stable, w.options.GetConfiguration().ClusterVersion))
+			err := w.Commit(ctx, shard.NewStableVersionUpdate(stable, w.options.Now().UnixMilli(), w.options.GetConfiguration().ClusterVersion))
 			w.hasStoredStable.Store(err == nil)
 			return err
 		}

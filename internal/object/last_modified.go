@@ -22,7 +22,7 @@ type Date struct {
 	Epoch Epoch // That issued Time.
 	// Conflict is the latest date of another content of the key, or zero if that is in an earlier second than Time.
 	Conflict int64
-	// IsShared is set, from cluster version 3, if other contents may get the second of Time.
+	// IsShared is set, from cluster version 3, if other contents may get the second of Time, or of Conflict in a purged record.
 	IsShared bool
 }
 
@@ -108,8 +108,14 @@ func (r *Record) MergeDates(local, remote *Record) {
 	}
 	if merged.Time == 0 { // A prefix tombstone has no date of its own.
 		merged.Conflict = max(local.GetDate().GetLatest(), remote.GetDate().GetLatest())
+		merged.IsShared = merged.Conflict != 0 && local.GetDate().mayShareSecond(merged.Conflict) && remote.GetDate().mayShareSecond(merged.Conflict)
 	}
 	r.SetDate(merged)
+}
+
+// mayShareSecond reports whether d gives the second of latest, which is not before d, to no content that it validates.
+func (d Date) mayShareSecond(latest int64) bool {
+	return GetNextSecond(d.GetLatest()) <= latest || d.IsShared && (d.Time == 0 || d.Conflict == 0)
 }
 
 // GetNextSecond returns the start of the second after date, in Unix milliseconds, or zero if date is zero.

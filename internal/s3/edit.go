@@ -43,8 +43,8 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 		}
 	}
 	if r.versionID == object.NullVersionID && !conditions.namesContent() && r.hasPulledOtherContent(record) ||
-		r.mayNameUndrainedContent(configuration, record, conditions) ||
-		r.mayNameUndrainedContent(configuration, record, parseReadConditions(r.Headers, copySourceHeader+"-if-")) {
+		r.mayNameOtherContent(configuration, record, conditions) ||
+		r.mayNameOtherContent(configuration, record, parseReadConditions(r.Headers, copySourceHeader+"-if-")) {
 		return nil, gateway.ErrPreconditionFailed
 	}
 	return record, conditions.checkRecord(record)
@@ -62,6 +62,13 @@ func (r *request) selectSelfCopyGrants(requested object.Grants, source *object.R
 		return source.ACL.Grants
 	}
 	return requested
+}
+
+// mayNameOtherContent is mayNameUndrainedContent for an edit, which also refuses a date that several contents share.
+func (r *request) mayNameOtherContent(configuration *control.Configuration, record *object.Record, conditions readConditions) bool {
+	seconds, isDate := parseSeconds(conditions.ifUnmodifiedSince)
+	isShared := isDate && conditions.ifMatch == "" && record.GetDate().IsShared && seconds == record.GetLastModified()/1000
+	return isShared || r.mayNameUndrainedContent(configuration, record, conditions)
 }
 
 // mayNameUndrainedContent reports whether conditions accept record by a later date, which

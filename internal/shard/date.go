@@ -84,8 +84,12 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 		record.ShareDate(previous)
 		return nil
 	}
-	record.IssueDate(version.Epoch, clock.Time, max(last.GetLatest(), dates.getCollected(clock.Time)))
-	if w.hasKeyUnits() && (isWithinSecond || last.IsShared && last.IsAhead(clock.Time)) { // The lead of a hot key stays at one second.
+	latest, wasPurged := last.GetLatest(), previous.Content.Deleted && last.Time == 0
+	if wasPurged && last.IsShared && object.GetNextSecond(latest) == object.GetNextSecond(object.GetNextSecond(clock.Time)) {
+		latest = clock.Time // The purged contents share the next second, so this one may too.
+	}
+	record.IssueDate(version.Epoch, clock.Time, max(latest, dates.getCollected(clock.Time)))
+	if w.hasKeyUnits() && (isWithinSecond || (last.IsShared || wasPurged) && last.IsAhead(clock.Time)) { // The lead of a hot key stays at one second.
 		date := record.GetDate()
 		date.IsShared = true
 		record.SetDate(date)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
@@ -385,4 +386,33 @@ func TestUploadDoesNotRepeatTheDateOfAVersionThatADrainCovered(t *testing.T) {
 	k.refreshConfiguration(k.getPrimary())
 	k.sendWrite(Write{Operation: OperationPut})()
 	k.checkDates()
+}
+
+func TestStableVersionUpdateKeepsADateThatIsAhead(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	clear(k.offsets)
+	for _, operation := range []Operation{OperationPut, OperationPut, OperationDelete} {
+		k.sendWrite(Write{Operation: operation})()
+	}
+	primary := k.getPrimary()
+	primary.run(NewStableVersionUpdate(primary.published.Load().Version, k.now, release.VersionKeyUnits))
+	k.now += 1000
+	k.sendWrite(Write{Operation: OperationPut})()
+	if date := k.readRecord(primary).GetDate(); date.Time < k.now+1000 && !date.IsShared {
+		t.Errorf("the new content has the date %+v, whose second the deleted content had", date)
+	}
+}
+
+func TestPurgesMoveADateAtMostOneSecondAhead(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	clear(k.offsets)
+	for range 100 {
+		k.now += 170
+		k.sendWrite(Write{Operation: OperationDeletePrefix})()
+		k.sendWrite(Write{Operation: OperationPut})()
+		k.checkDates()
+		if lead := k.readRecord(k.getPrimary()).GetLastModified() - k.now; lead > 1000 {
+			t.Fatalf("the date is %d ms ahead of the clock, expected at most 1000", lead)
+		}
+	}
 }

@@ -36,9 +36,9 @@ type CollectTombstones struct {
 	ClusterVersion release.ClusterVersion
 }
 
-// NewStableVersionUpdate returns a command that raises the stable version. Its Time precedes every date, so it collects no dated tombstone.
-func NewStableVersionUpdate(stable object.Version, clusterVersion release.ClusterVersion) *CollectTombstones {
-	return &CollectTombstones{Stable: stable, Time: 1, Limit: 1, ClusterVersion: clusterVersion}
+// NewStableVersionUpdate returns a command that raises the stable version. It may collect one tombstone whose date is not ahead of now, in Unix milliseconds.
+func NewStableVersionUpdate(stable object.Version, now int64, clusterVersion release.ClusterVersion) *CollectTombstones {
+	return &CollectTombstones{Stable: stable, Time: now, Limit: 1, ClusterVersion: clusterVersion}
 }
 
 func (c *CollectTombstones) apply(tx *transaction) (any, error) {

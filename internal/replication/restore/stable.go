@@ -16,5 +16,5 @@ func (r *reconciler) adoptStableVersion(ctx context.Context) (isDone bool, err e
 	if !collected.IsCopied {
 		return false, errNotReady
 	}
-	return true, r.Commit(ctx, shard.NewStableVersionUpdate(collected.Deletes.Stable, r.options.GetConfiguration().ClusterVersion))
+	return true, r.Commit(ctx, shard.NewStableVersionUpdate(collected.Deletes.Stable, r.options.Server.ReadClock().Time, r.options.GetConfiguration().ClusterVersion))
 }

@@ -165,3 +165,15 @@ func TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload(t *testing.T) {
 		f.requireStatus(topology.ClusterB, makeSelfCopy(staleDate), http.StatusOK, "a self-copy with the object's own date")
 	})
 }
+
+func TestEditRefusesASharedDate(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		f.putResource("photo", "", "draft")
+		f.putResource("photo", "", "reviewed")
+		date := string(f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodHead, Key: "photo"}, http.StatusOK, "a read").Header.Peek("Last-Modified"))
+		f.putResource("photo", "", "unreviewed")
+		share := s3client.Request{Method: http.MethodPut, Key: "photo", Query: "acl=", Headers: []s3client.Header{publicACLHeader, {Name: "if-unmodified-since", Value: date}}}
+		f.requireStatus(topology.ClusterA, share, http.StatusPreconditionFailed, "an ACL edit with the date of the replaced content")
+	})
+}

@@ -104,7 +104,7 @@ time, so its names and figures may be out of date. The [manual](../README.md#doc
 
 ## Bugs
 
-An ID links to its entry, if it has one. Seen once and not yet reproduced: record-8, record-13, record-14, record-24, record-25 and record-26.
+Each ID links to its entry. The entry of a suspected bug that was not reproduced says what was tried.
 
 | ID | Class | State | Test |
 |---|---|---|---|
@@ -112,7 +112,10 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
+| [forced-retired](bug-forced-retired.md) | WRONG | open | `TestClusterThatARebuildRetiredCannotBeForced` (internal/tools/simulation) |
+| [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | open | `TestEmptyVotersThatStartFirstServeNoEmptyStore` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates` (internal/shard) |
+| [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
@@ -120,6 +123,12 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
+| [record-26](bug-record-26.md) | WRONG | not reproduced | none |
+| [record-13](bug-record-13.md) | HANG | not reproduced | none |
+| [record-14](bug-record-14.md) | HANG | not reproduced | none |
+| [record-24](bug-record-24.md) | HANG | not reproduced | none |
+| [record-25](bug-record-25.md) | HANG | not reproduced | none |
+| [record-8](bug-record-8.md) | HANG | not reproduced | none |
 | [21.1](bug-21.1.md) | LOSS | fixed | `TestIsolatedStartNeitherHidesOldDisksNorRejectsTheCurrentOnes` (internal/tools/simulation) |
 | [21.10](bug-21.10.md) | LOSS | fixed | `TestDamageInAdjacentBlocksIsDecodedAndRepaired` (internal/storage/pack/packstore) |
 | [21.12](bug-21.12.md) | LOSS | fixed | `TestDamagedManifestNeverRollsTheStoreBack` (internal/storage/writeback) |
@@ -154,6 +163,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [operator-12](bug-operator-12.md) | LOSS | fixed | `TestMergeKeepsTheLatestChangeOfEachRegisterInAnyOrderOfNodes` (internal/control) |
 | [operator-13](bug-operator-13.md) | LOSS | fixed | `TestRestoreRefusesASourceWithoutAQuorum` (internal/tools/simulation) |
 | [ops-03](bug-ops-03.md) | LOSS | fixed | `TestRevivedBucketKeepsItsOpenUploads` (internal/tools/simulation) |
+| [ops-04](bug-ops-04.md) | LOSS | fixed | `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (internal/tools/simulation) |
 | [ops-06](bug-ops-06.md) | LOSS | fixed | `TestControlRecoveryNeedsAMajorityOfThePrimary` (internal/tools/simulation) |
 | [record-12](bug-record-12.md) | LOSS | fixed | `TestMergeKeepsTheUsersAndKeysOfBothGroups` (internal/control) |
 | [recovery-02](bug-recovery-02.md) | LOSS | fixed | `TestMergeTakesEveryMergedField` (internal/control) |
@@ -178,6 +188,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
+| [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
 | [guards-04](bug-guards-04.md) | SECURITY | fixed | `TestFieldsOfVersion2CannotBeJoined` (internal/s3/auth) |
@@ -192,6 +203,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
 | [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
 | [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
+| [ops-07](bug-ops-07.md) | SECURITY | fixed | `TestIntactNodesNeverJoinASecondHistory` (internal/tools/simulation) |
 | [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (internal/tools/simulation) |
 | [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
 | [s3-02](bug-s3-02.md) | SECURITY | fixed | `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol) |
@@ -220,8 +232,11 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [fencing-02](bug-fencing-02.md) | WRONG | fixed | `TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster` (internal/control/coordinator) |
 | [fencing-07](bug-fencing-07.md) | WRONG | fixed | `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation) |
 | [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
+| [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
+| [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
 | [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (internal/tools/simulation) |
+| [hist-10](bug-hist-10.md) | WRONG | fixed | `TestLegacySelfCopyConvergesWhenItsKeyEditMergesFirst` (internal/shard) |
 | [history-02](bug-history-02.md) | WRONG | fixed | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
 | [history-03](bug-history-03.md) | WRONG | fixed | `TestNullVersionStaysTheTargetWhenVersioningBegins` (internal/gateway) |
 | [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
@@ -230,6 +245,8 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [lifecycle-08](bug-lifecycle-08.md) | WRONG | fixed | `TestIdempotencyKeyDoesNotRepeatADelete` (internal/tools/devcluster) |
 | [operator-05](bug-operator-05.md) | WRONG | fixed | `TestLeavingNodeCannotBeAdded` (internal/control/coordinator) |
 | [operator-10](bug-operator-10.md) | WRONG | fixed | `TestVerifyComparesOpenUploads` (internal/admin) |
+| [ops-05](bug-ops-05.md) | WRONG | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
+| [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (internal/tools/simulation) |
 | [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
 | [record-20](bug-record-20.md) | WRONG | fixed | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
 | [record-22](bug-record-22.md) | WRONG | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
@@ -237,6 +254,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [recovery-01](bug-recovery-01.md) | WRONG | fixed | `TestForcedFailoverKeepsTheWatermarks` (internal/control/coordinator) |
 | [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation) |
 | [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation) |
+| [restored-date](bug-restored-date.md) | WRONG | fixed | `TestStableVersionUpdateKeepsADateThatIsAhead` (internal/shard) |
 | [retention-04](bug-retention-04.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
 | [retention-05](bug-retention-05.md) | WRONG | fixed | `TestOverwrittenContentShipsWithItsLastMetadata` (internal/replication) |
 | [retention-07](bug-retention-07.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
@@ -248,6 +266,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
 | [ops-02](bug-ops-02.md) | CRASH | fixed | `TestServerCommandConvertsADirectoryOfTheFirstRelease` (test/upgrade) |
 | [recovery-09](bug-recovery-09.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
+| [renewal-01](bug-renewal-01.md) | CRASH | fixed | `TestRenewalDuringAnAdoptionGrantsNoLease` (internal/control/controlrpc) |
 | [storage-05](bug-storage-05.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [storage-06](bug-storage-06.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (internal/tools/simulation) |
@@ -265,6 +284,10 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
 | [fencing-06](bug-fencing-06.md) | HANG | fixed | `TestClusterReturnsOneNodeShortAfterAMove` (internal/control/coordinator) |
 | [fencing-10](bug-fencing-10.md) | HANG | fixed | `TestEveryChangeOfABucketSettingIsWindowedAndCheckedAgainstItsOrigin` (internal/control) |
+| [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
+| [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
+| [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
+| [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
 | [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers` (internal/deploy) |
 | [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
@@ -279,6 +302,7 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
 | [recovery-12](bug-recovery-12.md) | HANG | fixed | `TestStoreWithoutPebbleMarkersIsDamaged` (internal/storage/writeback) |
 | [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation) |
+| [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
 | [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation) |
 | [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
@@ -293,17 +317,21 @@ An ID links to its entry, if it has one. Seen once and not yet reproduced: recor
 | [compact-undrained](bug-compact-undrained.md) | PROMISE | fixed | `TestCompactRunsWhileAgesAreSuspended` (internal/tools/simulation) |
 | [console](bug-console.md) | PROMISE | fixed | `TestDiagnosis` (internal/admin), `TestResumedTransferDoesNotRaiseTheRate` (internal/replication), `TestLookupShowsTheSupersededChangeOfAnOlderVersion` (internal/tools/simulation), `TestDrainShowsItsProblemsAndWhatItSuperseded` (test/monitoring) |
 | [contradictions](bug-contradictions.md) | PROMISE | fixed | none; the text was corrected |
+| [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |
 | [hist-05](bug-hist-05.md) | PROMISE | fixed | `TestRemovalOfManyVersionsOvertakesQueuedBodies` (internal/replication) |
 | [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation) |
+| [moved-disk](bug-moved-disk.md) | PROMISE | fixed | `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (internal/tools/simulation) |
 | [operator-03](bug-operator-03.md) | PROMISE | fixed | `TestRepeatedRebuildReportsOnlyACopyThatServes` (test/operation) |
 | [operator-06](bug-operator-06.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
 | [presigned-whitespace](bug-presigned-whitespace.md) | PROMISE | fixed | `TestPresignedMetadataMayHaveSurroundingWhitespace` (internal/s3/auth) |
 | [record-28](bug-record-28.md) | PROMISE | fixed | `TestDataOfFirstReleaseOpensInPlace` (test/upgrade) |
 | [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation) |
+| [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation) |
+| [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk) |
 | [s3-05](bug-s3-05.md) | PROMISE | fixed | `TestProtocol/GranteeOwnsItsUploads` (test/protocol) |
 | [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore) |
 | [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk) |

@@ -137,13 +137,15 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	return StatusApplied, w.writeKeyEdit(tx, edit, propagated)
 }
 
-// writeSnapshot precedes a write to row at the last version issued. It keeps unstable
-// writes of an earlier epoch, which a self-copy in one of the peer's epochs since then must inherit.
+// writeSnapshot precedes a write to row at the last version issued. It keeps writes of an earlier epoch, which a self-copy in one of the
+// peer's epochs since then must inherit. That includes a stable edit, because the offer of the copy may have been read before that edit arrived.
 func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
 	record := row.Record
 	record.RemoveDerivedEdits()
-	versions := record.GetVersions()
-	if !slices.ContainsFunc(versions[:], func(version object.Version) bool { return version.After(tx.state.Stable) && version.Epoch+1 < w.Epoch }) {
+	versions, isUndrained := record.GetVersions(), tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
+	if !slices.ContainsFunc(versions[:], func(version object.Version) bool {
+		return version.Epoch+1 < w.Epoch && (version.After(tx.state.Stable) || isUndrained && record.HasContent() && version.After(record.Content.Version))
+	}) {
 		return nil
 	}
 	snapshot := &keyEdit{

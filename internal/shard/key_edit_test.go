@@ -203,6 +203,25 @@ func TestSelfCopyKeepsARevocationThatARemovalOverwrites(t *testing.T) {
 	}
 }
 
+func TestDelayedSelfCopyInheritsAStableRevocation(t *testing.T) {
+	var source object.Key
+	link := startSelfCopyTest(t, VersioningEnabled, func(a *testEndpoint, key object.Key) {
+		source = key
+		a.write(&Write{Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister})
+	})
+	delayed := link.b.readKeyUnit()
+	link.a.shipKeyUnit()
+	link.a.run(&CollectTombstones{Stable: object.Epoch(1).GetEndVersion()})
+	grant := &object.Record{ACL: object.ACL{Grants: []object.Grant{{Grantee: object.AllUsers, Permission: object.PermissionRead}}}}
+	link.a.write(&Write{Epoch: 3, Operation: OperationEdit, Versioning: VersioningExact, Key: source, Record: grant, Registers: object.ACLRegister})
+	delayed.deliver()
+	for _, endpoint := range link.listEndpoints() {
+		if versions := endpoint.listKeyVersions(); len(versions) != 2 || versions[0].isPublic {
+			t.Errorf("cluster %s holds %v, expected a private copy above its source", endpoint.cluster, versions)
+		}
+	}
+}
+
 func TestUnshippedPurgeDeletesASelfCopy(t *testing.T) {
 	for _, isDelayed := range []bool{false, true} {
 		link := startSelfCopyTest(t, VersioningEnabled, func(a *testEndpoint, _ object.Key) {

@@ -1,8 +1,11 @@
 package keysearch
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
+
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
@@ -58,4 +61,15 @@ func TestReplay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRevocationOfAPendingVersionDeniesTheVersionBeneath(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		c := parseCandidate("enable put-public | failover put-chunked-private collect pull put-chunked-public failover set-private pull delete@1")
+		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+			violation = errors.New(found.detail)
+		}
+	})
+	knownbug.ExpectFailure(t, "units-03", violation)
 }

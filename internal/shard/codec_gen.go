@@ -7910,8 +7910,8 @@ func (z *legacySupersededKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Offers)))
 	for za0001 := range z.Offers {
 		o, err = z.Offers[za0001].MarshalMsg(o)
@@ -7921,6 +7921,7 @@ func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
+	o = msgp.AppendBool(o, z.IsPulled)
 	return
 }
 
@@ -7966,6 +7967,14 @@ func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsPulled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPulled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7984,7 +7993,7 @@ func (z *pendingUnit) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

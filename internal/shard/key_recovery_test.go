@@ -166,3 +166,28 @@ func TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion(t *te
 		t.Errorf("the forced shard holds %v, expected no version", versions)
 	}
 }
+
+func TestPendingOffersDecideConditionsOnlyAfterAPull(t *testing.T) {
+	link := newTestLink(t)
+	removed := link.a.addKeyVersion()
+	link.a.addKeyVersion()
+	link.finishMaintenance()
+	link.a.write(&Write{Operation: OperationDelete, Versioning: VersioningExact, Key: removed})
+	upload := makeInlineRecord("body")
+	upload.Content.MD5[0] = 1
+	link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: upload}, []byte("body"))
+	merge := link.a.readKeyUnit().merge // It has no body.
+	merge.Units = []Unit{{End: len(merge.Offers)}}
+	for _, expected := range []WriteStatus{StatusApplied, StatusPreconditionFailed} {
+		merge.IsPull = expected != StatusApplied
+		link.b.run(&merge)
+		current, _ := link.b.read(testKey.MakeVersionKey(object.CurrentVersionID))
+		edit := &Write{
+			Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.TagsRegister,
+			EditFlags: EditBound, Condition: &Condition{IfETag: current.Content.GetETag()},
+		}
+		if status := link.b.write(edit).Status; status != expected {
+			t.Errorf("with IsPull = %t, the conditional edit has status %d, expected %d", merge.IsPull, status, expected)
+		}
+	}
+}

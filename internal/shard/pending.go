@@ -9,13 +9,14 @@ import (
 //msgp:vartuple pendingUnit
 
 // Offers that cannot merge for want of a body are stored as pending, if a pull brought them, or their unit removes a version or defers a key edit. Reads still return the
-// local record, but authorization and write conditions also see the merged one. A pending version can be the target of a key edit, and the
+// local record, but authorization also sees the merged one, as do write conditions after a pull. A pending version can be the target of a key edit, and the
 // current version never falls beneath it. An offer counts only while it would change its record, and its row is collected with the tombstones.
 
 // pendingUnit holds the pending offers of one object.
 type pendingUnit struct {
 	Offers            []Offer
 	SenderIncarnation uint64
+	IsPulled          bool // A pull has brought or repeated an offer.
 	isStored          bool `msg:"-"`
 }
 
@@ -23,7 +24,7 @@ func (v view) loadPending(key object.Key) (pending *pendingUnit, err error) {
 	pending = new(pendingUnit)
 	pending.isStored, err = getValue(v.rows, makePendingKey(key), pending)
 	if pending.SenderIncarnation < v.state.Copy.PeerIncarnation { // The sender was rebuilt or restored, so the bodies may be lost.
-		pending.Offers = nil
+		pending.Offers, pending.IsPulled = nil, false
 	}
 	return pending, err
 }
@@ -59,10 +60,10 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 			offers = append(offers, Offer{Key: offer.Key, Record: offer.Record})
 		}
 	}
-	if len(offers) == len(pending.Offers) || err != nil {
+	if len(offers) == len(pending.Offers) && (pending.IsPulled || !m.IsPull) || err != nil {
 		return nil, err
 	}
-	pending.Offers = offers[:0]
+	pending.Offers, pending.IsPulled = offers[:0], pending.IsPulled || m.IsPull
 	for index, offer := range offers {
 		if latestIndexes[offer.Key] == index {
 			pending.Offers = append(pending.Offers, offer)
@@ -225,9 +226,13 @@ func (w *Write) GetReadKey() object.Key {
 
 // evaluatePending evaluates the write's conditions on the content against the pending record, if there is one. They are then
 // removed from a put or a delete. An edit is bound to the local content, which must therefore satisfy them too.
+// Offers that a standby has stored without a pull do not count, or no condition could hold during the outage of their sender.
 func (w *Write) evaluatePending(tx *transaction) (WriteStatus, error) {
 	if w.Condition == nil || tx.state.PendingCount == 0 {
 		return StatusApplied, nil
+	}
+	if stored, err := tx.getView().loadPending(w.Key); err != nil || !stored.IsPulled {
+		return StatusApplied, err
 	}
 	pending, err := tx.findPending(tx.getCursorSource(), w.GetReadKey())
 	if pending == nil || err != nil {

@@ -96,15 +96,23 @@ func (r *Record) ShareDate(previous *Record) (isShared bool) {
 // The date of a replaced content becomes a conflict, unless the shard that wrote the content of r had issued it.
 func (r *Record) MergeDates(local, remote *Record) {
 	var merged Date
+	var purged int64 // The shared date of a purged record.
 	for _, source := range [...]*Record{local, remote} {
 		date := source.GetDate()
-		merged.Conflict = max(merged.Conflict, date.Conflict)
+		if date.Time == 0 && date.IsShared {
+			purged = max(purged, date.Conflict)
+		} else {
+			merged.Conflict = max(merged.Conflict, date.Conflict)
+		}
 		switch isReplaced := source.Content.Version != r.Content.Version; {
 		case isReplaced && date.Epoch != r.Content.Version.Epoch:
 			merged.Conflict = max(merged.Conflict, date.Time)
 		case !isReplaced && (date.Time > merged.Time || date.Time == merged.Time && date.Epoch > merged.Epoch):
 			merged.Time, merged.Epoch, merged.IsShared = date.Time, date.Epoch, date.IsShared
 		}
+	}
+	if !merged.IsShared || GetNextSecond(purged) != GetNextSecond(merged.Time) {
+		merged.Conflict = max(merged.Conflict, purged)
 	}
 	if merged.Time == 0 { // A prefix tombstone has no date of its own.
 		merged.Conflict = max(local.GetDate().GetLatest(), remote.GetDate().GetLatest())

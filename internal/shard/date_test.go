@@ -406,11 +406,13 @@ func TestStableVersionUpdateKeepsADateThatIsAhead(t *testing.T) {
 func TestPurgesMoveADateAtMostOneSecondAhead(t *testing.T) {
 	k := newTestDatedKey(t, 0, VersioningOff, true)
 	clear(k.offsets)
-	for range 100 {
+	for round := range 100 {
 		k.now += 170
 		k.sendWrite(Write{Operation: OperationDeletePrefix})()
 		k.sendWrite(Write{Operation: OperationPut})()
-		k.checkDates()
+		if k.checkDates(); round >= 50 {
+			k.checkRevalidation() // It ships in both directions.
+		}
 		if lead := k.readRecord(k.getPrimary()).GetLastModified() - k.now; lead > 1000 {
 			t.Fatalf("the date is %d ms ahead of the clock, expected at most 1000", lead)
 		}

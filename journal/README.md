@@ -115,6 +115,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [forced-retired](bug-forced-retired.md) | WRONG | open | `TestClusterThatARebuildRetiredCannotBeForced` (internal/tools/simulation) |
 | [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | open | `TestEmptyVotersThatStartFirstServeNoEmptyStore` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates` (internal/shard) |
+| [units-03](bug-units-03.md) | WRONG | open | `TestRevocationOfAPendingVersionDeniesTheVersionBeneath` (internal/tools/keysearch) |
 | [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
@@ -153,6 +154,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
+| [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfAnAwaitedWitness` (internal/control) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
@@ -211,6 +213,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [s3-04](bug-s3-04.md) | SECURITY | fixed | `TestProtocol/LifecycleCannotBypassDenyOfAbortsOrVersions` (test/protocol) |
 | [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation) |
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
+| [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
@@ -234,6 +237,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
+| [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
 | [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (internal/tools/simulation) |
 | [hist-10](bug-hist-10.md) | WRONG | fixed | `TestLegacySelfCopyConvergesWhenItsKeyEditMergesFirst` (internal/shard) |
@@ -260,6 +264,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [retention-07](bug-retention-07.md) | WRONG | fixed | `TestAnswerRetainsOnlyTheOfferedObject` (internal/shard) |
 | [review-04](bug-review-04.md) | WRONG | fixed | `TestCompletionMayEchoEveryListedPart` (internal/s3) |
 | [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (internal/tools/simulation) |
+| [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (internal/tools/simulation) |
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
@@ -340,3 +345,4 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-10](bug-storage-10.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
 | [suppressed-scrape-alert](bug-suppressed-scrape-alert.md) | PROMISE | fixed | `TestNoProblemSuppressesTheScrapeAlert` (internal/admin/problem) |
 | [tools-03](bug-tools-03.md) | PROMISE | fixed | `TestOldMountPointOfAMovedDiskIsNotFormatted` (internal/tools/simulation) |
+| [units-04](bug-units-04.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |

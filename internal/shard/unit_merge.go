@@ -177,13 +177,13 @@ func (p *unitPlan) deferSelfCopies(outcome Outcome) {
 // deferKeyEdits gives outcome to the key edits that write more than a revocation, and follow a change that has not merged.
 // Without that change, they could reach a version that was never their target.
 func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
-	earliestChange := object.HighestVersion
-	if isPresentStale && p.present.Record.IsVisible() {
-		earliestChange = p.present.Record.Content.Version
-	}
+	earliestChange, earliestRemoval := object.HighestVersion, object.HighestVersion
 	for index, effect := range p.effects {
 		if offer := &p.offers[index]; !effect.Outcome.IsSettled() {
 			earliestChange = object.MinVersion(earliestChange, offer.Record.Content.Version)
+			if offer.mayRemoveVersion() {
+				earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
+			}
 		}
 	}
 	for index := range p.offers {
@@ -193,14 +193,25 @@ func (p *unitPlan) deferKeyEdits(outcome Outcome, isPresentStale bool) {
 		}
 		edit := keyEdit{KeyEdit: name, record: p.offers[index].Record}
 		registers := edit.getEditedRegisters()
-		mustWait := registers != 0 && edit.Version.After(earliestChange)
+		mustWait := registers != 0 && (edit.Version.After(earliestChange) || isPresentStale && p.mayHaveReplacedPresent(name, outcome))
 		if edit.isRevocation() { // addPendingRevocations applies its ACL at once, but only OutcomeWaiting stores pending offers.
-			mustWait = mustWait && registers != object.ACLRegister && outcome == OutcomeWaiting
+			// An edit in place is one write, so it is split only if its target may have been removed.
+			mayMissTarget := name.Flags&object.KeyEditIsCopy != 0 || edit.Version.After(earliestRemoval)
+			mustWait = mustWait && mayMissTarget && registers != object.ACLRegister && outcome == OutcomeWaiting
 		}
 		if mustWait && !p.mergesCopy(name) {
 			p.effects[index] = OfferEffect{Outcome: outcome}
 		}
 	}
+}
+
+// mayHaveReplacedPresent reports whether the author of edit may have replaced the present version before it. An author
+// that found a null version has not replaced another one above that, because the same write would have replaced both.
+func (p *unitPlan) mayHaveReplacedPresent(edit object.KeyEdit, outcome Outcome) bool {
+	present := &p.present.Record
+	foundLowerNull := edit.Flags&(object.KeyEditFoundNull|object.KeyEditIsCopy) == object.KeyEditFoundNull && edit.Found.Compare(present.GetPosition()) < 0
+	isTarget := outcome == OutcomeWaiting && foundLowerNull && present.GetVersionID() == object.NullVersionID
+	return present.IsVisible() && edit.Version.After(present.Content.Version) && !isTarget
 }
 
 // mayRemoveVersion reports whether o is a version's tombstone, or the record of the null version, which replaces the previous one.

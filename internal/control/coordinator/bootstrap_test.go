@@ -16,6 +16,9 @@ func TestEmptyNodeGetsTheConfigurationFromAnAddedNode(t *testing.T) {
 		d.startNodes(added...)
 		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added...), nil))
 		expected := d.waitUntilSettled().Revision
+		d.waitUntil("the surviving node has the settled configuration", func(*control.Configuration) bool {
+			return d.getNode(b, testNodeCount).GetConfiguration().Revision >= expected
+		})
 		d.stopNodes(slices.Concat(listNodes(a, testNodeCount+1), listNodes(b, testNodeCount), listNodes(witness, 1))...)
 		delete(d.disks, added[0])
 		d.startNodes(added[0])

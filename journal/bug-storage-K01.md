@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent test of storage and recovery
 - Test: `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft)
-- Cost: from cluster version 3, a log record of a few bytes per replica in each tick with writes. If two nodes lose the very end of their logs, the shards that they share need `shard restore`, even those that lost nothing
+- Cost: from cluster version 3, a log record of a few bytes per replica in each sync. If two nodes lose the very end of their logs, the shards that they share need `shard restore`, even those that lost nothing
 
 An acknowledged overwrite was on two replicas, and its record was damaged outside the body on both. After the restart GET returned the previous version, and status had no problem.
 

@@ -181,6 +181,7 @@ func (l *loop) startEntries(completedSyncs uint64) {
 }
 
 func (l *loop) startSync() {
+	l.recordLastEntries()
 	l.needsSync = false
 	l.requestedSyncs++
 	start := l.host.getUptime()
@@ -253,7 +254,6 @@ func (l *loop) handleTick() {
 			watermarks[replica.group.id] = replica.advanceWatermark()
 		}
 	}
-	l.recordLastEntries()
 	l.host.raiseWatermarks(watermarks)
 	l.host.expireExports()
 }

@@ -7,13 +7,13 @@ import (
 )
 
 // A gap in the log does not tell which groups lost entries in it. So the host follows its records with the last
-// entry of every replica, once per tick. A replica has a lost tail if that record names an entry which it
+// entry of every replica, in every sync. A replica has a lost tail if that record names an entry which it
 // lacks, or if no such record follows the gap. An entry in the lost tails of a quorum may have been acknowledged.
 
 // unknownEntry is the end of a lost tail that no record bounds. It is after every entry.
 var unknownEntry = EntryID{Term: math.MaxUint64, Index: math.MaxUint64}
 
-// recordLastEntries needs no sync of its own: without the record, a replay assumes a lost tail.
+// recordLastEntries precedes each sync, so the record is durable before any entry that it names is acknowledged.
 func (l *loop) recordLastEntries() {
 	if !l.records.needsLastEntries || !l.host.hasExtendedFormats() {
 		return

@@ -238,8 +238,12 @@ func TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead(t *testing.T) {
 				c.write(1)
 				time.Sleep(idleDuration)
 				c.crash(node0, node1)
-				c.corruptItem(node0, c.nextItem)
-				c.corruptItem(node1, c.nextItem)
+				for _, id := range []topology.NodeID{node0, node1} {
+					if idleDuration == 0 {
+						c.invertItemByte(id, c.nextItem, 1024) // The first byte of the record after the item.
+					}
+					c.corruptItem(id, c.nextItem)
+				}
 				for range 2 { // Checkpoints and a restart must not erase the evidence.
 					c.crash(threeNodes...)
 					c.start(threeNodes...)
@@ -250,6 +254,19 @@ func TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestShardRecoversFromOneIntactCopyOfAnEntryWrittenDirectlyBeforeACrash(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		c.write(1)
+		time.Sleep(tickInterval / 2) // The third replica syncs the entry.
+		c.crash(threeNodes...)
+		c.corruptItem(node0, c.nextItem)
+		c.corruptItem(node1, c.nextItem)
+		c.start(threeNodes...)
+		c.verify(threeNodes...)
+	})
 }
 
 func TestDamageAfterTheLastEntryOfAnIdleShardStopsNothing(t *testing.T) {

@@ -103,10 +103,11 @@ func (w *worker) sendOffers(ctx context.Context, r request, merge *shard.Merge, 
 }
 
 // getShippedVersion returns the shard's shipped version for this worker's peer. It is zero until a restored
-// shard is reconciled, so that the peer settles no key edit after it has copied the versions.
+// or forced shard is reconciled, so that the peer settles no key edit after it has copied the versions.
 func (w *worker) getShippedVersion() (object.Version, error) {
 	status, err := w.Shard.GetStatus()
-	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) || !w.isReconciled() {
+	isReconciled := w.isReconciled() && w.Shard.IsReconciled(w.options.GetConfiguration().Clusters[w.cluster].ForcedIncarnation)
+	if err != nil || status.PeerIncarnation != uint64(w.identity.ReceiverIncarnation) || !isReconciled {
 		return object.Version{}, err
 	}
 	return status.Shipped, nil

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -90,6 +91,27 @@ func TestStableVersionWaitsForBothClusters(t *testing.T) {
 			h.t.Errorf("the stable version is %v while %v is unshipped", stable, unshipped)
 		}
 		h.waitUntil("the delete is stable", func() bool { return require.Value(h.getWorker(clusterB).GetStableVersion(0)) == latest })
+	})
+}
+
+func TestStableVersionWaitsForTheReconciliationOfAForcedShard(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.failOver()
+		next := *h.configuration.Load()
+		next.Clusters = maps.Clone(next.Clusters)
+		next.Clusters[clusterB] = new(*next.Clusters[clusterB])
+		next.Clusters[clusterB].ForcedIncarnation = 1
+		h.configuration.Store(&next)
+		deleted := h.deleteObject("key")
+		h.requireConvergence()
+		time.Sleep(10 * heartbeatInterval)
+		for _, site := range []topology.Site{clusterA, clusterB} {
+			if stable := require.Value(h.getWorker(site).GetStableVersion(0)); !deleted.After(stable) {
+				h.t.Errorf("cluster %s has stable version %v, expected one below %v", site, stable, deleted)
+			}
+		}
+		h.requireNoError(h.getWorker(clusterB).Commit(h.t.Context(), &shard.FinishRestore{Incarnation: 1}))
+		h.waitUntil("the delete is stable", func() bool { return require.Value(h.getWorker(clusterA).GetStableVersion(0)) == deleted })
 	})
 }
 

@@ -6,10 +6,10 @@ import (
 )
 
 // GetStableVersion returns a version through which both clusters have shipped
-// shard id. It is zero if the node does not lead the shard, and until a forced one is reconciled.
+// shard id. It is zero if the node does not lead the shard.
 func (s *Service) GetStableVersion(id topology.ShardID) (object.Version, error) {
 	w := s.runner.GetWorker(id)
-	if w == nil || !w.Shard.IsReconciled(s.options.GetConfiguration().Clusters[s.cluster].ForcedIncarnation) {
+	if w == nil {
 		return object.Version{}, nil
 	}
 	shipped, err := w.getShippedVersion()

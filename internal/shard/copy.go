@@ -32,14 +32,17 @@ func (m *MarkForCopy) apply(tx *transaction) (any, error) {
 	if m.PeerIncarnation < progress.PeerIncarnation || !progress.IsScanning || m.From != progress.NextKey {
 		return nil, nil
 	}
-	for _, entry := range m.Entries {
+	keys := make([]object.Key, len(m.Entries))
+	for index, entry := range m.Entries {
+		keys[index] = entry.Key
 		if err := tx.enqueueDirty(entry); err != nil {
 			return nil, err
 		}
 		progress.NextKey = object.Key{Bucket: entry.Key.Bucket, Name: entry.Key.Name + "\x00"}
 	}
 	progress.IsScanning, progress.EndPosition = !m.IsLast, tx.state.Dirty.Tail
-	return nil, nil
+	// The peer drops a key edit that is collected here, so the copy must carry the effect of each stable one.
+	return nil, tx.settleKeys(keys)
 }
 
 // PlanCopy returns the next command of the copy to peerIncarnation, with at

@@ -19,6 +19,13 @@ func (e *testEndpoint) editKey(epoch object.Epoch, registers object.Registers) {
 	e.write(&Write{ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationEdit, Versioning: VersioningEnabled, Record: record, Registers: registers})
 }
 
+func (e *testEndpoint) copyRecords(receiver *testEndpoint) {
+	require.NoError(e.t, e.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
+		receiver.run(&Merge{HasUnits: true, Offers: []Offer{{Key: key, Record: *record}}})
+		return true
+	}))
+}
+
 func TestPendingOffersEndWithTheIncarnationOfTheirSender(t *testing.T) {
 	link := newTestLink(t)
 	link.a.put(testKey, "body")
@@ -71,16 +78,38 @@ func TestRestoredShardDropsTheKeyEditsThatItsPeerHasSettled(t *testing.T) {
 	link.finishMaintenance()
 
 	restored := outdated.b
-	require.NoError(t, link.a.ScanRecords(object.Key{}, func(key object.Key, record *object.Record) bool {
-		restored.run(&Merge{HasUnits: true, Offers: []Offer{{Key: key, Record: *record}}})
-		return true
-	}))
+	link.a.copyRecords(restored)
 	restored.run(new(require.Value(link.a.FindCollected(&CollectedQuery{Keys: restored.listStoredKeys()})).Deletes))
 	for _, moment := range []string{"restore", "collection"} {
 		if actual, expected := restored.listKeyVersions(), link.a.listKeyVersions(); !slices.Equal(actual, expected) {
 			t.Errorf("after the %s, the restored shard holds %v, expected %v", moment, actual, expected)
 		}
 		restored.run(&CollectTombstones{Stable: link.a.getStable()})
+	}
+}
+
+func TestCopyCarriesAStableKeyEditThatIsCollectedLater(t *testing.T) {
+	link := newTestLink(t)
+	link.a.addKeyVersion()
+	link.finishMaintenance()
+	link.a.addKeyVersion()
+	link.a.write(&Write{Operation: OperationDelete, Key: object.Key{Bucket: testKey.Bucket, Name: "other"}}) // Its tombstone is collected first.
+	link.b.editKey(2, object.ACLRegister)
+	link.a.shipKeyUnit()
+	link.b.shipKeyUnit()
+	stable, expected := object.Epoch(2).GetEndVersion(), link.b.listKeyVersions()
+	link.a.run(&CollectTombstones{Stable: stable, Limit: 1})
+
+	for range 2 { // The start of the scan, and its only page.
+		link.a.run(require.Value(link.a.PlanCopy(1, 100)))
+	}
+	link.a.copyRecords(link.b)
+	link.a.run(&link.a.readKeyUnit().settle)
+	link.a.run(&CollectTombstones{Stable: stable})
+	collected := require.Value(link.a.FindCollected(&CollectedQuery{Incarnation: 1, Keys: link.b.listStoredKeys()}))
+	link.b.run(&collected.Deletes)
+	if actual := link.b.listKeyVersions(); !collected.IsCopied || !slices.Equal(actual, expected) || !actual[0].isPublic {
+		t.Errorf("with IsCopied = %t, the reconciled shard holds %v, expected the public %v", collected.IsCopied, actual, expected)
 	}
 }
 

@@ -136,6 +136,18 @@ func (tx *transaction) settleKey(key object.Key) error {
 	return nil
 }
 
+// settleKeys calls settleKey once for each run of keys that belong to one object.
+func (tx *transaction) settleKeys(keys []object.Key) error {
+	for index, key := range keys {
+		if key = key.GetObjectKey(); index == 0 || key != keys[index-1].GetObjectKey() {
+			if err := tx.settleKey(key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // settleStableEdits must precede the collection of entries, because an edit's target depends on the tombstones that are later than the edit.
 func (tx *transaction) settleStableEdits(entries []tombstoneEntry) error {
 	if !tx.state.mayHaveSentinels() {

@@ -67,14 +67,7 @@ func (a *ApplyCollectedDeletes) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 	}
-	for index, key := range a.Keys {
-		if key = key.GetObjectKey(); index == 0 || key != a.Keys[index-1].GetObjectKey() {
-			if err := tx.settleKey(key); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return nil, nil
+	return nil, tx.settleKeys(a.Keys)
 }
 
 func (a *ApplyCollectedDeletes) applyToRecord(tx *transaction, key object.Key) error {

@@ -7921,7 +7921,11 @@ func (z *pendingUnit) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.SenderIncarnation)
-	o = msgp.AppendBool(o, z.IsPulled)
+	o, err = z.PulledVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PulledVersion")
+		return
+	}
 	return
 }
 
@@ -7967,9 +7971,9 @@ func (z *pendingUnit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsPulled, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.PulledVersion.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsPulled")
+			err = msgp.WrapError(err, "PulledVersion")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7993,7 +7997,7 @@ func (z *pendingUnit) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + z.PulledVersion.Msgsize()
 	return
 }
 

@@ -198,13 +198,19 @@ func TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion(t *te
 
 func TestPendingOffersDecideConditionsOnlyAfterAPull(t *testing.T) {
 	link := newTestLink(t)
-	removed := link.a.addKeyVersion()
+	removed := []object.Key{link.a.addKeyVersion(), link.a.addKeyVersion()}
 	link.a.addKeyVersion()
 	link.finishMaintenance()
+	for index, key := range removed { // The second upload finds the pending row of the first.
+		checkPendingUpload(t, link, key, byte(index+1))
+	}
+}
+
+func checkPendingUpload(t *testing.T, link *testLink, removed object.Key, digest byte) {
 	link.a.write(&Write{Operation: OperationDelete, Versioning: VersioningExact, Key: removed})
 	upload := makeInlineRecord("body")
-	upload.Content.MD5[0] = 1
-	link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: upload}, []byte("body"))
+	upload.Content.MD5[0] = digest
+	uploaded := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: upload}, []byte("body"))
 	merge := link.a.readKeyUnit().merge // It has no body.
 	merge.Units = []Unit{{End: len(merge.Offers)}}
 	for _, expected := range []WriteStatus{StatusApplied, StatusPreconditionFailed} {
@@ -219,4 +225,5 @@ func TestPendingOffersDecideConditionsOnlyAfterAPull(t *testing.T) {
 			t.Errorf("with IsPull = %t, the conditional edit has status %d, expected %d", merge.IsPull, status, expected)
 		}
 	}
+	link.a.shipKey(testKey.MakeVersionKey(uploaded.Target.GetID()))
 }

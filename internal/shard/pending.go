@@ -16,15 +16,15 @@ import (
 type pendingUnit struct {
 	Offers            []Offer
 	SenderIncarnation uint64
-	IsPulled          bool // A pull has brought or repeated an offer.
-	isStored          bool `msg:"-"`
+	PulledVersion     object.Version // The latest content when a pull last brought or repeated an offer.
+	isStored          bool           `msg:"-"`
 }
 
 func (v view) loadPending(key object.Key) (pending *pendingUnit, err error) {
 	pending = new(pendingUnit)
 	pending.isStored, err = getValue(v.rows, makePendingKey(key), pending)
 	if pending.SenderIncarnation < v.state.Copy.PeerIncarnation { // The sender was rebuilt or restored, so the bodies may be lost.
-		pending.Offers, pending.IsPulled = nil, false
+		pending.Offers, pending.PulledVersion = nil, object.Version{}
 	}
 	return pending, err
 }
@@ -60,14 +60,17 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 			offers = append(offers, Offer{Key: offer.Key, Record: offer.Record})
 		}
 	}
-	if len(offers) == len(pending.Offers) && (pending.IsPulled || !m.IsPull) || err != nil {
+	if len(offers) == len(pending.Offers) && (!m.IsPull || pending.PulledVersion == pending.getLatestContent()) || err != nil {
 		return nil, err
 	}
-	pending.Offers, pending.IsPulled = offers[:0], pending.IsPulled || m.IsPull
+	pending.Offers = offers[:0]
 	for index, offer := range offers {
 		if latestIndexes[offer.Key] == index {
 			pending.Offers = append(pending.Offers, offer)
 		}
+	}
+	if m.IsPull {
+		pending.PulledVersion = pending.getLatestContent()
 	}
 	return pending, nil
 }
@@ -184,10 +187,17 @@ func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
 
 func (s *Shard) findPending(source cursorSource, key object.Key) (*object.Record, error) {
 	pending, err := source.loadPending(key)
-	if err != nil || len(pending.Offers) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	plan, err := (&Merge{HasUnits: true}).evaluateOffers(s, source.view, pending.Offers)
+	return s.findPendingAmong(source, key, pending.Offers)
+}
+
+func (s *Shard) findPendingAmong(source cursorSource, key object.Key, offers []Offer) (*object.Record, error) {
+	if len(offers) == 0 {
+		return nil, nil
+	}
+	plan, err := (&Merge{HasUnits: true}).evaluateOffers(s, source.view, offers)
 	if err == nil {
 		err = plan.findCurrentVersions(s, source)
 	}
@@ -231,7 +241,12 @@ func (w *Write) evaluatePending(tx *transaction) (WriteStatus, error) {
 	if w.Condition == nil || tx.state.PendingCount == 0 {
 		return StatusApplied, nil
 	}
-	if stored, err := tx.getView().loadPending(w.Key); err != nil || !stored.IsPulled {
+	stored, err := tx.getView().loadPending(w.Key)
+	if err != nil {
+		return StatusApplied, err
+	}
+	pulledOffers := slices.DeleteFunc(stored.Offers, func(offer Offer) bool { return offer.Record.Content.Version.After(stored.PulledVersion) })
+	if pulled, err := tx.findPendingAmong(tx.getCursorSource(), w.GetReadKey(), pulledOffers); pulled == nil || err != nil {
 		return StatusApplied, err
 	}
 	pending, err := tx.findPending(tx.getCursorSource(), w.GetReadKey())

@@ -17,8 +17,8 @@ func TestStorageTestsCatchDefects(t *testing.T) {
 		}, "./internal/storage/segmentlog", "TestRestartAfterFailedFsyncWritesTheRecordsAgain", "only in the page cache"},
 		"a damaged replica trusts a bare quorum": {patch{
 			"internal/multiraft/confirmation.go",
-			" && (!r.state.isDamaged || r.salvage.isLastKnown)",
-			"",
+			"case r.mayLackCommittedTail(summary):",
+			"case r.state.isDamaged && summary.membership.hasQuorum(hasReplied):\nisConfirmed = true\ncase r.mayLackCommittedTail(summary):",
 		}, "./internal/multiraft", "TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy", "expected no leader"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })

@@ -23,6 +23,13 @@ func (c *Configuration) UpdateAwaitedNodes(contributors []topology.NodeID) {
 	c.AwaitedNodes = SubtractNodes(c.AwaitedNodes, contributors)
 }
 
+// canAwaitNodes reports whether the cluster that was taken for stopped has been neither promoted nor rebuilt since replaced.
+func (c *Configuration) canAwaitNodes(replaced *Configuration) bool {
+	stopped := c.GetForcedCluster().GetPeer()
+	register := makeClusterRegister(stopped)
+	return !c.hasBeenPromotedSince(replaced, stopped) && !c.Clusters[stopped].Rebuilding && c.ChangeRevisions[register] <= replaced.ChangeRevisions[register]
+}
+
 // ListAwaitedNodes returns the nodes without which the nodes at site cannot tell
 // whether their disks are old. The removal of a node gives up its watermarks.
 func (c *Configuration) ListAwaitedNodes(site topology.Site) []topology.NodeID {

@@ -143,13 +143,15 @@ func TestMergeKeepsTheLatestChangeOfEachRegisterInAnyOrderOfNodes(t *testing.T) 
 	}
 }
 
-func TestMergeAwaitsTheSuccessorOfAnAwaitedWitness(t *testing.T) {
-	replaced, successor := newTestState(t), newNodes(topology.Witness, 1, 1)
-	s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
-	s.UpdateAwaitedNodes(s.ListNodeIDs(b))
-	replaced.applyCommands(ChangeNodes{Add: successor, Remove: replaced.ListNodeIDs(topology.Witness)})
-	s.applyCommands(ActivateEpoch{Epoch: s.Pending.Epoch}, MergeConfiguration{Replaced: replaced.Configuration})
-	if awaited := s.ListAwaitedNodes(a); !slices.Contains(awaited, successor[0].ID) {
-		t.Errorf("cluster a awaits the nodes %v, expected %s among them", awaited, successor[0].ID)
+func TestMergeAwaitsTheSuccessorOfTheWitness(t *testing.T) {
+	for _, contributors := range [][]topology.Site{{b}, {b, topology.Witness}} {
+		replaced, successor := newTestState(t), newNodes(topology.Witness, 1, 1)
+		s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
+		s.UpdateAwaitedNodes(s.ListNodeIDs(contributors...))
+		replaced.applyCommands(ChangeNodes{Add: successor, Remove: replaced.ListNodeIDs(topology.Witness)})
+		s.applyCommands(ActivateEpoch{Epoch: s.Pending.Epoch}, MergeConfiguration{Replaced: replaced.Configuration})
+		if awaited := s.ListAwaitedNodes(a); !slices.Contains(awaited, successor[0].ID) {
+			t.Errorf("with watermarks from %v, cluster a awaits the nodes %v, expected %s among them", contributors, awaited, successor[0].ID)
+		}
 	}
 }

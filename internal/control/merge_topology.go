@@ -99,7 +99,7 @@ func (c *Configuration) mergeWitness(replaced *Configuration) {
 	own := c.ListStayingNodes(topology.Witness)[0].ID
 	if replaced.IsMember(own) || replaced.IsRetired(own) {
 		if other := replaced.ListStayingNodes(topology.Witness)[0].ID; !c.IsRetired(other) && !slices.Contains(c.Leaving, other) {
-			if !c.IsMember(other) && slices.Contains(c.AwaitedNodes, own) { // The successor has the last watermarks.
+			if !c.IsMember(other) && c.canAwaitNodes(replaced) { // The successor has the last watermarks.
 				c.AwaitedNodes = append(c.AwaitedNodes, other)
 			}
 			c.mergeMembers(replaced, topology.Witness)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
@@ -20,10 +21,20 @@ func (h *Host) HandOffLeadership(ctx context.Context) error {
 	return nil
 }
 
+// YieldControlLeadership starts a handoff that applies only to control groups, and ends after duration.
+func (h *Host) YieldControlLeadership(duration time.Duration) {
+	h.controlHandoffExpiry.Store(int64(h.getUptime() + duration))
+}
+
+func (r *replica) isHandingOff() bool {
+	host := r.group.host
+	return host.isHandingOff.Load() || r.group.id.IsControl() && host.getUptime() < time.Duration(host.controlHandoffExpiry.Load())
+}
+
 // getAdvertisedIndex returns the applied index that the replica reports to its leader. During a
 // handoff it is zero, so that the leader does not count the replica as caught up.
 func (r *replica) getAdvertisedIndex() uint64 {
-	if r.group.host.isHandingOff.Load() {
+	if r.isHandingOff() {
 		return 0
 	}
 	return r.applied.entry.Index

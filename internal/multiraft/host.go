@@ -71,6 +71,8 @@ type Host struct {
 	counters counters
 
 	isHandingOff atomic.Bool
+	// controlHandoffExpiry is the uptime until which YieldControlLeadership applies.
+	controlHandoffExpiry atomic.Int64
 
 	// groupsLock is a semaphore for assignments and for changes of groups, which is copied on write.
 	groupsLock  chan struct{}

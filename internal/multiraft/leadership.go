@@ -218,7 +218,7 @@ func (r *replica) listTransferTargets() []topology.NodeID {
 	switch {
 	case r.applied.membership.outgoing == r.self:
 		return r.applied.membership.voters
-	case isStalled && !r.isQuorumSlow() || r.isLeaving() || r.group.host.isHandingOff.Load():
+	case isStalled && !r.isQuorumSlow() || r.isLeaving() || r.isHandingOff():
 		return r.desiredVoters
 	case r.isWitnessCutOff():
 		return r.desiredVoters

@@ -93,6 +93,8 @@ func TestRollbackAfterGracefulStopsWaitsForTheOtherHolder(t *testing.T) {
 	restartNode1 := func(c *testCluster) {
 		c.start(node1)
 		c.waitUntil("node1 is confirmed", func() bool { return !c.getGroup(node1).GetStatus().Recovering })
+		// Until the confirmation is synced, a snapshot is that of the stopped node, which only a watermark exposes.
+		c.check(c.getHost(node1).options.Log.WaitDurable())
 	}
 	// Each function stops node2, and leaves node1 stopped or running on the disk to which it is rolled back.
 	for name, prepare := range map[string]func(*testCluster){

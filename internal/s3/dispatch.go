@@ -181,7 +181,7 @@ func (r *request) finishResponse(err error) {
 		return
 	}
 	r.recordResponse()
-	r.preventRepetition(err)
+	r.regulateRepetition(err)
 }
 
 // recordResponse adds the request to the counters and the access log. A streamed body counts once it has ended.

@@ -2,10 +2,13 @@ package s3
 
 import (
 	"errors"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
 // Request headers that a load balancer sets. Their values are ignored.
@@ -18,12 +21,22 @@ const (
 	headerRepeats503 = "x-epochstore-repeats-503"
 )
 
+// notPrimaryDelay is how long the health checks of the generated HAProxy configuration take to mark a node down.
+// HAProxy does not pause between retries, so immediate refusals would exhaust them on the nodes of the former primary.
+const notPrimaryDelay = 500 * time.Millisecond
+
 func (r *request) hasLoadBalancerHeader(name string) bool { return r.Headers.Get(name) != "" }
 
-// preventRepetition keeps a load balancer from multiplying an overload, or the wait for an unavailable shard.
-func (r *request) preventRepetition(err error) {
-	isShared := errors.Is(err, gateway.ErrOverloaded) || errors.Is(err, gateway.ErrUnavailable)
-	if isShared && r.http.Response.StatusCode() == fasthttp.StatusServiceUnavailable && r.hasLoadBalancerHeader(headerRepeats503) {
+// regulateRepetition adapts a 503 for err to a load balancer that repeats requests.
+func (r *request) regulateRepetition(err error) {
+	if r.http.Response.StatusCode() != fasthttp.StatusServiceUnavailable || !r.hasLoadBalancerHeader(headerRepeats503) {
+		return
+	}
+	switch {
+	case errors.Is(err, gateway.ErrOverloaded), errors.Is(err, gateway.ErrUnavailable):
+		// Repetitions would multiply the overload, or the wait for an unavailable shard.
 		r.http.SetStatusCode(fasthttp.StatusTooManyRequests)
+	case errors.Is(err, gateway.ErrNotPrimary), errors.Is(err, control.ErrNotPrimary):
+		_ = wait.Sleep(r.server.ctx, notPrimaryDelay) // A shutdown only shortens the delay.
 	}
 }

@@ -40,6 +40,7 @@ core.register_task(function()
             timeout_seconds_by_server[name] = has_timed_out and (timeout_seconds_by_server[name] or 0) + 1 or 0
             if timeout_seconds_by_server[name] >= frozen_timeout_seconds then
                 server:shut_sess()
+                core.backends["primary_nodes"].servers[name]:shut_sess()
             end
         end
     end

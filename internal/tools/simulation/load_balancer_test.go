@@ -22,6 +22,23 @@ func TestStandbyRefusesAReadForThePrimaryOnly(t *testing.T) {
 	})
 }
 
+func TestRefusalWithoutALeaseOutlastsTwoHealthChecks(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		const markDownDuration = 500 * time.Millisecond // From "inter 250ms fall 2" in deploy/haproxy.cfg.
+		headers := []s3client.Header{{Name: "x-epochstore-primary-only", Value: "true"}, {Name: "x-epochstore-repeats-503", Value: "true"}}
+		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+			measureRefusal := func(headers []s3client.Header) time.Duration {
+				start := time.Now()
+				f.requireStatus(topology.ClusterB, s3client.Request{Method: method, Key: "key", Headers: headers}, http.StatusServiceUnavailable, method+" on the standby")
+				return time.Since(start)
+			}
+			if direct, proxied := measureRefusal(headers[:1]), measureRefusal(headers); direct >= markDownDuration || proxied < markDownDuration {
+				f.t.Errorf("%s was refused after %s without %s and after %s with it, expected only the latter to take %s", method, direct, headers[1].Name, proxied, markDownDuration)
+			}
+		}
+	})
+}
+
 func TestHeldWriteNeedsAnOpenConnection(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		options := f.makeWorkloadOptions("", nil).Client

@@ -43,7 +43,7 @@ type Bucket struct {
 
 // Client is the sender of a request.
 type Client interface {
-	// HasDisconnectedBefore reports whether the request arrived before epoch, and its client has since gone.
+	// HasDisconnectedBefore reports whether the request may have been sent before epoch, and its client has since gone.
 	HasDisconnectedBefore(epoch object.Epoch) bool
 }
 

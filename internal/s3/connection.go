@@ -8,9 +8,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
 
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
@@ -35,10 +37,38 @@ const (
 type clientListener struct {
 	net.Listener
 	server *Server
+	// epoch is a lower bound for the epoch in which each connection in the listen backlog was opened.
+	epoch object.Epoch
+}
+
+// advanceEpoch raises l.epoch to the current epoch if the listen backlog is empty.
+func (l *clientListener) advanceEpoch() {
+	if epoch := l.server.control.GetConfiguration().Epoch; epoch > l.epoch && !hasPendingInput(l.Listener) {
+		l.epoch = epoch
+	}
+}
+
+// hasPendingInput reports whether the kernel holds a connection for socket, if that is a listener, or else data
+// or a close. It returns true on an error, and false for a socket without a file descriptor.
+func hasPendingInput(socket io.Closer) (isPending bool) {
+	kernelSocket, hasDescriptor := socket.(syscall.Conn)
+	if !hasDescriptor {
+		return false
+	}
+	raw, err := kernelSocket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	err = raw.Control(func(descriptor uintptr) {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+		isPending = err != nil || readyCount > 0
+	})
+	return err != nil || isPending
 }
 
 func (l *clientListener) Accept() (net.Conn, error) {
 	for {
+		l.advanceEpoch()
 		accepted, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && l.server.ctx.Err() != nil {
 			return nil, io.EOF
@@ -48,7 +78,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 			time.Sleep(acceptBackoff)
 			continue
 		}
-		connection := &clientConnection{Conn: accepted, set: &l.server.connections, throttle: l.server.throttle, timeout: l.server.options.ClientTimeout}
+		connection := &clientConnection{Conn: accepted, set: &l.server.connections, throttle: l.server.throttle, timeout: l.server.options.ClientTimeout, epoch: l.epoch}
 		if l.server.connections.addConnection(connection, maxConnectionCount) {
 			return connection, nil
 		}
@@ -63,6 +93,9 @@ type clientConnection struct {
 	set      *connectionSet
 	throttle scheduler.Throttle
 	timeout  time.Duration
+	// epoch is the listener's at the accept, and then the latest in which a probe found the connection open.
+	// A request can wait in the socket for any time, as while the process is paused, so it may date from this epoch.
+	epoch object.Epoch
 
 	// isBusy is set while a read or an authenticated write is being handled.
 	isBusy atomic.Bool

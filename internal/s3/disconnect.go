@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -11,7 +13,7 @@ import (
 )
 
 const (
-	// disconnectProbeTimeout is how long a write that has outlasted its epoch reads from its connection.
+	// disconnectProbeTimeout is how long a write that may have outlasted its epoch reads from its connection.
 	disconnectProbeTimeout = 25 * time.Millisecond
 	// heldProbeTimeout lets a load balancer relay the close that follows the body of a held write.
 	heldProbeTimeout = time.Second
@@ -23,7 +25,8 @@ const (
 type clientPresence struct {
 	mutex           sync.Mutex    // The writes of DeleteObjects are concurrent.
 	probeDone       chan struct{} // Not nil during a probe.
-	epoch           object.Epoch  // In which the request arrived.
+	epoch           object.Epoch  // The earliest in which the client may have abandoned the request.
+	connectedEpoch  object.Epoch  // The latest in which the client was known to wait.
 	probedAt        time.Time
 	hasDisconnected bool
 }
@@ -45,6 +48,9 @@ func (r *request) HasDisconnectedBefore(epoch object.Epoch) bool {
 	case (isHeld || epoch > presence.epoch) && !presence.hasDisconnected && time.Since(presence.probedAt) > probeLifetime:
 		r.updatePresence(disconnectProbeTimeout)
 	}
+	if !presence.hasDisconnected {
+		presence.connectedEpoch = max(presence.connectedEpoch, epoch)
+	}
 	return presence.hasDisconnected
 }
 
@@ -62,10 +68,29 @@ func (r *request) updatePresence(timeout time.Duration) {
 // probeDisconnect reports whether the client has closed its connection. The handler must have read what it needs of the body.
 func (r *request) probeDisconnect(timeout time.Duration) bool {
 	connection := r.http.Conn()
-	_ = connection.SetReadDeadline(time.Now().Add(timeout)) // If it fails, so does the read.
-	discardedSize, err := io.Copy(io.Discard, connection)
-	if discardedSize > 0 { // A client repeats pipelined requests on a new connection.
-		r.http.SetConnectionClose()
+	for {
+		_ = connection.SetReadDeadline(time.Now().Add(timeout)) // If it fails, so does the read.
+		discardedSize, err := io.Copy(io.Discard, connection)
+		if discardedSize > 0 { // A client repeats pipelined requests on a new connection.
+			r.http.SetConnectionClose()
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return true
+		}
+		// If the process stalled for timeout, the read expired without examining the socket.
+		if discardedSize > 0 || !hasPendingInput(unwrapConnection(connection)) {
+			return false
+		}
 	}
-	return !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// unwrapConnection returns the connection that the listener of Serve accepted.
+func unwrapConnection(connection net.Conn) net.Conn {
+	switch wrapper := connection.(type) {
+	case *tls.Conn:
+		return unwrapConnection(wrapper.NetConn())
+	case *clientConnection:
+		return wrapper.Conn
+	}
+	return connection
 }

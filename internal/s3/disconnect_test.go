@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 // Virtual time stops for good if a write waits for a mutex that the probe holds.
@@ -44,4 +47,31 @@ func TestLaterAttemptOfAWriteProbesAgain(t *testing.T) {
 			t.Error("HasDisconnectedBefore = false for a client that closed after the first probe")
 		}
 	})
+}
+
+// stalledConnection lets its first read deadline expire before the read, as a pause of the process does.
+type stalledConnection struct {
+	*net.TCPConn
+	hasStalled bool
+}
+
+func (c *stalledConnection) SetReadDeadline(deadline time.Time) error {
+	if !c.hasStalled {
+		c.hasStalled, deadline = true, time.Unix(1, 0)
+	}
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+func TestStalledProbeDetectsAClose(t *testing.T) {
+	listener := require.Value(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	require.NoError(t, require.Value(net.Dial("tcp", listener.Addr().String())).Close())
+	connection := require.Value(listener.AcceptTCP())
+	defer connection.Close()
+	require.Value(io.ReadAll(connection)) // It returns once the close has arrived.
+	r := &request{server: new(Server), http: new(fasthttp.RequestCtx)}
+	r.http.Init2(&clientConnection{Conn: &stalledConnection{TCPConn: connection}}, nil, false)
+	if !r.HasDisconnectedBefore(2) {
+		t.Error("HasDisconnectedBefore = false for a client that closed before the probe")
+	}
 }

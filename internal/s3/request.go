@@ -61,12 +61,15 @@ type request struct {
 func (s *Server) acquireRequest(http *fasthttp.RequestCtx) *request {
 	r := s.requests.Get().(*request)
 	r.http, r.id, r.startedAt, r.operation = http, s.lastRequestID.Add(1), time.Now(), &unknownOperation
-	r.presence.epoch = s.control.GetConfiguration().Epoch
+	r.presence.epoch = getConnection(http).epoch
 	http.Response.Header.DisableNormalizing() // Clients expose the case of x-amz-meta-* names.
 	return r
 }
 
 func (s *Server) releaseRequest(r *request) {
+	if r.presence.connectedEpoch > r.presence.epoch && !r.presence.hasDisconnected {
+		getConnection(r.http).epoch = r.presence.connectedEpoch
+	}
 	r.body.reset()
 	r.resetGranted()
 	*r = request{

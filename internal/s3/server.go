@@ -125,7 +125,7 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections on listener until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = &clientListener{Listener: listener, server: s}
+	listener = &clientListener{Listener: listener, server: s, epoch: 1}
 	// Shutdown may have run before fasthttp knew the listener.
 	defer context.AfterFunc(s.ctx, func() { _ = listener.Close() })()
 	if s.options.TLSConfig != nil {

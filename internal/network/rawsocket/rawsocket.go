@@ -10,13 +10,19 @@ package rawsocket
 
 import "net"
 
-// WrapListener returns a listener that applies Wrap to each accepted connection.
-func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
+// WrapListener returns a listener that applies Wrap to each accepted connection, and implements
+// syscall.Conn. It returns inner itself unless that is a *net.TCPListener.
+func WrapListener(inner net.Listener) net.Listener {
+	if tcp, isTCP := inner.(*net.TCPListener); isTCP {
+		return listener{tcp}
+	}
+	return inner
+}
 
-type listener struct{ net.Listener }
+type listener struct{ *net.TCPListener }
 
 func (l listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
+	accepted, err := l.TCPListener.Accept()
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,13 @@ func (p *pastVersion) existedAt(version object.Version) bool {
 	return version.After(p.position.Version) && (p.record.IsVisible() || p.record.Content.Version.After(version))
 }
 
+// applyRemoval ends p at removal, if it existed then.
+func (p *pastVersion) applyRemoval(removal object.Version) {
+	if p.existedAt(removal) {
+		p.record = object.NewTombstone(removal)
+	}
+}
+
 func (p *pastVersion) isNull() bool {
 	return p.key.IsObject() || p.record.Content.Flags.MayCoverVersions()
 }
@@ -41,7 +48,8 @@ type keyHistory struct {
 }
 
 // loadHistory returns the past versions of key, down to a stable one beneath which none of edits can reach.
-func (v view) loadHistory(key object.Key, edits keyEdits) (keyHistory, error) {
+// removals, which may be nil, maps the key of a row to a pending write that removes or replaces its version.
+func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Key]object.Version) (keyHistory, error) {
 	var null recordRow
 	if err := null.load(v, key); err != nil {
 		return keyHistory{}, err
@@ -55,11 +63,13 @@ func (v view) loadHistory(key object.Key, edits keyEdits) (keyHistory, error) {
 		lowestFound = slices.MinFunc(edits, func(x, y *keyEdit) int { return x.Found.Compare(y.Found) }).Found
 	}
 	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
+	nullRow.applyRemoval(removals[key])
 	versions := []*pastVersion{nullRow}
 	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
 	err = scanValues(v.rows, makeRecordKey(first), makeRecordKey(end), func(rowKey []byte, stored *storedRecord) bool {
 		past := &pastVersion{key: decodeRecordKey(rowKey), record: stored.Record}
 		past.position = past.key.GetVersionID()
+		past.applyRemoval(removals[past.key])
 		if applyCoveringVersion(&past.record, purge); past.record.IsVisible() || isRemoval(past.key, &past.record) {
 			versions = append(versions, past)
 		}

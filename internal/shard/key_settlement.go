@@ -102,7 +102,7 @@ func (tx *transaction) settleKey(key object.Key) error {
 	if err != nil {
 		return err
 	}
-	history, err := source.loadHistory(key, edits)
+	history, err := source.loadHistory(key, edits, nil)
 	if err != nil {
 		return err
 	}
@@ -205,7 +205,14 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 // settleCopySource sets the source of tree.edits[index]. The edit's row keeps what is final of it, because the source may be removed.
 func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snapshotIndexes []int, index, stableCount int) error {
 	edit, stored := tree.edits[index], tree.edits[index].record
-	for _, past := range history.listCopySources(edit.Found) {
+	history.deriveCopySource(tree, snapshotIndexes, index, stableCount, tx.state.Stable)
+	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
+}
+
+// deriveCopySource is settleCopySource without the write.
+func (h keyHistory) deriveCopySource(tree *editTree, snapshotIndexes []int, index, stableCount int, stable object.Version) {
+	edit := tree.edits[index]
+	for _, past := range h.listCopySources(edit.Found) {
 		record := past.record
 		record.RemoveDerivedEdits()
 		edit.inheritRegisters(past.key, &record)
@@ -216,8 +223,8 @@ func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snap
 		}
 	}
 	// A later write to the null version does not show whether the source had lasted until then.
-	isOverwritten := edit.Flags&object.KeyEditFoundNull != 0 && history.nullRow.position.Version.After(edit.Version)
-	if !isOverwritten && history.wasFoundRemoved(edit, tx.state.Stable) {
+	isOverwritten := edit.Flags&object.KeyEditFoundNull != 0 && h.nullRow.position.Version.After(edit.Version)
+	if !isOverwritten && h.wasFoundRemoved(edit, stable) {
 		edit.endInheritance()
 	}
 	source := object.Record{Content: object.Content{Version: edit.Found.Version}, Tags: edit.record.Tags, ACL: edit.record.ACL}
@@ -225,7 +232,6 @@ func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snap
 	edit.raiseInheritedRegisters(&source)
 	tree.applyEdits(&source, edit.Found, stableCount, index)
 	edit.source = source
-	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
 }
 
 // settlePastMarkers is settleImplicitMarker for the deletes that have been replaced. One that was no marker ends where it began.

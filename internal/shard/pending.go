@@ -182,9 +182,22 @@ func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
 		return nil, err
 	}
 	defer release()
-	return s.findPending(source, key)
+	pending, err := source.loadPending(key)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.evaluatePendingOffers(source, pending.Offers)
+	if plan == nil {
+		return nil, err
+	}
+	record, err := selectPendingRecord(source.view, plan, key)
+	if err == nil && record != nil && record.HasContent() {
+		err = plan.deriveKeyEdits(source.view, record)
+	}
+	return record, err
 }
 
+// findPending is FindPending without the effect of key edits, for callers that need only the content.
 func (s *Shard) findPending(source cursorSource, key object.Key) (*object.Record, error) {
 	pending, err := source.loadPending(key)
 	if err != nil {
@@ -194,6 +207,15 @@ func (s *Shard) findPending(source cursorSource, key object.Key) (*object.Record
 }
 
 func (s *Shard) findPendingAmong(source cursorSource, key object.Key, offers []Offer) (*object.Record, error) {
+	plan, err := s.evaluatePendingOffers(source, offers)
+	if plan == nil {
+		return nil, err
+	}
+	return selectPendingRecord(source.view, plan, key)
+}
+
+// evaluatePendingOffers returns nil after an error, or if offers is empty.
+func (s *Shard) evaluatePendingOffers(source cursorSource, offers []Offer) (*unitPlan, error) {
 	if len(offers) == 0 {
 		return nil, nil
 	}
@@ -204,6 +226,11 @@ func (s *Shard) findPendingAmong(source cursorSource, key object.Key, offers []O
 	if err != nil {
 		return nil, err
 	}
+	return plan, nil
+}
+
+// selectPendingRecord returns the record of key after the offers of plan, or nil if they cannot change it.
+func selectPendingRecord(source view, plan *unitPlan, key object.Key) (_ *object.Record, err error) {
 	if present := &plan.present.Record; key.IsCurrentVersion() && (isAbove(present, &plan.current) || isAbove(&plan.current, present)) {
 		return &plan.current, nil
 	}
@@ -216,7 +243,7 @@ func (s *Shard) findPendingAmong(source cursorSource, key object.Key, offers []O
 	}
 	row := &plan.present
 	if !key.IsCurrentVersion() {
-		err = row.load(source.view, key)
+		err = row.load(source, key)
 	}
 	for index, offer := range plan.offers { // A deferred grant may target any version that precedes it, or the source of a self-copy.
 		if !offer.Key.IsObjectOrVersion() && plan.effects[index].Changed != 0 && row.Record.IsVisible() && offer.Record.Content.Version.After(row.Record.Content.GetOrigin()) {

@@ -1,11 +1,8 @@
 package keysearch
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
-
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
@@ -43,6 +40,10 @@ var regressions = map[string]string{
 	"a removal hides a revocation from a deferred self-copy":              "enable put-deferred-public | set-private failover copy-public delete@2 put-private to-standby@1 to-standby@1 to-standby@1",
 	"a grant hides a revocation from a deferred self-copy":                "put-deferred-public enable | set-private failover copy-public set-public@2 put-private to-standby@1 to-standby@1 to-standby@1",
 	"a removal hides tags from a deferred self-copy that grants":          "enable put-deferred-public | tag failover copy-guest delete@2 put-private to-standby@1 to-standby@1 to-standby@1",
+	"a revocation misses a pending version":                               "enable put-public | failover put-chunked-private collect pull put-chunked-public failover set-private pull delete@1",
+	"a revocation misses a pending null version":                          "enable put-public put-private suspend | put-chunked-public failover set-private pull delete@1",
+	"a revocation misses a pending self-copy":                             "enable put-public put-chunked-private | failover copy-public failover set-private pull delete@1",
+	"a revocation misses a version that a pending removal uncovers":       "enable put-public | put-chunked-public put-private to-standby@1 delete@1 failover set-private pull delete@1",
 }
 
 // TestReplay traces the history of -search.replay, or else every regression.
@@ -61,15 +62,4 @@ func TestReplay(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRevocationOfAPendingVersionDeniesTheVersionBeneath(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) {
-		c := parseCandidate("enable put-public | failover put-chunked-private collect pull put-chunked-public failover set-private pull delete@1")
-		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
-			violation = errors.New(found.detail)
-		}
-	})
-	knownbug.ExpectFailure(t, "units-03", violation)
 }

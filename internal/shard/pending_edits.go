@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// deriveKeyEdits gives record, a version of the object of p, the metadata that settleKey will derive once every offer of p has merged. It stores nothing.
+func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
+	key, position := p.offers[0].Key.GetObjectKey(), record.GetPosition()
+	edits, err := p.listMergedKeyEdits(source, key)
+	if err != nil || len(edits) == 0 {
+		return err
+	}
+	removals := map[object.Key]object.Version{}
+	for index := range p.offers {
+		if offer := &p.offers[index]; p.changesContent(index) && offer.mayRemoveVersion() {
+			removals[offer.Key] = p.merged[index].Content.Version
+		}
+	}
+	history, err := source.loadHistory(key, edits, removals)
+	if err != nil {
+		return err
+	}
+	history.assignTargets(edits, source.state.Stable)
+	tree := buildEditTree(edits)
+	if index := edits.countThrough(position.Version); index < len(edits) && edits[index].Flags&object.KeyEditIsCopy != 0 {
+		history.deriveCopySource(tree, edits.listSnapshotIndexes(), index, 0, source.state.Stable)
+	}
+	if record.RemoveDerivedEdits(); tree.hasWithdrawnAuthority(record, position) {
+		record.CancelDelegation()
+	}
+	tree.applyEdits(record, position, 0, len(edits))
+	return nil
+}
+
+// listMergedKeyEdits returns the key edits that the object will have once every offer of p has merged.
+func (p *unitPlan) listMergedKeyEdits(source view, key object.Key) (edits keyEdits, err error) {
+	for index := range p.offers {
+		if name, isKeyEdit := p.offers[index].Key.ParseKeyEdit(); isKeyEdit && p.effects[index].Changed != 0 {
+			edits = append(edits, &keyEdit{KeyEdit: name, record: p.merged[index]})
+		}
+	}
+	stored, err := source.listKeyEdits(key)
+	edits = append(edits, stored...)
+	slices.SortStableFunc(edits, func(x, y *keyEdit) int { return x.Version.Compare(y.Version) })
+	return slices.CompactFunc(edits, func(x, y *keyEdit) bool { return x.KeyEdit == y.KeyEdit }), err
+}

@@ -28,8 +28,8 @@ func (s *Service) hasUnits() bool {
 
 // makeUnitQuery returns a query without a key.
 func (w *worker) makeUnitQuery(rowLimit int) (shard.UnitQuery, error) {
-	query := shard.UnitQuery{RowLimit: rowLimit}
 	status, err := w.Shard.GetStatus()
+	query := shard.UnitQuery{RowLimit: rowLimit, StartVersion: status.Version}
 	if status.PeerIncarnation == uint64(w.identity.ReceiverIncarnation) {
 		query.Shipped = status.Shipped
 	}

@@ -42,6 +42,8 @@ type UnitQuery struct {
 	Pinned   object.Key
 	Below    object.Key // The Floor of the previous unit, or zero to start at the highest version.
 	RowLimit int        // The number of versions to read.
+	// StartVersion is the shard's version before the first unit was read. With Below, the unit also has the highest version if that is later.
+	StartVersion object.Version
 }
 
 type unitReader struct {
@@ -55,14 +57,14 @@ type unitReader struct {
 // UnitSource reads units as of the moment at which it was opened.
 type UnitSource struct {
 	shard       *Shard
-	source      view
+	source      cursorSource
 	hasKeyEdits map[object.BucketID]bool
 }
 
 // OpenUnitSource returns a source for records that have been read before. The caller must call release.
 func (s *Shard) OpenUnitSource() (_ *UnitSource, release func(), err error) {
 	source, release, err := s.openSnapshot()
-	return &UnitSource{shard: s, source: source.view, hasKeyEdits: map[object.BucketID]bool{}}, release, err
+	return &UnitSource{shard: s, source: source, hasKeyEdits: map[object.BucketID]bool{}}, release, err
 }
 
 // mayHaveKeyEdits reports false if the bucket of an object has no key edit.
@@ -76,7 +78,7 @@ func (u *UnitSource) mayHaveKeyEdits(key object.Key) bool {
 
 // AppendUnit adds the unit of query.Key to merge.
 func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
-	r := unitReader{UnitQuery: query, shard: u.shard, source: u.source, offers: slices.Clone(query.Offers), cut: object.HighestVersion}
+	r := unitReader{UnitQuery: query, shard: u.shard, source: u.source.view, offers: slices.Clone(query.Offers), cut: object.HighestVersion}
 	err := r.refreshOffers()
 	if err == nil {
 		err = r.addNullVersion()
@@ -92,6 +94,9 @@ func (u *UnitSource) AppendUnit(merge *Merge, query UnitQuery) error {
 	first := query.Key.MakeVersionKey(object.VersionID{Version: r.findHighestOfferedVersion()})
 	if query.Below != (object.Key{}) {
 		first = makeFollowingKey(query.Below)
+		if err := r.addNewHighestVersion(u.source); err != nil {
+			return err
+		}
 	}
 	floor, err := r.addRange(first, query.Key.MakeVersionKey(object.CurrentVersionID), query.RowLimit)
 	if err != nil {
@@ -139,6 +144,17 @@ func (r *unitReader) addNullVersion() error {
 	var row recordRow
 	err := row.load(r.source, r.Key)
 	r.addRecord(r.Key, &row.Record)
+	return err
+}
+
+// addNewHighestVersion adds the highest named version, if it is above Below and the previous units may have been read before it was written.
+// Without it, a later removal beneath Below would uncover a version on the peer that has not been current here since.
+func (r *unitReader) addNewHighestVersion(source cursorSource) error {
+	var row recordRow
+	err := r.shard.loadHighestNamedVersion(source, &row, r.Key)
+	if record := &row.Record; err == nil && record.IsVisible() && record.Content.Version.After(r.StartVersion) && row.key.Compare(r.Below) <= 0 {
+		r.addRecord(row.key, record)
+	}
 	return err
 }
 

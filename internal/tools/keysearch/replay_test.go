@@ -1,9 +1,13 @@
 package keysearch
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 )
+
+// removedVersionSteps leaves enough tombstones to fill the first part of a unit.
+var removedVersionSteps = strings.Repeat("put-public delete@1 ", 32)
 
 // regressions holds counterexamples of earlier logic. Most lie beyond the default bounds.
 var regressions = map[string]string{
@@ -44,6 +48,7 @@ var regressions = map[string]string{
 	"a revocation misses a pending null version":                          "enable put-public put-private suspend | put-chunked-public failover set-private pull delete@1",
 	"a revocation misses a pending self-copy":                             "enable put-public put-chunked-private | failover copy-public failover set-private pull delete@1",
 	"a revocation misses a version that a pending removal uncovers":       "enable put-public | put-chunked-public put-private to-standby@1 delete@1 failover set-private pull delete@1",
+	"the lower part of a unit lacks a new upload":                         "enable put-public put-private put-private | " + removedVersionSteps + "delete@1 to-standby@1 put-deferred-public delete@2",
 }
 
 // TestReplay traces the history of -search.replay, or else every regression.

@@ -22,7 +22,6 @@ const (
 type DateValidator struct {
 	Configuration *Configuration // From before the read.
 	Cluster       topology.Site  // That served the read.
-	Now           time.Time
 	// IsEpochActive reports whether Configuration.Epoch was still active after the read.
 	IsEpochActive bool
 	// PredecessorDate is that of the key's Bucket.
@@ -40,7 +39,7 @@ func (v *DateValidator) IdentifiesContent(record *object.Record, seconds int64) 
 	switch {
 	case seconds < issued.Time/1000, isExact && issued.IsShared, seconds <= max(issued.Conflict/1000, v.PredecessorDate),
 		v.SelectsAmongVersions && v.mayBelongToOtherVersion(record, date, isExact),
-		c.mayLackCollectedDate(issued.Epoch, date), c.mayHaveLostDate(issued.Epoch, date, isExact):
+		!isExact && c.mayHaveLostAnyDate(), c.mayLackCollectedDate(issued.Epoch, date), c.mayHaveLostDate(issued.Epoch, date):
 		return false
 	case isExact && topology.GetOwner(issued.Epoch) != v.Cluster: // The issuer of a date has seen its own cluster's earlier ones.
 		return true
@@ -56,15 +55,30 @@ func (v *DateValidator) isUndrainedPeerEpoch(epoch EpochRecord) bool {
 	return epoch.State == EpochUndrained && (epoch.Reason == ReasonSkipped || topology.GetOwner(epoch.Epoch) != v.Cluster)
 }
 
-// mayHaveLostDate reports whether date may belong to an object of an abandoned epoch, or of a bucket
-// that only a replaced control group knew by this name. issuer is the epoch of the record's own date.
-func (c *Configuration) mayHaveLostDate(issuer object.Epoch, date time.Time, isExact bool) bool {
+// mayHaveLostAnyDate reports whether a write-off, a forced failover, a rebuild or a restore may have lost a date, which can be arbitrarily far ahead.
+func (c *Configuration) mayHaveLostAnyDate() bool {
+	for _, cluster := range c.Clusters {
+		if cluster.hasCopiedShards() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.Epochs, func(epoch EpochRecord) bool { return epoch.State == EpochAbandoned || epoch.Reason == ReasonSkipped })
+}
+
+// hasCopiedShards reports whether c, which may be nil, was ever rebuilt or had a shard restored.
+func (c *Cluster) hasCopiedShards() bool {
+	return c != nil && (c.Incarnation > 1 || len(c.Restores) > 0)
+}
+
+// mayHaveLostDate reports whether date, a record's own, may belong to an object of an abandoned epoch, or of a bucket
+// that only a replaced control group knew by this name. issuer is the epoch that issued it.
+func (c *Configuration) mayHaveLostDate(issuer object.Epoch, date time.Time) bool {
 	for index, epoch := range c.Epochs {
-		if epoch.State == EpochAbandoned && (!isExact || epoch.Epoch != issuer) && c.mayHaveIssued(index, date) {
+		if epoch.State == EpochAbandoned && epoch.Epoch != issuer && c.mayHaveIssued(index, date) {
 			return true
 		}
 		followsSkipped := index > 0 && c.Epochs[index-1].Reason == ReasonSkipped
-		if followsSkipped && (epoch.isNearActivation(date) || !isExact && date.Before(epoch.ActivatedAt)) {
+		if followsSkipped && epoch.isNearActivation(date) {
 			return true
 		}
 	}
@@ -93,8 +107,7 @@ func (c *Configuration) mayHaveIssued(index int, date time.Time) bool {
 // mayLackCollectedDate reports whether the owner of epoch may not know that a deleted object had date.
 // A cluster or shard that was copied from the peer lacks the dates of the tombstones that the peer had collected.
 func (c *Configuration) mayLackCollectedDate(epoch object.Epoch, date time.Time) bool {
-	owner := c.Clusters[topology.GetOwner(epoch)]
-	return owner != nil && (owner.Incarnation > 1 || len(owner.Restores) > 0) && slices.ContainsFunc(c.Epochs, func(record EpochRecord) bool {
+	return c.Clusters[topology.GetOwner(epoch)].hasCopiedShards() && slices.ContainsFunc(c.Epochs, func(record EpochRecord) bool {
 		return record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin))
 	})
 }
@@ -107,7 +120,7 @@ func haveSameContentAndDate(record, other *object.Record) bool {
 // date. Around a failover, both clusters date versions without knowing of each other's, and no merge compares those.
 func (v *DateValidator) mayBelongToOtherVersion(record *object.Record, date time.Time, isExact bool) bool {
 	if !isExact {
-		return date.Sub(v.Now) <= lateDateMargin
+		return true
 	}
 	if record.ExplicitDate != nil && record.GetVersionID() == object.NullVersionID { // A merge may have issued it, at any time.
 		return true

@@ -15,7 +15,7 @@ func newDateValidator(cluster topology.Site, firstEpoch EpochState) *DateValidat
 		Configuration: &Configuration{Epoch: 2, Epochs: []EpochRecord{
 			{Epoch: 1, State: firstEpoch}, {Epoch: 2, State: EpochActive, ActivatedAt: time.Unix(failoverAt, 0)},
 		}},
-		Cluster: cluster, IsEpochActive: true, Now: time.Unix(failoverAt+2000, 0), ReadPrimary: func() *object.Record { return nil },
+		Cluster: cluster, IsEpochActive: true, ReadPrimary: func() *object.Record { return nil },
 	}
 }
 
@@ -75,6 +75,21 @@ func TestDateThatACopyMayLackDoesNotValidate(t *testing.T) {
 	}
 }
 
+func TestLaterDateNeverValidatesAfterDatesWereLost(t *testing.T) {
+	const modifiedAt, laterDate = failoverAt + 100_000, failoverAt + 200_000
+	for name, loseDates := range map[string]func(*Configuration){
+		"write-off":       func(c *Configuration) { c.Epochs[0].State = EpochAbandoned },
+		"forced failover": func(c *Configuration) { c.Epochs[0].Reason = ReasonSkipped },
+		"rebuild":         func(c *Configuration) { c.Clusters = map[topology.Site]*Cluster{topology.ClusterB: {Incarnation: 2}} },
+	} {
+		validator, record := newDateValidator(topology.ClusterB, EpochDrained), newDatedRecord(2, modifiedAt)
+		loseDates(validator.Configuration)
+		if own, later := validator.IdentifiesContent(record, modifiedAt), validator.IdentifiesContent(record, laterDate); !own || later {
+			t.Errorf("%s: IdentifiesContent = %t for the record's date and %t for a later one, expected true and false", name, own, later)
+		}
+	}
+}
+
 func TestDateNearAForcedFailoverDoesNotValidate(t *testing.T) {
 	validator := newDateValidator(topology.ClusterB, EpochUndrained)
 	validator.Configuration = &Configuration{Epoch: 1002, Epochs: []EpochRecord{
@@ -99,7 +114,7 @@ func TestDateOfOtherVersionDoesNotValidateTheCurrentOne(t *testing.T) {
 		"deleted version":                    {failoverAt + 100, failoverAt + 1000, false},
 		"own date within a hot key's lead":   {failoverAt + 1920, failoverAt + 1920, false},
 		"own date long after the failover":   {failoverAt + 1921, failoverAt + 1921, true},
-		"date in the future":                 {failoverAt + 1, failoverAt + 7200, true},
+		"date in the future":                 {failoverAt + 1, failoverAt + 7200, false},
 	} {
 		if actual := validator.IdentifiesContent(newDatedRecord(2, test.modifiedAt), test.date); actual != test.expected {
 			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)

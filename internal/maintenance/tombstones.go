@@ -59,7 +59,7 @@ func (w *worker) storeStableVersion(ctx context.Context, stable object.Version) 
 func (w *worker) sweepPrefixes(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	for from := (object.Key{}); ; {
-		command := shard.SweepPrefixes{Time: w.options.Now().UnixMilli()}
+		command := shard.SweepPrefixes{Time: w.options.Now().UnixMilli(), ClusterVersion: w.options.GetConfiguration().ClusterVersion}
 		err := w.options.Scheduler.RunSlice(ctx, func() (err error) {
 			command.Steps, err = w.Shard.PlanSweep(from)
 			return err

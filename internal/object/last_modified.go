@@ -59,16 +59,18 @@ func (d Date) GetLatest() int64 { return max(d.Time, d.Conflict) }
 
 // IsAhead reports whether a write at now needs d to get a date in a later second.
 func (d Date) IsAhead(now int64) bool {
-	next := GetNextSecond(d.GetLatest())
-	return now < next && next <= now+MaxDateLead
+	return now < GetNextSecond(d.GetLatest()) && !ExceedsDateLead(d.GetLatest(), now)
 }
+
+// ExceedsDateLead reports whether the second after date is more than MaxDateLead ahead of now.
+func ExceedsDateLead(date, now int64) bool { return GetNextSecond(date) > now+MaxDateLead }
 
 // IssueDate gives r the date now, or the second after previous if that is later.
 // Beyond MaxDateLead, previous becomes a conflict instead.
 func (r *Record) IssueDate(epoch Epoch, now, previous int64) {
 	date := Date{Time: now, Epoch: epoch, Conflict: previous}
-	if next := GetNextSecond(previous); next <= now+MaxDateLead {
-		date.Time = max(now, next)
+	if !ExceedsDateLead(previous, now) {
+		date.Time = max(now, GetNextSecond(previous))
 	}
 	r.SetDate(date)
 }

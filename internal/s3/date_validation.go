@@ -36,7 +36,6 @@ func (r *request) newDateValidator(configuration *control.Configuration, bucket 
 	validator := &control.DateValidator{
 		Configuration:        configuration,
 		Cluster:              cmp.Or(bucket.Cluster, configuration.GetPrimary()), // A write reads the primary.
-		Now:                  r.server.options.Now(),
 		PredecessorDate:      bucket.PredecessorDate,
 		SelectsAmongVersions: bucket.IsVersioned() && id == object.CurrentVersionID,
 		ReadPrimary: func() *object.Record {

@@ -19,6 +19,7 @@ type dateState struct {
 	RemovedVersion int64
 	// StaleContent is, from cluster version 3, the latest date of content of an earlier epoch than the date. Other versions can drain in above it.
 	StaleContent int64
+	LatestSlot   int64 // The latest date in any dateSlot.
 }
 
 // A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.
@@ -88,10 +89,15 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 	if wasPurged && last.IsShared && object.GetNextSecond(latest) == object.GetNextSecond(object.GetNextSecond(clock.Time)) {
 		latest = clock.Time // The purged contents share the next second, so this one may too.
 	}
-	record.IssueDate(version.Epoch, clock.Time, max(latest, dates.getCollected(clock.Time)))
-	if w.hasKeyUnits() && (isWithinSecond || (last.IsShared || wasPurged) && last.IsAhead(clock.Time)) { // The lead of a hot key stays at one second.
+	withinLead, beyondLead, err := tx.findCollectedDates(w.Key, clock.Time)
+	if err != nil {
+		return err
+	}
+	record.IssueDate(version.Epoch, clock.Time, max(latest, withinLead))
+	if w.hasKeyUnits() {
 		date := record.GetDate()
-		date.IsShared = true
+		date.Conflict = max(date.Conflict, beyondLead)
+		date.IsShared = isWithinSecond || (last.IsShared || wasPurged) && last.IsAhead(clock.Time) // The lead of a hot key stays at one second.
 		record.SetDate(date)
 	}
 	return nil
@@ -101,21 +107,6 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 func (d *dateState) recordStaleContent(record *object.Record) {
 	if date := record.GetDate(); date.Epoch > record.Content.GetOrigin().Epoch {
 		d.StaleContent = max(d.StaleContent, date.Time)
-	}
-}
-
-// getCollected returns Collected, or zero if a clock that was far ahead of now has set it.
-func (d *dateState) getCollected(now int64) int64 {
-	if object.GetNextSecond(d.Collected) > now+object.MaxDateLead {
-		return 0
-	}
-	return d.Collected
-}
-
-// recordCollection keeps the date of a tombstone that is removed at now, for a later leader whose clock is behind.
-func (d *dateState) recordCollection(tombstone *object.Record, now int64) {
-	if latest := tombstone.GetDate().GetLatest(); latest < now {
-		d.Collected = max(d.getCollected(now), latest)
 	}
 }
 
@@ -160,7 +151,7 @@ func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offer
 	switch {
 	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.
 		return date.GetLatest() != 0 && date != local.GetDate() && (row.exists || local.Content.Version.After(source.Stable)), false
-	case date.Conflict == 0, object.GetNextSecond(date.Conflict) > now+object.MaxDateLead:
+	case date.Conflict == 0, object.ExceedsDateLead(date.Conflict, now):
 	case holdsEpoch:
 		merged.IssueDate(source.Version.Epoch, now, date.Conflict)
 		return true, true

@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // testDatedKey is one key in both clusters, whose nodes each have their own wall clock.
@@ -29,8 +30,9 @@ type testDatedKey struct {
 	versions   []object.Key
 	given      map[testDate]bool
 
-	untimedPercent int  // Of the writes, which then lack the leader's clock.
-	hasUnits       bool // See Merge.HasUnits.
+	untimedPercent   int  // Of the writes, which then lack the leader's clock.
+	hasUnits         bool // See Merge.HasUnits.
+	checksOnlyIssuer bool // checkDates skips a record that the other cluster has dated.
 }
 
 type testDatedCluster struct {
@@ -163,8 +165,11 @@ func (k *testDatedKey) runRandomStep() {
 func (k *testDatedKey) collectTombstones(c *testDatedCluster) {
 	sweep := c.planSweep()
 	sweep.Time = k.now + k.offsets[c.leader]
+	if k.hasUnits {
+		sweep.ClusterVersion = release.VersionKeyUnits
+	}
 	c.run(sweep)
-	c.run(&CollectTombstones{Stable: c.getStable(), Time: sweep.Time})
+	c.run(&CollectTombstones{Stable: c.getStable(), Time: sweep.Time, ClusterVersion: sweep.ClusterVersion})
 }
 
 func (k *testDatedKey) drainAndCollect(c *testDatedCluster) {
@@ -194,7 +199,7 @@ func (k *testDatedKey) readRecord(c *testDatedCluster) *object.Record {
 
 func (k *testDatedKey) newValidator(c *testDatedCluster) *control.DateValidator {
 	return &control.DateValidator{
-		Configuration: c.configuration, Cluster: c.cluster, Now: time.UnixMilli(k.readAnyClock()),
+		Configuration: c.configuration, Cluster: c.cluster,
 		IsEpochActive: c.configuration.Epoch == k.current.Epoch, SelectsAmongVersions: k.versioning != VersioningOff,
 		ReadPrimary: func() *object.Record { return k.readRecord(k.clusters[1-c.configuration.Epoch%2]) },
 	}
@@ -209,6 +214,9 @@ func (k *testDatedKey) checkDates() {
 		}
 	}
 	for index, record := range records {
+		if k.checksOnlyIssuer && record != nil && topology.GetOwner(record.GetDate().Epoch) != k.clusters[index].cluster {
+			continue
+		}
 		validator := k.newValidator(k.clusters[index])
 		for date := range k.given {
 			if record != nil && date.content != record.Content.Version && validator.IdentifiesContent(record, date.seconds) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 )
 
@@ -40,7 +41,9 @@ func (tx *transaction) restartSweep(row *recordRow, version object.Version) erro
 type SweepPrefixes struct {
 	Stable object.Version // As in CollectTombstones.
 	Steps  []SweepStep
-	Time   int64 // As in CollectTombstones.
+	// Time and ClusterVersion are as in CollectTombstones.
+	Time           int64
+	ClusterVersion release.ClusterVersion
 }
 
 // SweepStep advances the sweep of one prefix tombstone.
@@ -56,7 +59,7 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		for _, rowKey := range step.RowKeys {
-			if err := tx.sweepRow(rowKey, s.Time); err != nil {
+			if err := tx.sweepRow(rowKey, s.Time, s.ClusterVersion); err != nil {
 				return nil, err
 			}
 		}
@@ -69,7 +72,7 @@ func (s *SweepPrefixes) apply(tx *transaction) (any, error) {
 
 // sweepRow stores what reads of a record already return. A tombstone that could be collected
 // is not stored: at or below the stable version it is not dirty, and the peer has the delete.
-func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
+func (tx *transaction) sweepRow(rowKey []byte, now int64, clusterVersion release.ClusterVersion) error {
 	switch rowKey[0] {
 	case prefixLocalUpload:
 		_, err := tx.sweepLocalUpload(rowKey)
@@ -91,7 +94,9 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64) error {
 	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().IsAhead(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
-	tx.state.Dates.recordCollection(&row.Record, now)
+	if err := tx.recordCollectedDate(row, now, clusterVersion); err != nil {
+		return err
+	}
 	return tx.removeRecord(row)
 }
 

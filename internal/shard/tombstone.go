@@ -32,7 +32,7 @@ type CollectTombstones struct {
 	// has passed its date, because every later date of the shard must follow it.
 	Time  int64
 	Limit uint64 // The number of entries to examine; zero stands for MaxTombstonesPerCommand.
-	// ClusterVersion selects the format of the purge history.
+	// ClusterVersion selects the format of the purge history, and which dates are kept.
 	ClusterVersion release.ClusterVersion
 }
 
@@ -106,7 +106,9 @@ func (tx *transaction) collectTombstone(row *recordRow, command *CollectTombston
 			return err
 		}
 	}
-	tx.state.Dates.recordCollection(&row.Record, command.Time)
+	if err := tx.recordCollectedDate(row, command.Time, command.ClusterVersion); err != nil {
+		return err
+	}
 	return tx.removeRecord(row)
 }
 

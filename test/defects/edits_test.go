@@ -43,7 +43,7 @@ func TestShardTestsCatchDefectsOfRetentionAndDates(t *testing.T) {
 			"internal/control/date_validation.go", "isExact && issued.IsShared,", "",
 		}, "TestOverwriteWithinOneSecondNeverValidatesOtherContent", "validates content"},
 		"collection forgets a date": {patch{
-			"internal/shard/date.go", "latest < now {", "latest < 0 {",
+			"internal/shard/collected_dates.go", "latest < now {", "latest < 0 {",
 		}, dates, "validates content"},
 		"an undrained epoch's dates are ignored": {patch{
 			"internal/control/date_validation.go", "return epoch.State == EpochUndrained &&", "return false &&",

@@ -1,0 +1,86 @@
+package shard
+
+import (
+	"errors"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
+)
+
+func TestDateOfCollectedObjectNeverValidatesAtAnyClockOffset(t *testing.T) {
+	for name, test := range map[string]struct{ uploadOffset, collectionOffset, overwriteOffset int64 }{
+		"fast upload":                {millisecondsPerHour, 0, 0},
+		"fast upload and collection": {millisecondsPerYear, millisecondsPerYear, 0},
+		"slow overwrite":             {0, 0, -millisecondsPerHour},
+		"slow collection":            {0, -millisecondsPerHour, -millisecondsPerHour},
+	} {
+		for _, removal := range []Operation{OperationDelete, OperationDeletePrefix} {
+			k := newTestDatedKey(t, 0, VersioningOff, true)
+			setOffset := func(offset int64) { k.offsets = []int64{offset, offset, offset, offset} }
+			removeAndCollect := func() {
+				k.sendWrite(Write{Operation: removal})()
+				k.now += 2000
+				k.drainAndCollect(k.getPrimary())
+				if keys := k.a.listStoredKeys(); len(keys) > 0 {
+					t.Fatalf("%s, operation %d: the shard still has %v", name, removal, keys)
+				}
+			}
+			setOffset(test.uploadOffset)
+			k.sendWrite(Write{Operation: OperationPut})()
+			lostDate := k.readRecord(k.getPrimary()).GetLastModified()
+			checkOverwrite := func() {
+				k.sendWrite(Write{Operation: OperationPut})()
+				if record := k.readRecord(k.getPrimary()); k.newValidator(k.getPrimary()).IdentifiesContent(record, lostDate/1000) {
+					t.Errorf("%s, operation %d: the date %d validates new content, dated %+v", name, removal, lostDate, record.GetDate())
+				}
+			}
+			setOffset(test.collectionOffset)
+			removeAndCollect()
+			setOffset(test.overwriteOffset)
+			checkOverwrite()
+			removeAndCollect()
+			k.now = lostDate - test.overwriteOffset
+			checkOverwrite()
+		}
+	}
+}
+
+func TestCollectedDateFarAheadLeavesOtherKeysWithoutConflict(t *testing.T) {
+	k := newSupersededKey(t, millisecondsPerYear, true)
+	k.sendWrite(Write{Operation: OperationDelete})()
+	k.drainAndCollect(k.getPrimary())
+	k.sendWrite(Write{Operation: OperationPut, Key: makeNamedKey("other")})()
+	if record, _ := k.getPrimary().read(makeNamedKey("other")); record.GetDate().GetLatest() != k.now {
+		t.Errorf("another key has the date %+v, expected %d without a conflict", record.GetDate(), k.now)
+	}
+}
+
+func TestIssuerValidatesNoOtherContentAtLargeClockOffsets(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		k := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), VersioningOff, true)
+		k.offsets[1], k.checksOnlyIssuer = millisecondsPerHour, true
+		for range 500 {
+			k.runRandomStep()
+			k.checkDates()
+		}
+	})
+}
+
+func TestPeerDoesNotValidateADateThatASlowClockRepeats(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.offsets = []int64{millisecondsPerHour, millisecondsPerHour, millisecondsPerHour, millisecondsPerHour}
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainBacklogs()
+	k.now += millisecondsPerHour
+	k.sendWrite(Write{Operation: OperationPut})()
+	clear(k.offsets)
+	k.sendWrite(Write{Operation: OperationPut})()
+	var violation error
+	if standby := k.clusters[1]; k.newValidator(standby).IdentifiesContent(k.readRecord(standby), k.readRecord(k.getPrimary()).GetLastModified()/1000) {
+		violation = errors.New("with a clock offset of one hour, the date of an unshipped upload validates the standby's older content")
+	}
+	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
+}

@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -95,4 +98,30 @@ func TestKeyEditShipsWithRemovalOfPinnedVersion(t *testing.T) {
 			h.t.Error("a unit with a later key edit lacks the removal of the pinned version")
 		}
 	})
+}
+
+func TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain(t *testing.T) {
+	const size, copyCount = 2 * maxAttachedBodySize, 30
+	var violation error
+	runHarness(t, func(h *harness) {
+		origin := h.uploadInlineVersion("key", size)
+		h.requireConvergence()
+		h.failOver()
+		h.setRoundTrip(10 * linkRoundTrip)
+		previous, body := origin, make([]byte, size)
+		for range copyCount {
+			record := &object.Record{Content: object.Content{Size: size, InlineCRC: object.ComputeCRC(body), Source: &origin.Version}}
+			version := h.applyWrite("key", shard.Write{
+				Operation: shard.OperationPut, Versioning: shard.VersioningEnabled, Record: record, Registers: object.HeadersRegister, ClusterVersion: release.VersionKeyUnits,
+			}, body)
+			h.deleteVersion("key", previous)
+			previous = object.VersionID{Version: version, Source: origin.Version}
+			time.Sleep(2 * linkRoundTrip)
+		}
+		if require.Value(h.getWorker(clusterA).Shard.GetRecord(makeKey("key").MakeVersionKey(object.CurrentVersionID))).GetVersionID() == origin {
+			violation = fmt.Errorf("none of %d self-copies reached the standby", copyCount)
+		}
+		h.requireConvergence()
+	})
+	knownbug.ExpectFailure(t, "units-06", violation)
 }

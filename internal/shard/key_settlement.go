@@ -193,7 +193,7 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 		return false
 	}
 	authorities := t.edits[t.edits.countThrough(stored.Found.GetPrevious()):t.edits.countThrough(stored.Found)]
-	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending }) {
+	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending && edit.Flags&object.KeyEditIsSnapshot == 0 }) {
 		return false
 	}
 	edited := *version

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -15,9 +17,13 @@ func (p *unitPlan) deferUnreadTargets(source view, floor object.VersionID, edits
 	if err := p.deferChangesBeforeEdits(source, floor, edits); err != nil {
 		return err
 	}
+	firstKnown, err := p.findFirstEditWithKnownTarget(source, floor, edits)
+	if err != nil {
+		return err
+	}
 	for index := range p.offers {
 		name, isKeyEdit := p.offers[index].Key.ParseKeyEdit()
-		if !isKeyEdit || p.effects[index].Changed == 0 || name.Found.Compare(floor) >= 0 {
+		if !isKeyEdit || p.effects[index].Changed == 0 || name.Found.Compare(floor) >= 0 || !firstKnown.After(name.Version) {
 			continue
 		}
 		if edit := (keyEdit{KeyEdit: name, record: p.offers[index].Record}); edit.getEditedRegisters() == 0 || edit.isRevocation() {
@@ -42,6 +48,19 @@ func (p *unitPlan) deferUnreadTargets(source view, floor object.VersionID, edits
 	}
 	p.deferCurrentChanges()
 	return nil
+}
+
+// findFirstEditWithKnownTarget returns the first of edits from which on no target is beneath floor, or object.HighestVersion.
+func (p *unitPlan) findFirstEditWithKnownTarget(source view, floor object.VersionID, edits []object.Version) (_ object.Version, err error) {
+	index := sort.Search(len(edits), func(index int) bool {
+		target, readError := p.findKnownTarget(source, floor, edits[index])
+		err = cmp.Or(err, readError)
+		return target.Compare(floor) >= 0
+	})
+	if index == len(edits) {
+		return object.HighestVersion, err
+	}
+	return edits[index], err
 }
 
 // deferCurrentChanges defers every offer that would move the current version now, if a change of content has OutcomeNeedEditTarget.

@@ -1,12 +1,15 @@
 # units-03: a revocation does not change the pending record of its target
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: the search of short histories
-- Test: `TestRevocationOfAPendingVersionDeniesTheVersionBeneath` (internal/tools/keysearch)
-- Cost: none
-- Known issue: If you make a key private while the body of its large public version is still draining, and then delete the version that you see, an anonymous read can return an older public version with `x-epochstore-pulled: incomplete` until that body arrives.
+- Test: `TestReplay` (internal/tools/keysearch)
+- Cost: a read that finds a pending record also reads all key edits of its key; not measured
 
-A single store would answer 403, because its current version is private. The version that is served is still public by its ID.
+A key was made private while the body of its large public version was still draining. After the removal of the version that the new primary showed,
+an anonymous read returned an older public version. A single store would answer 403, because its current version is private.
 
-By reading, the cause is that `findPending` returns the pending record without the key edits that target it, so that record still permits the read. No fix was attempted.
+`FindPending` returned the pending record without the key edits that target it, so that record still permitted the read. It now derives the stored and
+the deferred key edits as `settleKey` will, with the pending removals. The same held for a pending null version and a pending self-copy.
+
+On real processes the read gave 200 before the fix, and gives 403.

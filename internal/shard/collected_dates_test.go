@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
@@ -59,14 +57,14 @@ func TestCollectedDateFarAheadLeavesOtherKeysWithoutConflict(t *testing.T) {
 
 func TestIssuerValidatesNoOtherContentAtLargeClockOffsets(t *testing.T) {
 	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		k := newTestDatedKey(t, rapid.Uint64().Draw(t, "seed"), VersioningOff, true)
+	for seed := range uint64(100) {
+		k := newTestDatedKey(t, seed, VersioningOff, true)
 		k.offsets[1], k.checksOnlyIssuer = millisecondsPerHour, true
 		for range 500 {
 			k.runRandomStep()
 			k.checkDates()
 		}
-	})
+	}
 }
 
 func TestPeerDoesNotValidateADateThatASlowClockRepeats(t *testing.T) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -233,7 +234,7 @@ func (h *testPrefixHistory) replayWrites(name string) (record *object.Record) {
 // TestPrefixHistoriesThatNeedEachRule runs, for each rule of prefix deletes, a short
 // history in which a store without that rule gives a wrong answer.
 func TestPrefixHistoriesThatNeedEachRule(t *testing.T) {
-	for rule, steps := range map[string]string{
+	histories := map[string]string{
 		"a read applies the prefix tombstone before the sweep": "failover; a put p/k; b log-epoch; b purge p/; b ship-prefix p/",
 		"for a merge, a missing record is a tombstone at the prefix tombstone": "a put p/k; a send p/k; a purge p/; a ship-prefix p/; b sweep; " +
 			"deliver 0; acknowledge 0; a heartbeat; b collect",
@@ -255,10 +256,11 @@ func TestPrefixHistoriesThatNeedEachRule(t *testing.T) {
 		"the sweep keeps a dirty record and its entry": "failover; a put p/k; b log-epoch; b put p/k; b purge p/; b sweep; b ship p/k",
 		"the highest of nested prefix tombstones applies": "a purge p/q/; a put p/q/1; a purge p; a put p/q/2; a put p/k; a purge p/q/2; " +
 			"a ship-prefix p/q/; b heartbeat; a sweep; a collect",
-	} {
+	}
+	for _, rule := range slices.Sorted(maps.Keys(histories)) { // A planted defect must give the same first failure in every run.
 		t.Run(rule, func(t *testing.T) {
 			history := newPrefixHistory(t)
-			for step := range strings.SplitSeq(steps, "; ") {
+			for step := range strings.SplitSeq(histories[rule], "; ") {
 				history.runStep(step)
 			}
 			history.checkConvergence()

@@ -1,6 +1,8 @@
 package keysearch
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -59,10 +61,10 @@ func TestReplay(t *testing.T) {
 	if *replayedHistory != "" {
 		histories = map[string]string{"flag": *replayedHistory}
 	}
-	for name, text := range histories {
+	for _, name := range slices.Sorted(maps.Keys(histories)) { // A planted defect must give the same first failure in every run.
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := parseCandidate(text)
+				c := parseCandidate(histories[name])
 				if found := startDeployment(t).runHistory(c.setup, c.steps, true).violation; found != nil {
 					t.Errorf("%q violates %s: %s", c, found.property, found.detail)
 				}

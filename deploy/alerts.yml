@@ -65,7 +65,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Nodes on empty disks have started a second deployment'
-          action: 'Stop those nodes, and copy out what was written to them if you need it. Start them on empty disks while the intact nodes run, and then run "epochstore control recover".'
+          action: 'Delete nothing. Find the history with your data by its start time and its buckets: it is normally the earliest, even if it has fewer nodes and serves nothing. Stop the nodes of the other one, move their data and pack directories aside, start them again and run "epochstore control recover". Keep those directories until you have read your objects.'
 
       - alert: EpochstoreViewOutdated
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ViewOutdated"})
@@ -81,7 +81,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The control group has no leader'
-          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. If three have lost their disks, run "epochstore control recover".'
+          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks, run "epochstore control recover".'
 
       - alert: EpochstoreDisksOutdated
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="DisksOutdated"})

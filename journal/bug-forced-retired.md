@@ -1,15 +1,16 @@
 # forced-retired: `failover --force` promotes a cluster that a rebuild has retired
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: a reading of the code during an independent test of recovery
-- Test: `TestClusterThatARebuildRetiredCannotBeForced` (internal/tools/simulation)
-- Cost: none
-- Known issue: If the old nodes of a rebuilt cluster start again while no current member is reachable, `failover --force` promotes them with their old data. Wipe the nodes that a rebuild has replaced.
+- Test: `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (internal/tools/simulation)
+- Cost: with three or more spare nodes of the survivor in the file, the command needs `--confirm-unused` and takes up to 1 s longer
 
-Nodes that were down during the rebuild do not know that they are retired, and no node that knows is reachable. In the test, the forced failover succeeds on them. It was not run on real processes.
-By the code, the members later ignore a retired node's configuration, so the writes that it accepted would not drain.
+Nodes that were down during the rebuild do not know that they are retired, and no node that knows is reachable. The forced failover promoted them with their old data.
 
-The operator's file is the only evidence. An attempt refused the command if that file had three or more nodes of the cluster that the survivor did not know and that did not answer.
-It was withdrawn, because spare nodes that have never run look the same: `TestSeededProcedures` has four, and could no longer force a failover.
-A fix needs `rebuild` to record the retirement in the file, and still cannot help an operator who has an older copy.
+A rebuild needs three new nodes in the operator's file. If the file has that many of the cluster which the survivor knows neither as members nor as retired, the command asks them for a newer control state, and otherwise refuses.
+Spare nodes that have never run look the same, which defeated a first attempt. The operator now names those in `--confirm-unused`.
+
+A file from before the rebuild has no such evidence: see [forced-retired-old-file](bug-forced-retired-old-file.md).
+
+On real processes, the command succeeded before the fix and refuses after it.

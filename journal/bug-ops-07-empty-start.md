@@ -1,14 +1,18 @@
 # ops-07-empty-start: empty control voters that start first serve an empty store
 
 - Class: WRONG
-- State: open
+- State: fixed
 - Found by: an independent test of the operator's tools
-- Test: `TestEmptyVotersThatStartFirstServeNoEmptyStore` (internal/tools/simulation)
-- Cost: none
-- Known issue: If four or five control voters lose their disks and start while every intact node is down, they serve an empty store as a new deployment. Once an intact node runs, `status` reports `HistoriesDiffer`; recovering the original data gives up what was written meanwhile.
+- Test: `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation)
+- Cost: a new deployment does not start while one of its initial nodes is down or has fragments on a pack disk
 
-This is the remainder of [ops-07](bug-ops-07.md), whose fix keeps the two histories apart.
+Four or five voters lost their disks and started while every intact node was down. They took the deployment for new, and answered 404 for acknowledged objects. [ops-07](bug-ops-07.md) only kept the two histories apart.
 
-The empty voters have the same files, disks and messages as at the first start of a deployment in which two nodes are late, so they cannot tell the two apart.
-Waiting for every member would cover this case, but not the loss of all disks except those of nodes added later, and a deployment could no longer start with a node down.
-An explicit command to initialize a deployment would cover all cases. Both change how every deployment starts, and neither was attempted.
+Such voters cannot tell their state from a first start in which some nodes are late, so both must wait. A node without a control state now creates no replica until every initial member has answered that it has none either.
+A node with a damaged catalog, or with fragments that its data directory does not know, answers that it has data. That also covers a wrong `data_directory` on every node, if the packs are on other disks.
+
+A check by the first control leader alone was tried and replaced: the empty nodes had by then formed Raft groups, which the intact replicas met when they returned.
+
+The loss of all disks of all initial nodes is [ops-07-all-empty](bug-ops-07-all-empty.md).
+
+On real processes, the GET has status 503 instead of 404.

@@ -11,6 +11,6 @@ Five voters on empty disks started first and began a new deployment. The intact 
 A control group had no identity beyond its generation, so any higher revision counted as a successor.
 
 The first leader now gives the control state a random `HistoryID`, which every later group keeps. A node refuses connections and configurations of another history, so neither Raft logs nor catalogs mix.
-`status` reports `HistoriesDiffer`. Once the empty nodes are emptied again, `control recover` brings back the first history. Neither side stops by itself, because one stray disk could then stop a deployment.
+`status` reports `HistoriesDiffer`. Once the nodes of the second history run on empty directories again, `control recover` brings back the first history. Neither side stops by itself, because one stray disk could then stop a deployment.
 
 That the second history starts at all is [ops-07-empty-start](bug-ops-07-empty-start.md).

@@ -29,13 +29,18 @@ func newFailoverCommand() *cobra.Command {
 	}
 	force := command.Flags().Bool("force", false, "replace the control group if the other cluster and the witness are both lost")
 	stopped := command.Flags().String("confirm-stopped", "", "with --force, state that every node of the other `cluster` is stopped")
+	unusedNames := command.Flags().StringSlice("confirm-unused", nil, "with --force, state that these `nodes` of the configuration file have never been members")
 	setPromotionRunner(command, time.Minute, func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error) {
 		other := cluster.GetPeer()
 		if *force {
 			if *stopped != other.String() {
 				return nil, fmt.Errorf("--force cannot fence cluster %s; stop all of its nodes, then add --confirm-stopped %s", other, other)
 			}
-			return client.ForceFailover(ctx, cluster)
+			unused, err := parseNodeIDs(*unusedNames)
+			if err != nil {
+				return nil, fmt.Errorf("--confirm-unused: %w", err)
+			}
+			return client.ForceFailover(ctx, cluster, unused...)
 		}
 		configuration, err := client.Failover(ctx, cluster)
 		if errors.Is(err, control.ErrUnavailable) {

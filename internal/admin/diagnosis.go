@@ -2,7 +2,6 @@ package admin
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -80,22 +79,6 @@ func formatIf(condition bool, format string, arguments ...any) string {
 		return ""
 	}
 	return fmt.Sprintf(format, arguments...)
-}
-
-func (d *diagnoser) checkHistories() {
-	nodesByHistory := map[string][]topology.NodeID{}
-	for _, node := range d.status.Nodes {
-		if node.HistoryID != "" {
-			nodesByHistory[node.HistoryID] = append(nodesByHistory[node.HistoryID], node.ID)
-		}
-	}
-	var sentences []string
-	for _, id := range slices.Sorted(maps.Keys(nodesByHistory)) {
-		sentences = append(sentences, fmt.Sprintf("The nodes %v have history %s.", nodesByHistory[id], id))
-	}
-	if len(sentences) > 1 {
-		d.addProblem(problem.HistoriesDiffer, 0, "%s They refuse each other's connections.", strings.Join(sentences, " "))
-	}
 }
 
 func (d *diagnoser) checkControlGroup() {

@@ -33,7 +33,6 @@ type NodeStatus struct {
 // NodeUsage is what a node reports about itself. Its counters start with the process.
 type NodeUsage struct {
 	Release            string `json:"release"`
-	HistoryID          string `json:"history_id,omitempty"` // See control.Configuration.GetHistoryID.
 	Replicas           int    `json:"replicas"`
 	RecoveringReplicas int    `json:"recovering_replicas"`
 	StaleReplicas      int    `json:"stale_replicas,omitempty"`    // Of the recovering ones: their whole group lacks committed entries.
@@ -42,6 +41,9 @@ type NodeUsage struct {
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
 	IsRefusingReads bool     `json:"is_refusing_reads"`
+
+	History      HistorySummary    `json:"history,omitzero"`
+	RefusedPeers []topology.NodeID `json:"refused_peers,omitempty"` // They have recently dialed with another history.
 
 	IsDiskFull        bool   `json:"is_disk_full"`
 	RefusedWrites     string `json:"refused_writes,omitempty"` // Those that IsDiskFull affects.
@@ -66,7 +68,8 @@ func (s *Server) GetUsage() NodeUsage {
 	space, store := s.options.Log.GetSpace(), s.options.Store.GetStatistics()
 	usage := NodeUsage{
 		Release:             release.GetName(),
-		HistoryID:           s.options.Control.GetConfiguration().GetHistoryID(),
+		History:             summarizeHistory(s.options.Control.GetConfiguration()),
+		RefusedPeers:        s.options.Transport.ListRefusedPeers(),
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),
 		LogAvailableBytes:   space.AvailableBytes,

@@ -46,6 +46,8 @@ type Status struct {
 	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes          []NodeStatus                     `json:"nodes"`
+
+	histories []historyGroup
 }
 
 // ClusterStatus describes one cluster and its backlog for the other.
@@ -151,6 +153,7 @@ func buildStatus(recent []*snapshot) *Status {
 		ClusterVersion:  current.ClusterVersion,
 		RevivedBuckets:  current.RevivedBuckets,
 		Clusters:        map[topology.Site]*ClusterStatus{},
+		histories:       taken.groupByHistory(),
 	}
 	for _, node := range current.Nodes {
 		status.Nodes = append(status.Nodes, buildNodeStatus(taken, node))

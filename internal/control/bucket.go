@@ -90,6 +90,9 @@ func (c *Catalog) FindBucketByID(id object.BucketID) *Bucket {
 	return nil
 }
 
+// CountBuckets returns the number of buckets.
+func (c *Catalog) CountBuckets() int { return c.totals.rowCounts[kindBucket] }
+
 // IterateBuckets yields every bucket in order of name.
 func (c *Catalog) IterateBuckets() iter.Seq[*Bucket] {
 	return func(yield func(*Bucket) bool) {

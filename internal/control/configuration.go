@@ -26,6 +26,8 @@ type Configuration struct {
 	ClusterVersion release.ClusterVersion `json:"cluster_version"`
 	// HistoryID is random, and is chosen when the first control group is seeded. See GetHistoryID.
 	HistoryID string `json:"history_id,omitempty"`
+	// HistoryStartedAt is the wall-clock time at which HistoryID was chosen. It is only shown to operators.
+	HistoryStartedAt time.Time `json:"history_started_at,omitzero"`
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
 	// TopologyRevision is the Revision of the last change that was not to the catalog alone.

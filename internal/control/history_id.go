@@ -3,36 +3,34 @@ package control
 import (
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
 )
 
-// Empty control voters that start without any intact node begin a second history of
+// If all initial nodes start on empty disks, they begin a second history of
 // the deployment. It repeats the revisions and bucket IDs of the first, so the two must never mix.
 
 // unnamedHistoryID stands for the history of a deployment that began before release.VersionKeyUnits.
 const unnamedHistoryID = "unnamed"
 
 // WithNewHistory returns the state with which c seeds its control group. If c is an initial Configuration, that has a new HistoryID.
-func (c *Configuration) WithNewHistory() *Configuration {
+func (c *Configuration) WithNewHistory(now time.Time) *Configuration {
 	if c.Revision != InitialRevision || c.ClusterVersion < release.VersionKeyUnits {
 		return c
 	}
 	seed := *c
-	seed.HistoryID = rand.Text()
+	seed.HistoryID, seed.HistoryStartedAt = rand.Text(), now.UTC()
 	return &seed
 }
 
-// GetHistoryID returns the history of c. It is empty if c can join any: if
-// it is an initial Configuration, or was forced from one and has merged no other.
+// GetHistoryID returns the history of c. It is empty for an initial Configuration, which can join any.
 func (c *Configuration) GetHistoryID() string {
 	switch {
 	case c.Revision <= InitialRevision:
 		return ""
 	case c.HistoryID != "":
 		return c.HistoryID
-	case len(c.Forks) > 0 && c.Forks[0] <= InitialRevision:
-		return ""
 	}
 	return unnamedHistoryID
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"time"
@@ -52,7 +51,6 @@ func (m MergeConfiguration) apply(c *Configuration, _ time.Time) error {
 			value.Set(reflect.ValueOf(replaced.Settings).FieldByIndex(field.Index))
 		}
 	}
-	c.HistoryID = cmp.Or(c.HistoryID, replaced.HistoryID)
 	c.HasServed = c.HasServed || replaced.HasServed
 	for _, site := range topology.Clusters {
 		c.mergeCluster(replaced, site)

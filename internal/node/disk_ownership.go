@@ -8,7 +8,7 @@ import (
 )
 
 // claimDisk records in the data directory that it uses disk id and directory. It refuses a disk with fragments that neither the data directory
-// nor the control group knows: empty data directories form a second deployment with the same deployment_id, whose packs would replace them.
+// nor the control group knows: empty data directories would form a second deployment with the same deployment_id, whose packs would replace them.
 func (n *Node) claimDisk(id topology.DiskID, directory string, hasFragments bool) error {
 	options := n.options
 	markerPath := options.FS.PathJoin(n.directory, "pack-disk-"+id.String())
@@ -17,6 +17,7 @@ func (n *Node) claimDisk(id topology.DiskID, directory string, hasFragments bool
 	}
 	_, isAdded := n.addedPackDirectories.Load(directory)
 	if hasFragments && !isAdded && n.isAbsent(markerPath) && n.control.GetConfiguration().FindDisk(id) == nil {
+		n.control.RecordEarlierState()
 		return fmt.Errorf("disk %s holds fragments, but neither data directory %s nor the control group is known to have used it; "+
 			`check data_directory, or run "epochstore disk add", after which the fragments that no shard refers to are deleted`, id, n.directory)
 	}

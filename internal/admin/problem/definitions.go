@@ -49,11 +49,12 @@ const (
 // definitions is in the order of urgency, with causes before their effects.
 var definitions = []definition{
 	{HistoriesDiffer, Critical, 0, "Nodes on empty disks have started a second deployment",
-		`Stop those nodes, and copy out what was written to them if you need it. Start them on empty disks while the intact nodes run, and then run "epochstore control recover".`},
+		`Delete nothing. Find the history with your data by its start time and its buckets: it is normally the earliest, even if it has fewer nodes and serves nothing. ` +
+			`Stop the nodes of the other one, move their data and pack directories aside, start them again and run "epochstore control recover". Keep those directories until you have read your objects.`},
 	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
-		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. If three have lost their disks, run "epochstore control recover".`},
+		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks, run "epochstore control recover".`},
 	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old, empty or damaged disks",
 		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
 	{WritesLost, Critical, 0, "A replica in cluster {site} holds committed writes that its group has lost",

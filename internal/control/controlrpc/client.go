@@ -66,6 +66,9 @@ type Client struct {
 	renewNow     chan struct{}
 	isRecovering atomic.Bool // Set while recoveryFileName exists.
 
+	hasEarlierState atomic.Bool
+	onFirstStart    func(*control.Configuration)
+
 	successor           atomic.Pointer[control.Configuration] // Without its Catalog. It is written under adoptLock.
 	onSuccessor         chan struct{}
 	lastMerge           completedMerge // Guarded by adoptLock.
@@ -153,6 +156,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })
 	c.goroutines.Go(func() { c.fetchFirstConfiguration(ctx) })
+	c.goroutines.Go(func() { c.confirmFirstStart(ctx) })
 	c.goroutines.Go(func() { c.renewLeases(ctx) })
 	c.goroutines.Go(func() { c.recoverLostBuckets(ctx) })
 	c.goroutines.Go(func() { c.joinSuccessors(ctx) })
@@ -250,7 +254,7 @@ func (c *Client) handleExchange(ctx context.Context, from topology.NodeID, reque
 		return exchangeMessage{}, err
 	}
 	configuration := c.GetConfiguration()
-	response := exchangeMessage{Revision: configuration.Revision}
+	response := exchangeMessage{Revision: configuration.Revision, HasEarlierState: c.minRevision > 0 || c.hasEarlierState.Load()}
 	// A retired node's own copy has a stale catalog, and a member that adopted it would keep revoked keys.
 	if configuration.Revision > request.Revision && (!configuration.IsRetired(c.self) || configuration.IsRetired(from)) {
 		response.Configuration = configuration

@@ -56,6 +56,8 @@ type exchangeMessage struct {
 	Configuration *control.Configuration `json:"configuration,omitempty"`
 	// CatalogSource, in a request, is a node that has the catalog of Configuration.
 	CatalogSource topology.NodeID `json:"catalog_source,omitempty"`
+	// HasEarlierState, in a response, means that the node has found data of an existing deployment, whatever its Revision.
+	HasEarlierState bool `json:"has_earlier_state,omitempty"`
 }
 
 // LocalReplicas is the Client's view of the Raft replicas on its node.

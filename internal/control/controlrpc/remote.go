@@ -193,16 +193,22 @@ func (r *Remote) Exchange(ctx context.Context, nodes []topology.NodeID, offer *c
 }
 
 func (r *Remote) exchangeWith(ctx context.Context, node topology.NodeID, offer *control.Configuration) error {
+	_, err := r.callExchange(ctx, node, offer)
+	return err
+}
+
+// callExchange is exchangeWith that also returns the node's response.
+func (r *Remote) callExchange(ctx context.Context, node topology.NodeID, offer *control.Configuration) (exchangeMessage, error) {
 	request := exchangeMessage{Revision: r.GetConfiguration().Revision, Configuration: offer, CatalogSource: r.getCatalogSource()}
 	response, err := transport.CallJSON[exchangeMessage](ctx, r.transport, node, transport.LaneControl, methodExchange, request)
 	if err != nil {
-		return err
+		return exchangeMessage{}, err
 	}
 	// The node has answered, even if a large catalog takes several exchanges to arrive.
 	if err := r.adoptFrom(ctx, node, response.Configuration); !errors.Is(err, control.ErrUnavailable) {
-		return err
+		return response, err
 	}
-	return nil
+	return response, nil
 }
 
 // CallNodes runs call for all nodes in parallel, and returns in order those for which it succeeded.

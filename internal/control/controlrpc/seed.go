@@ -24,7 +24,7 @@ func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 		return nil, control.ErrNotLeader
 	}
 	defer s.isSeeding.Store(false)
-	if seedGroup(ctx, group, known.WithNewHistory()) != nil || s.raiseToMinVersion(ctx, group) != nil {
+	if seedGroup(ctx, group, known.WithNewHistory(s.client.now())) != nil || s.raiseToMinVersion(ctx, group) != nil {
 		return nil, control.ErrNotLeader
 	}
 	return group, nil

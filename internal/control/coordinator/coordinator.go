@@ -72,7 +72,8 @@ func Start(options Options) *Coordinator {
 		changed:  make(chan struct{}),
 		stop:     stop,
 	}
-	c.client.Subscribe(func(configuration *control.Configuration) {
+	c.observeConfiguration(c.client.GetConfiguration())
+	c.client.SubscribeAssignments(func(configuration *control.Configuration) {
 		options.Host.SetGroups(configuration.ListAssignments(options.Node))
 		c.observeConfiguration(configuration)
 	})

@@ -94,7 +94,11 @@ func TestForcedFailoverKeepsTheWatermarks(t *testing.T) {
 				delete(d.disks, topology.NewNodeID(witness, 0)) // Cluster a waits for it, but only the watermarks of b must count.
 				d.startNodes(stopped...)
 				time.Sleep(10 * time.Second)
-				if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
+				c := require.Value(d.Refresh(t.Context()))
+				if awaited := c.ListAwaitedNodes(a); len(awaited) > 0 {
+					t.Fatalf("cluster a awaits the nodes %v, expected only its watermarks to prevent the drain and the promotion", awaited)
+				}
+				if isDrained(c) {
 					t.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
 				}
 				if _, err := d.Failover(t.Context(), a); err == nil {

@@ -47,12 +47,15 @@ func (o *Operator) Failover(ctx context.Context, cluster topology.Site) (*contro
 
 // ForceFailover is Failover for a control group that has lost its quorum: it
 // starts a new group on the nodes of cluster. The caller vouches that the other
-// cluster is stopped, because nothing else fences it.
-func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+// cluster is stopped, because nothing else fences it, and that the nodes in unused have never been members.
+func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unused ...topology.NodeID) (*control.Configuration, error) {
 	if configuration, err := o.Failover(ctx, cluster); !errors.Is(err, control.ErrUnavailable) {
 		return configuration, err
 	}
 	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness), nil)
+	if err := o.checkNotRetired(ctx, cluster, unused); err != nil {
+		return nil, err
+	}
 	known := o.GetConfiguration()
 	if running := o.Exchange(ctx, known.ListNodeIDs(cluster.GetPeer()), nil); len(running) > 0 {
 		return nil, fmt.Errorf("nodes %v of cluster %s are running; stop them, or restore the control group's quorum", running, cluster.GetPeer())
@@ -60,6 +63,9 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site) (*c
 	reachable := o.Exchange(ctx, known.ListNodeIDs(cluster), nil)
 	if len(reachable) == 0 {
 		return nil, fmt.Errorf("no node of cluster %s is reachable", cluster)
+	}
+	if o.GetConfiguration().Revision <= control.InitialRevision {
+		return nil, ErrNoControlState
 	}
 	if err := o.checkCandidate(ctx, cluster); err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 // ErrHasQuorum is the refusal of RecoverControlGroup to replace a group that works.
 var ErrHasQuorum = errors.New("the control group has a leader; nothing was changed")
 
+// ErrNoControlState is the refusal to start a control group from empty nodes, which would serve an empty store.
+var ErrNoControlState = errors.New("no running node has a copy of the control data; start one that has")
+
 // RecoverControlGroup replaces a control group that has lost its state, from the newest copy that any node has.
 // Every member must answer, except those in stopped, because silent ones could be a quorum of later voters.
 func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.NodeID) (*control.Configuration, error) {
@@ -32,7 +35,7 @@ func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.N
 		return nil, fmt.Errorf("--confirm-stopped names %v, which are running or are not members", mistaken)
 	}
 	if known.Revision <= control.InitialRevision {
-		return nil, errors.New("no running node has a copy of the control data; start one that has")
+		return nil, ErrNoControlState
 	}
 	base, err := o.findForkBase(ctx, running)
 	if err != nil {

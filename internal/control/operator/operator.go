@@ -28,7 +28,8 @@ const (
 // Operator runs procedures against a deployment.
 type Operator struct {
 	*controlrpc.Remote
-	transport *transport.Transport
+	transport       *transport.Transport
+	configuredNodes []topology.Node
 }
 
 // New returns an Operator that finds the control leader among nodes. Until its
@@ -36,7 +37,7 @@ type Operator struct {
 func New(t *transport.Transport, nodes []topology.Node) *Operator {
 	placeholder := &control.Configuration{Nodes: nodes}
 	placeholder.Voters = placeholder.ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness)
-	return &Operator{Remote: controlrpc.NewRemote(t, placeholder, time.Now), transport: t}
+	return &Operator{Remote: controlrpc.NewRemote(t, placeholder, time.Now), transport: t, configuredNodes: nodes}
 }
 
 // NewTransport returns a transport that authenticates with the operator certificate of file.

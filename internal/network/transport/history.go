@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -12,6 +13,9 @@ import (
 // A dialer offers its history as a second ALPN protocol, which is never selected, and the acceptor compares it with its own.
 
 const historyProtocolPrefix = "history/"
+
+// refusalReportDuration is many times the interval at which a running node dials the control voters.
+const refusalReportDuration = 10 * time.Second
 
 var errForeignHistory = errors.New("the peer belongs to another history of the deployment")
 
@@ -33,6 +37,16 @@ func (t *Transport) SetHistoryID(id string) {
 			}
 		}
 	})
+}
+
+// ListRefusedPeers returns the nodes of other histories that were refused within refusalReportDuration, in any order.
+func (t *Transport) ListRefusedPeers() (nodes []topology.NodeID) {
+	for dialer, refusedAt := range t.foreignDialers.Range {
+		if time.Since(refusedAt.(time.Time)) < refusalReportDuration {
+			nodes = append(nodes, dialer.(dialerHistory).node)
+		}
+	}
+	return nodes
 }
 
 func (t *Transport) getHistoryID() string {
@@ -68,7 +82,7 @@ func (t *Transport) checkDialerHistory(c *connection) error {
 	if dialer == nil || dialer.historyID == "" || own == "" || dialer.historyID == own {
 		return nil
 	}
-	if _, isLogged := t.foreignDialers.LoadOrStore(*dialer, struct{}{}); !isLogged {
+	if _, isLogged := t.foreignDialers.Swap(*dialer, time.Now()); !isLogged {
 		t.options.Logger.Error("refusing a node of another history of the deployment", "peer", dialer.node, "peer_history", dialer.historyID, "history", own)
 	}
 	for _, dialed := range t.listConnections() {

@@ -103,7 +103,7 @@ type Transport struct {
 	retiredNodes atomic.Pointer[map[topology.NodeID]bool]
 
 	historyID      atomic.Pointer[string]
-	foreignDialers sync.Map // The set of each dialerHistory whose refusal was logged.
+	foreignDialers sync.Map // Maps each refused dialerHistory to the time.Time of its last refusal.
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}

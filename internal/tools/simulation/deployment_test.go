@@ -97,6 +97,7 @@ func newConfig(shape layout) *config.File {
 		AutomaticFailover: shape.hasAutomaticFailover,
 		PackAgeSeconds:    1,
 		SegmentSize:       shape.segmentSize,
+		Console:           config.Console{Password: "simulation"},
 		Root:              config.Credentials{AccessKey: "SIMULATION", SecretKey: "simulation-secret-key"},
 	}
 	addNode := func(site topology.Site, index int) {
@@ -187,6 +188,13 @@ func (d *deployment) logEvent(format string, arguments ...any) {
 
 func (d *deployment) listMachines(site topology.Site) []*machine {
 	return slices.DeleteFunc(slices.Clone(d.machines), func(m *machine) bool { return m.id.GetSite() != site })
+}
+
+func (d *deployment) listSpareIDs() (ids []topology.NodeID) {
+	for _, m := range d.spares {
+		ids = append(ids, m.id)
+	}
+	return ids
 }
 
 // listRoutes returns the routes that isSelected accepts.

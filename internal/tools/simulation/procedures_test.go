@@ -325,7 +325,7 @@ func (p *procedureRun) forceFailoverWithBacklog() {
 	}
 	heal()
 	p.runInterrupted("failover --force", survivor, rollback, func(ctx context.Context, o *operator.Operator) error {
-		_, err := o.ForceFailover(ctx, survivor)
+		_, err := o.ForceFailover(ctx, survivor, p.listSpareIDs()...)
 		return err
 	})
 	p.sleepRandomly()

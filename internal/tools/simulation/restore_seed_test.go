@@ -68,12 +68,20 @@ func TestFullDiskKeepsQuarantinedFilesWhileTheShardHasNoQuorum(t *testing.T) {
 	})
 }
 
+// wipeReplicas is wipeMachines that keeps the control configuration, without which isolated nodes create no replicas.
+func wipeReplicas(machines []*machine) {
+	for _, m := range machines {
+		m.stop(0)
+		m.removeDurably(m.getPath("replicas"))
+	}
+}
+
 func TestRestoreDoesNotTrustALeaderWithoutWatermarks(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		f.putResource("key", "", "content")
 		time.Sleep(pastLease)
 		standby := f.listMachines(topology.ClusterB)
-		wipeMachines(standby)
+		wipeReplicas(standby)
 		(&injector{deployment: f.deployment}).isolate(standby)
 		f.startStoppedMachines()
 		if restored, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, false); err == nil {
@@ -90,7 +98,7 @@ func TestRestorePrefersACurrentDiskToOldOnesThatHeldElections(t *testing.T) {
 		time.Sleep(pastLease)
 		survivor, heal := p.nodes[2], (&injector{deployment: f.deployment}).isolate(p.nodes)
 		current := survivor.disk.CrashClone(vfs.CrashCloneCfg{})
-		wipeMachines(p.nodes)
+		wipeReplicas(p.nodes)
 		for range 2 { // The second election's term is above that of the current disk.
 			f.startStoppedMachines()
 			time.Sleep(2 * pastLease)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -13,28 +14,75 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
+func startDeploymentWithSpares(t *testing.T) *deployment {
+	return startDeployment(t, layout{nodeCount: 3, spareCount: placement.ReplicaCount, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+}
+
+// rebuildStoppedStandby stops the machines of cluster b, rebuilds it on its spares, and returns the stopped ones.
+func (d *deployment) rebuildStoppedStandby() []*machine {
+	retired := d.listMachines(topology.ClusterB)
+	for _, m := range retired {
+		m.stop(0)
+	}
+	successors := (&procedureRun{injector: &injector{deployment: d}}).startSpares(topology.ClusterB, placement.ReplicaCount)
+	require.NoError(d.t, d.operator.Rebuild(newRecoveryContext(d.t), topology.ClusterB, successors, true))
+	require.Value(d.operator.WaitUntil(newRecoveryContext(d.t), func(c *control.Configuration) bool { return !c.Clusters[topology.ClusterB].Rebuilding }))
+	return retired
+}
+
+// startOnlyRetiredNodes returns a deployment in which only the nodes that missed the rebuild of cluster b run.
+func startOnlyRetiredNodes(t *testing.T) *deployment {
+	d := startDeploymentWithSpares(t)
+	retired := d.rebuildStoppedStandby()
+	d.stopRunningMachines()
+	for _, m := range retired {
+		m.start()
+	}
+	return d
+}
+
+// forceStandbyWithFile forces cluster b like a new command whose configuration file has nodes.
+func (d *deployment) forceStandbyWithFile(nodes []topology.Node, unused ...topology.NodeID) error {
+	d.operatorTransport.SetRetiredNodes(nil)
+	d.operatorTransport.SetNodes(nodes)
+	_, err := operator.New(d.operatorTransport, nodes).ForceFailover(newRecoveryContext(d.t), topology.ClusterB, unused...)
+	return err
+}
+
 func TestClusterThatARebuildRetiredCannotBeForced(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		d := startDeployment(t, layout{nodeCount: 3, spareCount: placement.ReplicaCount, shardCount: 1, repairDelay: control.DefaultRepairDelay})
-		retired := d.listMachines(topology.ClusterB)
-		for _, m := range retired {
+		d := startOnlyRetiredNodes(t)
+		if err := d.forceStandbyWithFile(d.config.GetNodes()); !errors.Is(err, operator.ErrMayBeRetired) {
+			t.Errorf("the forced failover returned %v, expected %v", err, operator.ErrMayBeRetired)
+		}
+	})
+}
+
+func TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		for _, m := range append(d.listMachines(topology.ClusterA), d.listMachines(topology.Witness)...) {
 			m.stop(0)
 		}
-		successors := (&procedureRun{injector: &injector{deployment: d}}).startSpares(topology.ClusterB, placement.ReplicaCount)
-		require.NoError(t, d.operator.Rebuild(newRecoveryContext(t), topology.ClusterB, successors, true))
-		d.stopRunningMachines()
-		for _, m := range retired {
-			m.start()
+		if err := d.forceStandbyWithFile(d.config.GetNodes()); err == nil || !strings.Contains(err.Error(), "[b3 b4 b5]") {
+			t.Fatalf("the forced failover returned %v, expected a refusal that names the spares of cluster b", err)
 		}
-		d.operatorTransport.SetRetiredNodes(nil) // A new command knows only the file.
-		d.operatorTransport.SetNodes(d.config.GetNodes())
+		require.NoError(t, d.forceStandbyWithFile(d.config.GetNodes(), d.listSpareIDs()...))
+	})
+}
+
+func TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startOnlyRetiredNodes(t)
 		var violation error
-		if _, err := operator.New(d.operatorTransport, d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB); err == nil {
+		if err := d.forceStandbyWithFile(d.config.GetInitialNodes()); err == nil {
 			violation = errors.New("the retired nodes of cluster b were promoted")
 		} else {
 			t.Logf("the forced failover failed: %v", err)
 		}
-		knownbug.ExpectFailure(t, "forced-retired", violation)
+		knownbug.ExpectFailure(t, "forced-retired-old-file", violation)
 	})
 }

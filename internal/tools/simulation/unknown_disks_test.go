@@ -29,6 +29,7 @@ func TestEmptyDataDirectoriesDoNotAttachUsedPackDisks(t *testing.T) {
 		original := f.config.DataDirectory
 		restartWithDataDirectory(original + "-typo")
 		f.waitForProblem(problem.PackDiskLost, true)
+		bucketFixture{f.deployment, f.makeWorkloadOptions("", nil).Client}.requireNoEmptyStore()
 		restartWithDataDirectory(original)
 		f.waitForProblem(problem.PackDiskLost, false)
 		require.NoError(t, f.waitUntilReplicated())

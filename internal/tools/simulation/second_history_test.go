@@ -119,7 +119,8 @@ func (f bucketFixture) hasHistoriesMetric(m *machine) bool {
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: m.tls.RootCAs}, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return f.network.GetHost(transport.Operator).DialAddress(ctx, m.id, address)
 	}}}
-	response := require.Value(client.Get("https://admin:" + f.config.Console.Password + "@" + require.Value(f.config.FindNode(m.id)).AdminAddress + "/metrics"))
+	response, err := client.Get("https://admin:" + f.config.Console.Password + "@" + require.Value(f.config.FindNode(m.id)).AdminAddress + "/metrics")
+	require.NoError(f.t, err)
 	metrics := string(require.Value(io.ReadAll(response.Body)))
 	require.NoError(f.t, response.Body.Close())
 	if !strings.Contains(metrics, "epochstore_problems") {

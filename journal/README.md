@@ -112,18 +112,19 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
-| [forced-retired](bug-forced-retired.md) | WRONG | open | `TestClusterThatARebuildRetiredCannotBeForced` (internal/tools/simulation) |
-| [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | open | `TestEmptyVotersThatStartFirstServeNoEmptyStore` (internal/tools/simulation) |
-| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates` (internal/shard) |
-| [units-03](bug-units-03.md) | WRONG | open | `TestRevocationOfAPendingVersionDeniesTheVersionBeneath` (internal/tools/keysearch) |
+| [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
+| [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
+| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats` (internal/shard) |
 | [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
+| [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
+| [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
 | [record-13](bug-record-13.md) | HANG | not reproduced | none |
 | [record-14](bug-record-14.md) | HANG | not reproduced | none |
@@ -154,7 +155,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
-| [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfAnAwaitedWitness` (internal/control) |
+| [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
+| [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
+| [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
@@ -175,9 +178,11 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [retention-01](bug-retention-01.md) | LOSS | fixed | `TestUploadAfterPurgeGetsAnEntryOfItsOwnEpoch` in `internal/shard` |
 | [retention-03](bug-retention-03.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch), for the copy's position; none for the race |
 | [retention-06](bug-retention-06.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
+| [sdk-03](bug-sdk-03.md) | LOSS | fixed | `TestResumedNodeDropsWritesAbandonedInAnEarlierEpoch` (test/scenario), `TestStalledProbeDetectsAClose` (internal/s3) |
 | [storage-07](bug-storage-07.md) | LOSS | fixed | `TestBodyOfAnEditedRowIsServedAndReusedOnlyIfItIsTheSame` (internal/storage/rowstore) |
 | [storage-K01](bug-storage-K01.md) | LOSS | fixed | `TestShardWhoseLastEntryIsDamagedOnEveryCopyServesNoRead` (internal/multiraft) |
 | [storage-K05](bug-storage-K05.md) | LOSS | fixed | `TestUnreadablePageCostsOnlyItsRecords` (internal/storage/segmentlog) |
+| [units-07](bug-units-07.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
 | [21.8](bug-21.8.md) | SECURITY | fixed | `TestCompactErasesPurgedKeysFromTheDrainLog` (internal/tools/simulation) |
 | [22.10](bug-22.10.md) | SECURITY | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [23.1](bug-23.1.md) | SECURITY | fixed | `TestProtocol/HealthCheckMethods` (test/protocol) |
@@ -214,6 +219,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-04](bug-storage-04.md) | SECURITY | fixed | `TestCompactErasesNamesThatNoDrainListed` (internal/tools/simulation) |
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
+| [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
@@ -238,6 +244,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
+| [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (internal/tools/simulation) |
+| [forced-retired](bug-forced-retired.md) | WRONG | fixed | `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (internal/tools/simulation) |
 | [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
 | [hist-07](bug-hist-07.md) | WRONG | fixed | `TestRestoreFindsAVersionBeneathASelfCopy` (internal/tools/simulation) |
 | [hist-10](bug-hist-10.md) | WRONG | fixed | `TestLegacySelfCopyConvergesWhenItsKeyEditMergesFirst` (internal/shard) |
@@ -250,8 +258,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-05](bug-operator-05.md) | WRONG | fixed | `TestLeavingNodeCannotBeAdded` (internal/control/coordinator) |
 | [operator-10](bug-operator-10.md) | WRONG | fixed | `TestVerifyComparesOpenUploads` (internal/admin) |
 | [ops-05](bug-ops-05.md) | WRONG | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
+| [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | fixed | `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation) |
 | [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (internal/tools/simulation) |
 | [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
+| [record-19-collected](bug-record-19-collected.md) | WRONG | fixed | `TestDateOfCollectedObjectNeverValidatesAtAnyClockOffset`, `TestIssuerValidatesNoOtherContentAtLargeClockOffsets` (internal/shard), `TestLaterDateNeverValidatesAfterDatesWereLost` (internal/control) |
 | [record-20](bug-record-20.md) | WRONG | fixed | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
 | [record-22](bug-record-22.md) | WRONG | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
 | [record-9](bug-record-9.md) | WRONG | fixed | `TestOverwriteWithinOneSecondNeverValidatesOtherContent`, `TestDateOfOtherContentNeverValidates` (internal/shard) |
@@ -266,6 +276,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [review-05](bug-review-05.md) | WRONG | fixed | `TestCreateBucketBesideDeleteBucketIsNeverNotFound` (internal/tools/simulation) |
 | [split-edit](bug-split-edit.md) | WRONG | fixed | `TestSeededForcedFailoverPastUnknownEpochs` (internal/tools/simulation) |
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
+| [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
@@ -300,12 +312,14 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
 | [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
+| [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
 | [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |
 | [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
 | [recovery-12](bug-recovery-12.md) | HANG | fixed | `TestStoreWithoutPebbleMarkersIsDamaged` (internal/storage/writeback) |
+| [storage-K01-crash](bug-storage-K01-crash.md) | HANG | fixed | `TestShardRecoversFromOneIntactCopyOfAnEntryWrittenDirectlyBeforeACrash` (internal/multiraft) |
 | [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation) |
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
@@ -324,10 +338,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [contradictions](bug-contradictions.md) | PROMISE | fixed | none; the text was corrected |
 | [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
+| [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
+| [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |
 | [hist-05](bug-hist-05.md) | PROMISE | fixed | `TestRemovalOfManyVersionsOvertakesQueuedBodies` (internal/replication) |
+| [histories-alert](bug-histories-alert.md) | PROMISE | fixed | `TestMetricsReportAnotherHistoryWhileItsNodesRun` (internal/tools/simulation) |
 | [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation) |
 | [moved-disk](bug-moved-disk.md) | PROMISE | fixed | `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (internal/tools/simulation) |
 | [operator-03](bug-operator-03.md) | PROMISE | fixed | `TestRepeatedRebuildReportsOnlyACopyThatServes` (test/operation) |
@@ -338,6 +355,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation) |
 | [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk) |
 | [s3-05](bug-s3-05.md) | PROMISE | fixed | `TestProtocol/GranteeOwnsItsUploads` (test/protocol) |
+| [sdk-01](bug-sdk-01.md) | PROMISE | fixed | `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (internal/tools/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
+| [sdk-02](bug-sdk-02.md) | PROMISE | fixed | `TestHoldServerDeliversUploadsOfAnySize` (internal/deploy) |
+| [sdk-04](bug-sdk-04.md) | PROMISE | fixed | none: only CHANGELOG.md changed |
 | [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore) |
 | [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk) |
 | [storage-03](bug-storage-03.md) | PROMISE | fixed | `TestDiskFailsWhileAnyOperationIsBlocked` (internal/storage/disk) |

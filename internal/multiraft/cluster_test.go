@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/network/transport/transporttest"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -60,6 +62,7 @@ type testCluster struct {
 	assignment Assignment
 	// isControlReachable makes start call ConfirmWatermarks instead of SkipWatermarks.
 	isControlReachable bool
+	clusterVersion     atomic.Uint32 // Zero means release.MaxClusterVersion.
 
 	mutex        sync.Mutex
 	nextItem     int
@@ -125,6 +128,9 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
 			ListBodies:      listItemBodies,
 			NewStateMachine: func(GroupID) StateMachine { return &listMachine{isStalled: &node.isApplyStalled} },
+			GetClusterVersion: func() release.ClusterVersion {
+				return cmp.Or(release.ClusterVersion(c.clusterVersion.Load()), release.MaxClusterVersion)
+			},
 		})
 		c.check(err)
 		host.SetGroups([]Assignment{c.assignment})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -83,7 +84,17 @@ func (c *testCluster) startMissingVoters() {
 }
 
 func TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy(t *testing.T) {
+	checkDamagedReplicaWaits(t, release.MaxClusterVersion)
+}
+
+// Cluster version 2 does not record the replicas' last entries, so another rule applies.
+func TestDamagedReplicaWaitsForTheOtherCopyDuringAnUpgrade(t *testing.T) {
+	checkDamagedReplicaWaits(t, release.VersionExtensible)
+}
+
+func checkDamagedReplicaWaits(t *testing.T, version release.ClusterVersion) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.clusterVersion.Store(uint32(version))
 		c.write(3)
 		c.crashWhenIdle(node2)
 		c.write(1)

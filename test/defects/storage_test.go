@@ -20,6 +20,11 @@ func TestStorageTestsCatchDefects(t *testing.T) {
 			"case r.mayLackCommittedTail(summary):",
 			"case r.state.isDamaged && summary.membership.hasQuorum(hasReplied):\nisConfirmed = true\ncase r.mayLackCommittedTail(summary):",
 		}, "./internal/multiraft", "TestReplicaThatLostItsLastEntryWaitsForTheOtherCopy", "expected no leader"},
+		"a damaged replica trusts a bare quorum during an upgrade": {patch{
+			"internal/multiraft/confirmation.go",
+			" && (!r.state.isDamaged || r.salvage.isLastKnown)",
+			"",
+		}, "./internal/multiraft", "TestDamagedReplicaWaitsForTheOtherCopyDuringAnUpgrade", "expected no leader"},
 	} {
 		t.Run(name, func(t *testing.T) { test.requireTestFailure(t, test.packagePath, test.testName, test.expectedOutput) })
 	}

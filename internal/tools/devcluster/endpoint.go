@@ -25,6 +25,8 @@ const (
 	maxBufferedBody = 16 << 20
 
 	roleHeader = "X-Epochstore-Role"
+	// heldHeader makes a node drop a write whose connection closes just after the body.
+	heldHeader = "X-Epochstore-Held"
 )
 
 // endpoint is the load balancer in front of both clusters. It sends each request to a node that
@@ -79,13 +81,19 @@ func (e *endpoint) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	for deadline := time.Now().Add(primaryTimeout); time.Now().Before(deadline) && request.Context().Err() == nil; {
+	deadline := time.Now().Add(primaryTimeout)
+	for isHeld := false; time.Now().Before(deadline) && request.Context().Err() == nil; isHeld = true {
 		target := e.selectBackend()
 		if target == nil {
 			time.Sleep(pollInterval)
 			continue
 		}
-		response, err := e.sendRequest(writer, e.rewriteRequest(request, target, body))
+		outbound := e.rewriteRequest(request, target, body)
+		if isHeld && body.stream != nil {
+			// net/http notices that a client has gone only once the body has been read.
+			outbound.Header.Set(heldHeader, "true")
+		}
+		response, err := e.sendRequest(writer, outbound)
 		switch {
 		case err != nil && (isRead || isDialError(err)) && body.canRetry():
 			target.setHealth(healthDown)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
 )
@@ -130,5 +131,39 @@ func TestEndpointForwardsInterimResponsesOfACopy(t *testing.T) {
 	fmt.Fprint(connection, "PUT /bucket/copy HTTP/1.1\r\nHost: host\r\nConnection: close\r\nx-amz-copy-source: bucket/key\r\n\r\n")
 	if reply, _ := io.ReadAll(connection); !bytes.HasPrefix(reply, []byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK")) {
 		t.Errorf("the reply is %q, expected 100 and then 200", reply)
+	}
+}
+
+func TestEndpointRevealsThatAHeldStreamWasAbandoned(t *testing.T) {
+	var attemptCount atomic.Int32
+	isAbandoned, outcomes := make(chan struct{}), make(chan string, 1)
+	url := startTestEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+		if attemptCount.Add(1) == 1 {
+			<-isAbandoned
+			writer.Header().Set(roleHeader, "fenced")
+			writer.Header().Set("Connection", "close")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		if _, err := io.Copy(io.Discard, request.Body); err == nil && request.Header.Get("X-Epochstore-Held") == "" {
+			outcomes <- "the node got the whole body without X-Epochstore-Held"
+			return
+		}
+		select {
+		case <-request.Context().Done():
+			outcomes <- ""
+		case <-time.After(time.Minute):
+			outcomes <- "the connection to the node stayed open"
+		}
+	})
+	connection, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprint(connection, "PUT /bucket/key HTTP/1.1\r\nHost: host\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n0\r\n\r\n")
+	_ = connection.Close()
+	close(isAbandoned)
+	if violation := <-outcomes; violation != "" {
+		t.Error(violation)
 	}
 }

@@ -47,7 +47,7 @@ func (w *worker) resolveLegacyRemoval(ctx context.Context, merge *shard.Merge, o
 func (p *puller) finishLegacyPull(key object.Key, pulled pulledUnit) (isMerged bool) {
 	isMerged = !key.IsCurrentVersion() && (len(pulled.outcomes) == 0 || pulled.outcomes[0].IsSettled())
 	if isMerged && !p.worker.isVersioned(key) {
-		p.keys.settleKey(hashKey(key))
+		p.keys.settleKey(makeSettledHash(key))
 	}
 	return isMerged
 }

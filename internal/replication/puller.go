@@ -219,7 +219,7 @@ func (p *puller) pullObject(query *pullRequest) (isMerged bool, err error) {
 			return p.finishLegacyPull(query.Key, pulled), nil
 		}
 		if pulled.units[0].IsComplete() { // What has not merged is pending.
-			p.keys.settleKey(hashKey(query.Key))
+			p.keys.settleKey(makeSettledHash(query.Key))
 		}
 		pending, err := p.worker.Shard.FindPending(query.Key)
 		if pending == nil {
@@ -293,7 +293,7 @@ func (w *worker) trackOffers(received *header, merge *shard.Merge) (settle func(
 		return func([]byte) {}
 	}
 	type offeredObject struct {
-		hash       keyHash
+		hash       settledHash
 		start, end int
 	}
 	objects := make([]offeredObject, 0, len(merge.Offers))
@@ -304,7 +304,7 @@ func (w *worker) trackOffers(received *header, merge *shard.Merge) (settle func(
 			unit, units, isWhole = units[0], units[1:], units[0].IsComplete()
 		}
 		if index = unit.End; isWhole {
-			objects = append(objects, offeredObject{hashKey(key), unit.Start, unit.End})
+			objects = append(objects, offeredObject{makeSettledHash(key), unit.Start, unit.End})
 		}
 	}
 	return func(outcomes []byte) {

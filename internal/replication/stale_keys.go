@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"math"
 	"sync"
 
@@ -29,6 +30,15 @@ func hashKey(key object.Key) (hash keyHash) {
 	return hash
 }
 
+// settledHash identifies an object within one process. keyHash cannot, because short names in different buckets often collide.
+type settledHash uint64
+
+var settledHashSeed = maphash.MakeSeed()
+
+func makeSettledHash(key object.Key) settledHash {
+	return settledHash(maphash.Comparable(settledHashSeed, key.GetObjectKey()))
+}
+
 // newKeyFilter returns an empty filter for keyCount values of keyHash.
 func newKeyFilter(keyCount int64) *bloom.BloomFilter {
 	keyCount = max(keyCount, 64)
@@ -41,28 +51,28 @@ func newKeyFilter(keyCount int64) *bloom.BloomFilter {
 type staleKeySet struct {
 	mutex  sync.Mutex
 	filter *bloom.BloomFilter // Nil until the first has arrived. Every key matches until then.
-	// These are exact, because a false positive would hide a change.
-	settled             map[keyHash]struct{}
-	settledBeforeFilter map[keyHash]struct{}
+	// These are not Bloom filters, because a false positive would hide a change.
+	settled             map[settledHash]struct{}
+	settledBeforeFilter map[settledHash]struct{}
 }
 
 func (s *staleKeySet) contains(key object.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hash := hashKey(key)
-	if s.filter != nil && !s.filter.Test(hash[:]) {
+	if filterHash := hashKey(key); s.filter != nil && !s.filter.Test(filterHash[:]) {
 		return false
 	}
+	hash := makeSettledHash(key)
 	_, isSettled := s.settled[hash]
 	_, wasSettled := s.settledBeforeFilter[hash]
 	return !isSettled && !wasSettled
 }
 
-func (s *staleKeySet) settleKey(hash keyHash) {
+func (s *staleKeySet) settleKey(hash settledHash) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.settled == nil {
-		s.settled = map[keyHash]struct{}{}
+		s.settled = map[settledHash]struct{}{}
 	}
 	if len(s.settled) < 2*maxSettledKeys { // The bound holds even if no new filter arrives.
 		s.settled[hash] = struct{}{}

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
@@ -81,4 +83,26 @@ func TestPeerDoesNotValidateADateThatASlowClockRepeats(t *testing.T) {
 		violation = errors.New("with a clock offset of one hour, the date of an unshipped upload validates the standby's older content")
 	}
 	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
+}
+
+func TestTagEditKeepsTheDateAfterAFastClockWasCorrected(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.offsets = []int64{millisecondsPerHour, millisecondsPerHour, millisecondsPerHour, millisecondsPerHour}
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.sendWrite(Write{Operation: OperationDelete})()
+	k.now += 2000
+	k.drainAndCollect(k.getPrimary())
+	clear(k.offsets)
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainBacklogs()
+	uploadDate := k.readRecord(k.getPrimary()).GetLastModified()
+	k.now += millisecondsPerHour - 60_000
+	k.failOver()
+	k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()
+	k.drainBacklogs()
+	var violation error
+	if date := k.readRecord(k.getPrimary()).GetLastModified(); date != uploadDate {
+		violation = fmt.Errorf("a tag edit moved the date from %d to %d", uploadDate, date)
+	}
+	knownbug.ExpectFailure(t, "fix6-04", violation)
 }

@@ -120,13 +120,17 @@ func (h keyHistory) wasFoundRemoved(edit *keyEdit, stable object.Version) bool {
 // assignTargets sets the target of each edit to the position of the version that was current at it, if there was one.
 func (h keyHistory) assignTargets(edits keyEdits, stable object.Version) {
 	unassigned := slices.Clone(edits)
+	nextNull := object.HighestVersion // A later null version's tombstone ends the one in nullRow, whose replacement may still lack its body.
 	for _, past := range h.versions { // The edits at which a version existed are consecutive.
 		start := unassigned.countThrough(past.position.Version)
 		end := start
-		for ; end < len(unassigned) && past.existedAt(unassigned[end].Version); end++ {
+		for ; end < len(unassigned) && past.existedAt(unassigned[end].Version) && (past != h.nullRow || nextNull.After(unassigned[end].Version)); end++ {
 			unassigned[end].target = past.position
 		}
 		unassigned = slices.Delete(unassigned, start, end)
+		if past.isNull() && past.position != h.nullRow.position {
+			nextNull = past.position.Version
+		}
 	}
 	var copiedNull object.VersionID // The source of the next self-copy of a null version.
 	for _, edit := range slices.Backward(edits) {

@@ -125,6 +125,8 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 		case index == missing:
 		case movesCurrent && isCurrentMissing:
 			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
+		case isCurrentMissing && plan.editsPresent(merged):
+			plan.effects[index] = OfferEffect{Outcome: OutcomeWaiting}
 		case merged.HasContent() && targets.wouldReplaceMissingTarget(merged):
 			if plan.effects[index] = (OfferEffect{Outcome: OutcomeWaiting}); index == 0 { // Later uploads may never stop.
 				neededFirst = plan.findHighestMissing(targets.findLastReachingEdit(merged))
@@ -158,11 +160,18 @@ func (p *unitPlan) movesCurrent(index int) bool {
 	return isAbove(&p.merged[index], &p.present.Record) || p.offers[index].Key == p.present.key && p.present.Record.IsVisible()
 }
 
+// editsPresent reports whether record is a self-copy whose key edit can reach the present version.
+func (p *unitPlan) editsPresent(record *object.Record) bool {
+	present := &p.present.Record
+	return record.Content.Source != nil && isAbove(present, record) && record.Content.Version.After(present.Content.Version)
+}
+
 // deferSelfCopies gives outcome to each self-copy that follows a removal with it. The copy merges with its key edit, which would reach the removed version.
+// A null version is no such removal: a later copy lies above the one that it replaces, and it may itself wait for that copy.
 func (p *unitPlan) deferSelfCopies(outcome Outcome) {
 	earliestRemoval := object.HighestVersion
 	for index, effect := range p.effects {
-		if offer := &p.offers[index]; effect.Outcome == outcome && offer.mayRemoveVersion() {
+		if offer := &p.offers[index]; effect.Outcome == outcome && offer.mayRemoveVersion() && !offer.Record.HasContent() {
 			earliestRemoval = object.MinVersion(earliestRemoval, offer.Record.Content.Version)
 		}
 	}

@@ -241,6 +241,8 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 	}
 	if s.position > 0 {
 		w.namedID = shown[s.position-1].id
+	} else if s.namesNull {
+		w.namedID = object.NullVersionID
 	}
 	selectedID := w.namedID
 	if w.versioning == "" {

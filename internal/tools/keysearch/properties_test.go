@@ -132,7 +132,7 @@ func (c *checker) checkCluster(site topology.Site, actual versionList) {
 		}
 	}
 	// A removal on this cluster can uncover versions whose bodies are in flight. Only a pull can wait for them.
-	hasRemovedVersion := slices.ContainsFunc(c.writes, func(w *committedWrite) bool { return w.site == site && w.action == actionDelete && w.position > 0 })
+	hasRemovedVersion := slices.ContainsFunc(c.writes, func(w *committedWrite) bool { return w.site == site && w.removesVersion() })
 	isExplained := c.advanceCut(observable{site, object.CurrentVersionID}, func(state versionList) bool {
 		current := actual.getVersion(object.CurrentVersionID)
 		for ; hasRemovedVersion && len(state) > 0 && !state[0].isMarker && !c.received[receipt{site, state[0].id, state[0].body}]; state = state[1:] {

@@ -52,6 +52,9 @@ var regressions = map[string]string{
 	"a revocation misses a version that a pending removal uncovers":       "enable put-public | put-chunked-public put-private to-standby@1 delete@1 failover set-private pull delete@1",
 	"the lower part of a unit lacks a new upload":                         "enable put-public put-private put-private | " + removedVersionSteps + "delete@1 to-standby@1 put-deferred-public delete@2",
 	"a self-copy overtakes a key edit with a known target":                "enable put-public | put-public " + removedVersionSteps + "put-public failover set-guest pull copy-guest",
+	"a null version and its two self-copies wait for each other":          "| put-deferred-private failover failover enable copy-private copy-private",
+	"a self-copy publishes a null version whose replacement waits":        "enable put-private suspend | put-private failover delete@null copy-public put-deferred-private",
+	"a grant reaches a noncurrent null version whose replacement waits":   "enable put-private suspend | put-private failover delete@null set-public put-deferred-private enable put-private",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

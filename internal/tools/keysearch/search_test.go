@@ -35,26 +35,33 @@ type space struct {
 	name   string
 	setups []string // Both clusters have the writes of a setup.
 	writes string
+	bounds bounds // A higher flag overrides each.
 }
 
+// bounds limits the length of a history. A space with few kinds of writes can afford more than the flags' defaults.
+type bounds struct{ writeCount, epochWriteCount, failoverCount int }
+
 var spaces = []space{
-	{"unversioned", []string{"", "put-public"}, "put-public put-deferred-private create delete set-private set-public tag copy-private copy-public"},
-	{"grantee", []string{"put-guest", "put-public+guest", "enable put-guest"}, "put-private put-guest delete set-private set-guest guest-set-public+guest guest-set-private"},
-	{"removals", []string{"enable put-public put-public", "enable put-public put-public delete", "put-public enable put-private"}, "put-deferred-public delete delete@1 delete@2 set-private set-public tag"},
-	{"edits", []string{"enable", "enable put-public"}, "put-public put-private put-deferred-public delete delete@1 set-private set-public set-private@1 set-public@2 tag"},
-	{"copies", []string{"enable put-public", "put-public enable", "enable put-private put-public suspend"}, "put-private delete delete@1 delete@2 set-private tag copy-private copy-public"},
-	{"suspended", []string{"put-public suspend", "enable put-public suspend", "put-public enable put-public suspend"}, "put-public put-deferred-private delete delete@1 set-private set-public set-public@1 enable"},
-	{"enabling", []string{"", "put-public"}, "enable suspend put-public delete delete@1 set-private set-public copy-private"},
-	{"purges", []string{"put-public", "enable put-public"}, "put-deferred-public purge set-private bound-set-public copy-public"},
-	{"chunked", []string{"", "put-public", "enable put-public"}, "put-chunked-private put-chunked-public create delete@1 set-private"},
-	{"regrants", []string{"enable put-public", "enable put-public put-public"}, "put-public put-deferred-guest delete@1 set-guest copy-guest"},
+	{"unversioned", []string{"", "put-public"}, "put-public put-deferred-private create delete set-private set-public tag copy-private copy-public", bounds{}},
+	{"grantee", []string{"put-guest", "put-public+guest", "enable put-guest"}, "put-private put-guest delete set-private set-guest guest-set-public+guest guest-set-private", bounds{}},
+	{"removals", []string{"enable put-public put-public", "enable put-public put-public delete", "put-public enable put-private"}, "put-deferred-public delete delete@1 delete@2 set-private set-public tag", bounds{}},
+	{"edits", []string{"enable", "enable put-public"}, "put-public put-private put-deferred-public delete delete@1 set-private set-public set-private@1 set-public@2 tag", bounds{}},
+	{"copies", []string{"enable put-public", "put-public enable", "enable put-private put-public suspend"}, "put-private delete delete@1 delete@2 set-private tag copy-private copy-public", bounds{}},
+	{"suspended", []string{"put-public suspend", "enable put-public suspend", "put-public enable put-public suspend"}, "put-public put-deferred-private delete delete@1 set-private set-public set-public@1 enable", bounds{}},
+	{"enabling", []string{"", "put-public"}, "enable suspend put-public delete delete@1 set-private set-public copy-private", bounds{}},
+	{"purges", []string{"put-public", "enable put-public"}, "put-deferred-public purge set-private bound-set-public copy-public", bounds{}},
+	{"chunked", []string{"", "put-public", "enable put-public"}, "put-chunked-private put-chunked-public create delete@1 set-private", bounds{}},
+	{"regrants", []string{"enable put-public", "enable put-public put-public"}, "put-public put-deferred-guest delete@1 set-guest copy-guest", bounds{}},
+	{"null-copies", []string{""}, "put-deferred-private enable copy-private", bounds{4, 3, 2}},
+	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 
 // mixedSpace is too wide for anything but a sample.
 var mixedSpace = space{
 	"mixed", []string{"", "put-guest", "enable put-private put-public+guest", "put-public enable put-private delete suspend"},
-	"enable suspend put-private put-guest put-deferred-public create delete delete@1 delete@2 purge tag tag@2 " +
+	"enable suspend put-private put-guest put-deferred-public create delete delete@1 delete@2 delete@null purge tag tag@2 " +
 		"set-private set-public set-guest set-private@2 set-public@1 bound-set-public guest-set-public+guest copy-private copy-public",
+	bounds{},
 }
 
 // candidate is a history with its setup.
@@ -68,15 +75,16 @@ func parseCandidate(text string) candidate {
 func (c candidate) String() string { return fmt.Sprintf("%s | %s", c.setup, c.steps) }
 
 // canAppend reports whether the history stays within the bounds and the given writes if next follows it.
-func (c candidate) canAppend(next *step, writes history) bool {
-	canWrite := c.steps.countSteps((*step).isWrite) < *maxWriteCount && c.steps.getLastEpoch().countSteps((*step).isWrite) < *maxEpochWriteCount
+func (c candidate) canAppend(next *step, writes history, limits bounds) bool {
+	canWrite := c.steps.countSteps((*step).isWrite) < max(*maxWriteCount, limits.writeCount) &&
+		c.steps.getLastEpoch().countSteps((*step).isWrite) < max(*maxEpochWriteCount, limits.epochWriteCount)
 	switch {
 	case next.isWrite():
 		return canWrite && slices.Contains(writes, next)
 	case len(c.steps) > 0 && c.steps[len(c.steps)-1].action == actionSend: // It matters only before a write.
 		return false
 	case next.isFailover():
-		return c.steps.countSteps((*step).isFailover) < *maxFailoverCount
+		return c.steps.countSteps((*step).isFailover) < max(*maxFailoverCount, limits.failoverCount)
 	case next.action == actionSend && !canWrite:
 		return false
 	}
@@ -127,7 +135,7 @@ func searchSpace(t *testing.T, s space) (historyCount, violationCount int, minim
 			parent := level[index]
 			violations[index] = result.violation
 			for _, next := range result.nextSteps {
-				if result.violation == nil && parent.canAppend(next, writes) {
+				if result.violation == nil && parent.canAppend(next, writes, s.bounds) {
 					extensions[index] = append(extensions[index], candidate{parent.setup, append(slices.Clip(parent.steps), next)})
 				}
 			}

@@ -54,6 +54,7 @@ type step struct {
 	acl           acl
 	baseSize      int
 	isConditional bool // If-None-Match: *
+	namesNull     bool // versionId=null, even if the primary shows no null version.
 	isBound       bool // If-Match with the ETag that the primary shows.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
@@ -68,7 +69,11 @@ func (s *step) isFailover() bool {
 func (s *step) isLinkEvent() bool { return s.action >= actionRecoverSettings }
 
 func (s *step) addsVersion() bool {
-	return s.action == actionPut || s.action == actionCopy || s.action == actionDelete && s.position == 0
+	return s.action == actionPut || s.action == actionCopy || s.action == actionDelete && !s.removesVersion()
+}
+
+func (s *step) removesVersion() bool {
+	return s.action == actionDelete && (s.position > 0 || s.namesNull)
 }
 
 var allSteps = defineSteps()
@@ -77,6 +82,7 @@ func defineSteps() history {
 	steps := history{
 		{name: "create", action: actionPut, isConditional: true},
 		{name: "delete", action: actionDelete},
+		{name: "delete@null", action: actionDelete, namesNull: true},
 		{name: "purge", action: actionPurge},
 		{name: "tag", action: actionSetTags},
 		{name: "enable", action: actionSetVersioning, status: control.VersioningEnabled},

@@ -18,6 +18,9 @@ const (
 	forcedRevisionGap = 1 << 32
 )
 
+// maxClockSkew is the largest difference between two wall clocks that docs/guarantees.md assumes.
+const maxClockSkew = 30 * time.Second
+
 // ForceFailover returns the first Configuration of a new control group on the
 // available nodes of cluster, with an epoch of that cluster pending.
 func (c *Configuration) ForceFailover(cluster topology.Site, available []topology.Node) (*Configuration, error) {
@@ -85,27 +88,54 @@ type RecoverBuckets struct {
 }
 
 // FindLostBuckets returns the buckets that c has created or changed, and the keys that it has revoked, since the forced
-// failover which led to next branched off.
+// failover which led to next branched off. next must have its Catalog.
 func (c *Configuration) FindLostBuckets(next *Configuration) RecoverBuckets {
 	lost := RecoverBuckets{Generation: len(c.Forks) + 1, Owners: map[object.UserID]*User{}}
 	if len(next.Forks) <= len(c.Forks) || c.Catalog == nil {
 		return lost
 	}
-	for row := range c.iterateChanges(rowPosition{Revision: next.Forks[len(c.Forks)] + 1}) {
-		if bucket := row.Bucket; bucket != nil {
+	fork := next.Forks[len(c.Forks)]
+	for row := range c.iterateChanges(rowPosition{}) {
+		// The rows of format 1 have no Revision, but a bucket's ID is the revision of its creation.
+		if bucket := row.Bucket; bucket != nil && max(row.Revision, uint64(bucket.ID)) > fork {
 			lost.Buckets, lost.Owners[bucket.Owner] = append(lost.Buckets, bucket), c.GetUser(bucket.Owner)
-		} else if row.Kind == kindAccessKey && row.isTombstone() {
+		}
+	}
+	for row := range next.iterateChanges(rowPosition{}) {
+		if row.AccessKey != nil && c.hasRevoked(row, next) {
 			lost.RevokedKeyIDs = append(lost.RevokedKeyIDs, row.Name)
 		}
 	}
 	return lost
 }
 
+// hasRevoked reports whether c has had the access key in a row of next, which is of a later generation, and no longer has it.
+// Below release.VersionKeyUnits a row does not keep the revision of its creation, and c may have lost its tombstone.
+func (c *Configuration) hasRevoked(row *catalogRow, next *Configuration) bool {
+	if own, found := c.rows[kindAccessKey].Get(row.Name); found {
+		return own.isTombstone()
+	}
+	if row.Revision != 0 && c.hasDeleted(row) {
+		return true
+	}
+	// Only its date shows that a key of format 1 precedes the fork, also after the new group has encrypted it.
+	generation := len(c.Forks)
+	if !c.hasFirstFormatRows() || !slices.Equal(c.Forks, next.Forks[:generation]) || c.CatalogRevision <= next.Forks[generation] {
+		return false
+	}
+	for _, record := range next.Epochs {
+		if record.Epoch > c.Epoch && record.Reason != ReasonSkipped {
+			return row.AccessKey.CreatedAt.Add(maxClockSkew).Before(record.ActivatedAt)
+		}
+	}
+	return true // The forced epoch is still pending.
+}
+
 // SplitCommand splits r into commands that fit a log entry even if every bucket has the largest settings.
 func (r RecoverBuckets) SplitCommand() (commands []Command) {
 	const batchSize = 4
-	if len(r.RevokedKeyIDs) > 0 {
-		commands = append(commands, RecoverBuckets{Generation: r.Generation, RevokedKeyIDs: r.RevokedKeyIDs})
+	for keyIDs := range slices.Chunk(r.RevokedKeyIDs, maxCatalogTombstones) {
+		commands = append(commands, RecoverBuckets{Generation: r.Generation, RevokedKeyIDs: keyIDs})
 	}
 	for buckets := range slices.Chunk(r.Buckets, batchSize) {
 		batch := RecoverBuckets{Generation: r.Generation, Buckets: buckets, Owners: map[object.UserID]*User{}}

@@ -48,6 +48,12 @@ func (c *Configuration) UnmarshalJSON(encoded []byte) error {
 	return nil
 }
 
+// hasFirstFormatRows reports whether some row has not changed since its conversion from format 1, which has no revisions.
+func (c *Catalog) hasFirstFormatRows() bool {
+	oldest, found := c.indexes[indexChanges].Min()
+	return found && oldest.Revision == 0
+}
+
 // RaiseClusterVersion states that every member supports Version. It cannot be undone.
 type RaiseClusterVersion struct {
 	Revision uint64

@@ -344,5 +344,5 @@ groups:
         for: 0s
         labels: {severity: warning}
         annotations:
-          summary: 'Deleted buckets were kept for their new objects'
+          summary: 'Deleted buckets were kept after a forced failover'
           action: 'Have each owner delete the bucket, or accept it by setting or deleting its public access block.'

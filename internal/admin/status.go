@@ -42,7 +42,7 @@ type Status struct {
 	Epochs          []control.EpochRecord  `json:"epochs"`
 	ShardCount      int                    `json:"shard_count"`
 	ClusterVersion  release.ClusterVersion `json:"cluster_version"`
-	// RevivedBuckets names the deleted buckets that were kept for their uploads since a forced failover.
+	// RevivedBuckets names the deleted buckets that were kept after a forced failover, for their uploads or because they had been created again.
 	RevivedBuckets []string                         `json:"revived_buckets,omitempty"`
 	Clusters       map[topology.Site]*ClusterStatus `json:"clusters"`
 	Nodes          []NodeStatus                     `json:"nodes"`

@@ -28,8 +28,6 @@ type Bucket struct {
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
 
 	Revisions SettingRevisions `json:"revisions,omitzero"`
-	// OriginalName is the name that the bucket had in a replaced control group, if that was in use at the merge.
-	OriginalName string `json:"original_name,omitempty"`
 	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if all precede this bucket's.
 	PredecessorDate int64 `json:"predecessor_date,omitempty"`
 

@@ -139,7 +139,7 @@ func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 	if c.ClusterVersion >= release.VersionKeyUnits {
 		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, now)
 	}
-	c.removeRevived(bucket, now)
+	c.removeRevived(bucket.ID)
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {
 		cluster.UnfencedDeletions.addRange(DeletionRange{First: d.DeletionRevision, Last: d.DeletionRevision})
 	}

@@ -180,8 +180,13 @@ func (c *Configuration) addLostRow(lost lostRow) {
 		}
 		bucket := *row.Bucket
 		bucket.Deleting, bucket.DeletionRevision = false, 0
-		if name := findFreeName(bucket.Name, creationRevision, c.GetBucket); name != bucket.Name {
-			bucket.Name, bucket.OriginalName = name, cmp.Or(bucket.OriginalName, bucket.Name)
+		if existing := c.GetBucket(bucket.Name); existing != nil {
+			// Deletes and revocations under this name have gone to existing, so bucket must neither take the name later nor be public.
+			bucket.Name = findFreeName(bucket.Name, creationRevision, c.GetBucket)
+			bucket.blockPublicAccess(c.CatalogRevision + 1)
+			if revived := c.findRevived(existing.ID); revived != nil {
+				revived.IsKept = true
+			}
 		}
 		c.changeCatalog(newBucketRow(bucket))
 	}

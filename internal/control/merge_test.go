@@ -44,7 +44,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt"}},
 	reflect.TypeFor[Bucket](): {
 		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "Revisions"},
-		kept:   []string{"ID", "Name", "OriginalName", "PredecessorDate", "Owner", "CreatedAt"},
+		kept:   []string{"ID", "Name", "PredecessorDate", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
 	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}},

@@ -10,7 +10,8 @@ import (
 )
 
 // RevivedBucket is a bucket that a replaced control group had deleted. The primary
-// deletes it again once every epoch has drained, unless it has objects or open uploads by then.
+// deletes it again once every epoch has drained, unless it has objects or open uploads by then,
+// or that group has created another bucket of its name.
 type RevivedBucket struct {
 	ID object.BucketID `json:"id"`
 	// Revision is the CatalogRevision at which the bucket was made private.
@@ -29,10 +30,14 @@ func (c *Configuration) markRevived(id object.BucketID) {
 	private.CORS, private.Revisions.CORS = nil, revision
 	private.Policy, private.Revisions.Policy = nil, revision
 	private.Lifecycle, private.LifecycleRevision = nil, revision
-	private.PublicAccessBlock = PublicAccessBlock{IsConfigured: true, BlocksACLs: true, IgnoresACLs: true, BlocksPolicy: true, RestrictsBuckets: true}
-	private.Revisions.PublicAccessBlock = revision
+	private.blockPublicAccess(revision)
 	c.changeCatalog(newBucketRow(private))
 	c.RevivedBuckets = append(c.RevivedBuckets, RevivedBucket{ID: id, Revision: revision})
+}
+
+func (b *Bucket) blockPublicAccess(revision uint64) {
+	b.PublicAccessBlock = PublicAccessBlock{IsConfigured: true, BlocksACLs: true, IgnoresACLs: true, BlocksPolicy: true, RestrictsBuckets: true}
+	b.Revisions.PublicAccessBlock = revision
 }
 
 func (c *Configuration) findRevived(id object.BucketID) *RevivedBucket {
@@ -71,20 +76,7 @@ func (k KeepRevivedBucket) apply(c *Configuration, _ time.Time) error {
 	return nil
 }
 
-// removeRevived runs after a bucket's deletion. If that repeats the deletion by a replaced control
-// group, the bucket that this group then created under the same name gets the name back.
-func (c *Configuration) removeRevived(deleted *Bucket, now time.Time) {
-	if revived := c.findRevived(deleted.ID); revived != nil && !revived.IsKept {
-		for successor := range c.IterateBuckets() {
-			if successor.OriginalName == deleted.Name {
-				renamed := *successor
-				renamed.Name, renamed.OriginalName = deleted.Name, ""
-				renamed.PredecessorDate = max(renamed.PredecessorDate, c.RecentDeletions.findLastDate(deleted.Name, now))
-				c.changeCatalog(newTombstone(kindBucket, successor.Name))
-				c.changeCatalog(newBucketRow(renamed))
-				break
-			}
-		}
-	}
-	c.RevivedBuckets = slices.DeleteFunc(c.RevivedBuckets, func(revived RevivedBucket) bool { return revived.ID == deleted.ID })
+// removeRevived runs after a bucket's deletion.
+func (c *Configuration) removeRevived(id object.BucketID) {
+	c.RevivedBuckets = slices.DeleteFunc(c.RevivedBuckets, func(revived RevivedBucket) bool { return revived.ID == id })
 }

@@ -119,7 +119,7 @@ var definitions = []definition{
 		`Run "epochstore certificates renew", or renew them with their own authority, and copy the files to the nodes.`},
 	{ErasureOverdue, Warning, 2 * time.Hour, "Nodes at site {site} may hold deleted data past the erasure deadline",
 		`Run "epochstore compact", which erases it or names the obstacle.`},
-	{BucketRevived, Warning, 0, "Deleted buckets were kept for their new objects",
+	{BucketRevived, Warning, 0, "Deleted buckets were kept after a forced failover",
 		"Have each owner delete the bucket, or accept it by setting or deleting its public access block."},
 	{DamageFound, Info, 0, "Checksums have failed in cluster {site}",
 		"Damaged data is restored from other copies. Replace the disk if the count keeps rising."},

@@ -3,8 +3,10 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,8 +36,13 @@ func (f bucketFixture) forceFailoverPastDeletion(afterDeletion func()) (restartS
 
 func (f bucketFixture) requireAnonymousDenial(site topology.Site, key string) {
 	f.t.Helper()
+	f.requireAnonymousDenialInBucket(site, "simulation", key)
+}
+
+func (f bucketFixture) requireAnonymousDenialInBucket(site topology.Site, bucket, key string) {
+	f.t.Helper()
 	anonymous := http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return f.dialS3(ctx, address) }}
-	response, err := anonymous.RoundTrip(require.Value(http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.config.GetEndpoints(site)[0]+"/simulation/"+key, nil)))
+	response, err := anonymous.RoundTrip(require.Value(http.NewRequestWithContext(f.t.Context(), http.MethodGet, f.config.GetEndpoints(site)[0]+"/"+bucket+"/"+key, nil)))
 	require.NoError(f.t, err)
 	if require.NoError(f.t, response.Body.Close()); response.StatusCode != http.StatusForbidden {
 		f.t.Fatalf("an anonymous GET has status %d on cluster %s, expected 403", response.StatusCode, site)
@@ -49,14 +56,35 @@ func TestRevivedBucketIsDeletedAgain(t *testing.T) {
 	})
 }
 
-func TestRevivedBucketYieldsItsNameToItsSuccessor(t *testing.T) {
+func TestRecreatedBucketUndoesNoDeleteUnderItsName(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
-		f.forceFailoverPastDeletion(func() {
+		restartSites := f.forceFailoverPastDeletion(func() {
 			f.putResource("", "", "")
-			f.putResource("new", "", "content")
-		})()
-		f.requireObjectStatus("new", http.StatusOK, "the successor's object")
+			upload := s3client.Request{Method: http.MethodPut, Key: "new", Body: []byte("content"), Headers: []s3client.Header{{Name: "x-amz-acl", Value: "public-read"}}}
+			f.requireStatus(topology.ClusterA, upload, http.StatusOK, "a public upload")
+		})
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: "new"}, http.StatusNoContent, "a DELETE")
+		restartSites()
+		f.requireObjectStatus("new", http.StatusNotFound, "the deleted object")
 		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "policy="}, http.StatusNotFound, "the policy")
+		f.waitForProblem(problem.BucketRevived, true)
+
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodDelete}, http.StatusNoContent, "the deletion of the revived bucket")
+		f.requireObjectStatus("", http.StatusNotFound, "the deleted bucket")
+		f.waitForProblem(problem.BucketRevived, false)
+
+		buckets := slices.Collect(require.Value(f.operator.DownloadCatalog(f.t.Context())).IterateBuckets())
+		if len(buckets) != 1 || buckets[0].Name != fmt.Sprint("simulation-recovered-", buckets[0].ID) {
+			f.t.Fatalf("the buckets are %v, expected only the recovered one", buckets)
+		}
+		for _, site := range topology.Clusters {
+			client, response := require.Value(s3client.New(f.config.GetEndpoints(site)[0], f.client)), new(s3client.Response)
+			require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodGet, Bucket: buckets[0].Name, Key: "new"}, response))
+			if client.CloseIdleConnections(); string(response.Body) != "content" {
+				f.t.Errorf("the recovered object is %q on cluster %s, expected its content", response.Body, site)
+			}
+			f.requireAnonymousDenialInBucket(site, buckets[0].Name, "new")
+		}
 	})
 }
 

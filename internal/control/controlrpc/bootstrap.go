@@ -21,6 +21,15 @@ func (c *Client) listBootstrapNodes(known *control.Configuration) (nodes []topol
 	return nodes
 }
 
+// addOfferedPeers lets the node fetch the catalog of offered, although all members that it knows may have been replaced.
+func (c *Client) addOfferedPeers(offered *control.Configuration) {
+	defer c.lockAdoption()()
+	if known := c.GetConfiguration(); known.CheckHistory(offered) == nil {
+		c.offered = offered
+		c.setPeers(known)
+	}
+}
+
 // fetchFirstConfiguration asks the nodes that were added later, because all initial nodes may have been replaced.
 func (c *Client) fetchFirstConfiguration(ctx context.Context) {
 	for {

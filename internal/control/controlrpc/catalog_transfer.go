@@ -18,6 +18,9 @@ func (r *Remote) adoptFrom(ctx context.Context, source topology.NodeID, configur
 		if err := r.checkBeforeTransfer(configuration); err != nil {
 			return err
 		}
+		if !r.GetConfiguration().IsMember(source) {
+			r.onUnknownSource(configuration)
+		}
 		if err := r.fetchCatalog(ctx, source, configuration); err != nil {
 			return fmt.Errorf("%w: fetch the catalog from node %s: %s", control.ErrUnavailable, source, err.Error())
 		}

@@ -66,6 +66,8 @@ type Client struct {
 	renewNow     chan struct{}
 	isRecovering atomic.Bool // Set while recoveryFileName exists.
 
+	offered *control.Configuration // The latest one that an unknown node has offered, or nil. Guarded by adoptLock.
+
 	hasEarlierState atomic.Bool
 	onFirstStart    func(*control.Configuration)
 
@@ -127,6 +129,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	c.setPeers(known)
 	c.Remote = NewRemote(options.Transport, known, options.Now)
 	c.checkAdoptable, c.onPeers, c.onAdopt, c.minRevision = c.checkConfiguration, c.setPeers, c.installConfiguration, minRevision
+	c.onUnknownSource = c.addOfferedPeers
 	c.lease.Store(new(leaseState{site: c.self.GetSite(), startedAt: time.Now(), changed: make(chan struct{})}))
 	c.setLeaseConfiguration(known)
 	return c, nil

@@ -42,10 +42,11 @@ type Remote struct {
 	onAdopt       func(*control.Configuration) error
 	configuration atomic.Pointer[control.Configuration]
 
-	checkAdoptable func(*control.Configuration) error
-	onPeers        func(*control.Configuration) // Passes the members to the transport.
-	source         atomic.Uint32                // The NodeID that sent configuration.
-	minRevision    uint64                       // The Revision that the node knew before its catalog was damaged, or zero.
+	checkAdoptable  func(*control.Configuration) error
+	onPeers         func(*control.Configuration) // Passes the members to the transport.
+	onUnknownSource func(*control.Configuration) // Precedes the transfer of its catalog from a node that is not a known member.
+	source          atomic.Uint32                // The NodeID that sent configuration.
+	minRevision     uint64                       // The Revision that the node knew before its catalog was damaged, or zero.
 
 	transferLock *semaphore.Weighted      // Guards transfer.
 	transfer     *control.CatalogTransfer // Nil unless one is incomplete.
@@ -65,9 +66,10 @@ func NewRemote(t *transport.Transport, known *control.Configuration, now func() 
 			t.SetNodes(configuration.Nodes)
 			t.SetRetiredNodes(configuration.Retired)
 		},
-		transferLock: semaphore.NewWeighted(1),
-		refreshes:    refreshQueue{readLock: make(chan struct{}, 1)},
-		submissions:  newSubmissionWindow(),
+		onUnknownSource: func(*control.Configuration) {},
+		transferLock:    semaphore.NewWeighted(1),
+		refreshes:       refreshQueue{readLock: make(chan struct{}, 1)},
+		submissions:     newSubmissionWindow(),
 	}
 	remote.configuration.Store(known)
 	return remote

@@ -74,11 +74,18 @@ func (c *Client) forgetSuccessor(adopted *control.Configuration) error {
 	return c.files.RemoveSuccessor()
 }
 
-// setPeers lets the transport reach the members of known and of the successor.
+// setPeers lets the transport reach the members of known, of the successor and of a newer offered Configuration.
 func (c *Client) setPeers(known *control.Configuration) {
 	nodes := slices.Concat(known.Nodes, c.listBootstrapNodes(known))
 	if successor := c.successor.Load(); successor != nil && successor.GetGeneration() > known.GetGeneration() {
 		nodes = slices.Concat(nodes, slices.DeleteFunc(slices.Clone(successor.Nodes), func(node topology.Node) bool { return known.IsMember(node.ID) }))
+	}
+	if c.offered != nil && c.offered.Revision > known.Revision {
+		for _, offered := range c.offered.Nodes {
+			if !known.IsRetired(offered.ID) && !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == offered.ID }) {
+				nodes = append(nodes, offered)
+			}
+		}
 	}
 	c.options.Transport.SetHistoryID(known.GetHistoryID())
 	c.options.Transport.SetNodes(nodes)

@@ -28,3 +28,25 @@ func TestEmptyNodeGetsTheConfigurationFromAnAddedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeFetchesTheCatalogFromANodeThatItDoesNotKnow(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		outdated, added := topology.NewNodeID(witness, 0), topology.NewNodeID(a, testNodeCount)
+		d.stopNodes(outdated)
+		d.startNodes(added)
+		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(added), nil))
+		expected, err := d.Submit(t.Context(), control.CreateUser{Name: "ann", Key: control.GenerateAccessKey()})
+		require.NoError(t, err)
+		source := d.getNode(a, testNodeCount)
+		d.waitUntil("the added node has the user", func(*control.Configuration) bool { return source.GetConfiguration().Revision >= expected.Revision })
+		d.stopNodes(slices.Concat(listNodes(a, testNodeCount), listNodes(b, testNodeCount))...)
+		d.startNodes(outdated)
+		// A control leader makes this offer to each silent node.
+		for deadline := time.Now().Add(time.Minute); d.getNode(witness, 0).GetConfiguration().FindUser("ann") == nil; time.Sleep(time.Second) {
+			if time.Now().After(deadline) {
+				t.Fatalf("node %s has not adopted the configuration that node %s offers", outdated, added)
+			}
+			source.Exchange(t.Context(), []topology.NodeID{outdated}, source.GetConfiguration())
+		}
+	})
+}

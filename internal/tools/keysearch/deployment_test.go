@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"strconv"
 	"strings"
 	"testing"
@@ -145,6 +146,19 @@ func (d *deployment) serveS3(options s3.Options) map[string]*s3client.Client {
 		time.Sleep(10 * time.Second) // fasthttp's worker pool checks for its end at this interval.
 	})
 	return clients
+}
+
+// renewConnections makes the next requests to site use connections of the current epoch. On an
+// older one a write would wait for a probe, and replication could read its backlog between two cuts.
+func (d *deployment) renewConnections(site topology.Site) {
+	clients := d.clusters[site].clients
+	clients[ownerName].CloseIdleConnections()
+	// The listener reads the epoch after it has accepted a connection.
+	require.NoError(d.t, clients[ownerName].Do(&s3client.Request{Method: http.MethodHead, Bucket: bucketName}, new(s3client.Response)))
+	synctest.Wait()
+	for _, client := range clients {
+		client.CloseIdleConnections()
+	}
 }
 
 // advanceTime lets the periodic tasks run. No time passes otherwise.

@@ -142,6 +142,7 @@ func (e *execution) startEpoch() {
 	e.control.activatePendingEpoch()
 	e.canPull = false
 	e.sendOffers(epochTime)
+	e.renewConnections(e.control.getPrimary())
 }
 
 func (e *execution) recoverSettings() {

@@ -145,10 +145,11 @@ func TestEndpointRevealsThatAHeldStreamWasAbandoned(t *testing.T) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		if _, err := io.Copy(io.Discard, request.Body); err == nil && request.Header.Get("X-Epochstore-Held") == "" {
-			outcomes <- "the node got the whole body without X-Epochstore-Held"
+		if request.Header.Get("X-Epochstore-Held") == "" {
+			outcomes <- "the repetition lacks X-Epochstore-Held"
 			return
 		}
+		_, _ = io.Copy(io.Discard, request.Body)
 		select {
 		case <-request.Context().Done():
 			outcomes <- ""

@@ -95,13 +95,20 @@ func startRefusingNode(t *testing.T, beforeRefusal func()) *mockNode {
 	return node
 }
 
-// sendUploadHead sends only the headers of an upload of 4 bytes.
-func sendUploadHead(t *testing.T, address string) net.Conn {
+const chunkedUploadHead = "PUT /photos/key HTTP/1.1\r\nHost: host\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+func openConnection(t *testing.T, address string) net.Conn {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(responseTimeout)))
-	_, err = fmt.Fprint(connection, "PUT /photos/key HTTP/1.1\r\nHost: host\r\nContent-Length: 4\r\n\r\n")
+	return connection
+}
+
+// sendUploadHead sends only the headers of an upload of 4 bytes.
+func sendUploadHead(t *testing.T, address string) net.Conn {
+	connection := openConnection(t, address)
+	_, err := fmt.Fprint(connection, "PUT /photos/key HTTP/1.1\r\nHost: host\r\nContent-Length: 4\r\n\r\n")
 	require.NoError(t, err)
 	return connection
 }
@@ -112,6 +119,30 @@ func TestRefusedWriteIsRepeatedIfItsBodyArrivedLate(t *testing.T) {
 	connection := sendUploadHead(t, address)
 	time.Sleep(startupDuration)
 	_, err := fmt.Fprint(connection, "body")
+	require.NoError(t, err)
+	requireStatus(t, connection, http.StatusOK)
+}
+
+func TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate(t *testing.T) {
+	t.Parallel()
+	connection := openConnection(t, startHAProxy(t, []*mockNode{startRefusingNode(t, func() {})}, config.S3{}))
+	_, err := fmt.Fprint(connection, chunkedUploadHead)
+	require.NoError(t, err)
+	time.Sleep(startupDuration)
+	_, err = fmt.Fprint(connection, "4\r\nbody\r\n0\r\n\r\n")
+	require.NoError(t, err)
+	requireStatus(t, connection, http.StatusOK)
+}
+
+func TestLargeChunkedWriteIsStreamed(t *testing.T) {
+	t.Parallel()
+	node := startMockNode(t, true)
+	node.intercept.Store(new(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.Header().Set("Connection", "close") // net/http then answers without reading the body.
+		return true
+	}))
+	connection := openConnection(t, startHAProxy(t, []*mockNode{node}, config.S3{}))
+	_, err := fmt.Fprint(connection, chunkedUploadHead, strings.Repeat("3e8\r\n"+strings.Repeat("x", 1000)+"\r\n", 33))
 	require.NoError(t, err)
 	requireStatus(t, connection, http.StatusOK)
 }

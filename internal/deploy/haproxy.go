@@ -48,5 +48,5 @@ func describeLoadBalancer(file *config.File) []output {
 	}
 	balancer.RetryCount = len(balancer.Servers) + spareRetryCount
 	balancer.HoldAddress = fmt.Sprintf("abns@epochstore-hold-%.8x", sha256.Sum256(fmt.Append(nil, balancer.Address, balancer.Servers)))
-	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {"haproxy.lua", "haproxy.lua", nil}}
+	return []output{{HAProxyFileName, HAProxyFileName, balancer}, {"haproxy.lua", "haproxy.lua", balancer}}
 }

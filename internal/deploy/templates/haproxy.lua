@@ -3,6 +3,11 @@ local hold_timeout_milliseconds = 30000
 local poll_milliseconds = 100
 -- A node is frozen once its health checks have timed out for this long.
 local frozen_timeout_seconds = 5
+-- These are "inter", "timeout check" and "fall" of haproxy.cfg.
+local check_interval_milliseconds = 250
+local check_timeout_seconds = 1
+local check_failure_limit = 2
+local uses_https = {{.UsesHTTPS}}
 
 -- HAProxy starts with every server up, including those of the standby.
 core.register_init(function()
@@ -29,6 +34,55 @@ core.register_action("wait_for_primary", { "http-req" }, function(transaction)
     end
 end)
 
+local function get_time_seconds()
+    local now = core.now()
+    return now.sec + now.usec / 1e6
+end
+
+-- Returns the status line of a health check, or nil. The check does not verify the node's certificate, but requests do.
+local function request_health(socket, address)
+    socket:settimeout(check_timeout_seconds)
+    local connect = uses_https and socket.connect_ssl or socket.connect
+    local host, port = address:match("^(.*):(%d+)$")
+    return host
+        and connect(socket, host, tonumber(port))
+        and socket:send("GET /_epochstore/health/primary HTTP/1.0\r\n\r\n")
+        and socket:receive("*l")
+end
+
+local has_timed_out_by_server = {}
+
+-- Checks one node until the last client has gone. Further checks would keep the process from exiting.
+local function run_health_checks(name, server)
+    local failure_count = 0
+    while core.get_info().CurrConns > 0 do
+        local socket, started_at = core.tcp(), get_time_seconds()
+        local has_returned, status_line = pcall(request_health, socket, server:get_addr())
+        socket:close()
+        status_line = has_returned and status_line or ""
+        has_timed_out_by_server[name] = status_line == "" and get_time_seconds() - started_at > 0.9 * check_timeout_seconds
+        failure_count = status_line:find("^HTTP/1%.%d 200") and 0 or failure_count + 1
+        if failure_count == 0 then
+            server:check_force_up()
+        elseif failure_count >= check_failure_limit then
+            server:check_force_down()
+        end
+        core.msleep(check_interval_milliseconds)
+    end
+end
+
+-- A process that a reload has replaced keeps its connections, but HAProxy ends its health checks. This continues them.
+core.register_task(function()
+    while core.get_info().Stopping == 0 do
+        core.msleep(poll_milliseconds)
+    end
+    for name, server in pairs(core.backends["primary"].servers) do
+        if name ~= "hold" then
+            core.register_task(function() run_health_checks(name, server) end)
+        end
+    end
+end)
+
 -- Ends the requests to a frozen node, whose kernel still answers TCP keepalives. "on-marked-down
 -- shutdown-sessions" would also end those that a node completes during a restart or a switchover.
 core.register_task(function()
@@ -36,7 +90,10 @@ core.register_task(function()
     while true do
         core.sleep(1)
         for name, server in pairs(core.backends["primary"].servers) do
-            local has_timed_out = (server:get_stats().check_status or ""):find("TOUT")
+            local has_timed_out = has_timed_out_by_server[name]
+            if has_timed_out == nil then
+                has_timed_out = (server:get_stats().check_status or ""):find("TOUT")
+            end
             timeout_seconds_by_server[name] = has_timed_out and (timeout_seconds_by_server[name] or 0) + 1 or 0
             if timeout_seconds_by_server[name] >= frozen_timeout_seconds then
                 server:shut_sess()

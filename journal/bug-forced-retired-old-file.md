@@ -5,7 +5,7 @@
 - Found by: a review of the fix for forced-retired
 - Test: `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation)
 - Cost: none
-- Known issue: If the old nodes of a rebuilt cluster start again while no current member is reachable, `failover --force` with a configuration file from before the rebuild promotes them with their old data. Use the latest file, and wipe the nodes that a rebuild has replaced.
+- Known issue: If the old nodes of a rebuilt cluster start again while no current member is reachable, `failover --force` with a configuration file from before the rebuild promotes them with their old data, and so does `control recover` if the other nodes are empty. Use the latest file, and wipe the nodes that a rebuild has replaced.
 
 This is the remainder of [forced-retired](bug-forced-retired.md). No fix exists that keeps both `rebuild` and `failover --force`.
 

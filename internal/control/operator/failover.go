@@ -52,8 +52,8 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unu
 	if configuration, err := o.Failover(ctx, cluster); !errors.Is(err, control.ErrUnavailable) {
 		return configuration, err
 	}
-	o.Exchange(ctx, o.GetConfiguration().ListNodeIDs(topology.ClusterA, topology.ClusterB, topology.Witness), nil)
-	if err := o.checkNotRetired(ctx, cluster, unused); err != nil {
+	o.discoverMembers(ctx)
+	if err := o.checkNotRetired(cluster, unused); err != nil {
 		return nil, err
 	}
 	known := o.GetConfiguration()

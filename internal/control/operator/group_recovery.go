@@ -18,14 +18,20 @@ var ErrNoControlState = errors.New("no running node has a copy of the control da
 
 // RecoverControlGroup replaces a control group that has lost its state, from the newest copy that any node has.
 // Every member must answer, except those in stopped, because silent ones could be a quorum of later voters.
-func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.NodeID) (*control.Configuration, error) {
+// The caller vouches that the nodes in unused have never been members.
+func (o *Operator) RecoverControlGroup(ctx context.Context, stopped []topology.NodeID, unused ...topology.NodeID) (*control.Configuration, error) {
 	if _, err := o.Refresh(ctx); err == nil {
 		return nil, ErrHasQuorum
 	} else if !errors.Is(err, control.ErrUnavailable) {
 		return nil, err
 	}
-	o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil) // This one finds the current members.
+	o.discoverMembers(ctx)
 	running := o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil)
+	for _, cluster := range topology.Clusters {
+		if err := o.checkNotRetired(cluster, unused); err != nil {
+			return nil, err
+		}
+	}
 	known := o.GetConfiguration()
 	silent := control.SubtractNodes(known.ListMemberIDs(), running)
 	if unconfirmed := control.SubtractNodes(silent, stopped); len(unconfirmed) > 0 {

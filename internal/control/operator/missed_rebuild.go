@@ -14,7 +14,7 @@ import (
 // Nodes that were down during a rebuild do not know that it has retired them. Without
 // a current member, the only evidence is the entries of their successors in the operator's file.
 
-// ErrMayBeRetired is the refusal of ForceFailover to promote nodes that a rebuild may have replaced.
+// ErrMayBeRetired is the refusal to start a control group from nodes that a rebuild may have replaced.
 var ErrMayBeRetired = errors.New("a rebuild may have retired the running nodes")
 
 // listUnknownNodes returns the configured nodes that are neither members nor retired in the latest known Configuration.
@@ -28,26 +28,24 @@ func (o *Operator) listUnknownNodes() (nodes []topology.Node, ids []topology.Nod
 	return nodes, ids
 }
 
-// findPossibleSuccessors returns the unknown nodes of cluster that are not in unused, or nil if they are too few for a rebuild.
-func (o *Operator) findPossibleSuccessors(cluster topology.Site, unused []topology.NodeID) []topology.NodeID {
+// listPossibleMembers returns the unknown nodes at sites that are not in unused.
+func (o *Operator) listPossibleMembers(unused []topology.NodeID, sites ...topology.Site) []topology.NodeID {
 	_, unknown := o.listUnknownNodes()
-	successors := slices.DeleteFunc(control.SubtractNodes(unknown, unused), func(id topology.NodeID) bool { return id.GetSite() != cluster })
-	if len(successors) < placement.ReplicaCount {
-		return nil
-	}
-	return successors
+	return slices.DeleteFunc(control.SubtractNodes(unknown, unused), func(id topology.NodeID) bool { return !slices.Contains(sites, id.GetSite()) })
 }
 
-// checkNotRetired returns ErrMayBeRetired if cluster may have had a rebuild that no running node knows of.
-// It first asks the unknown nodes for a newer Configuration. The operator states that those in unused have never been members.
-func (o *Operator) checkNotRetired(ctx context.Context, cluster topology.Site, unused []topology.NodeID) error {
-	if o.findPossibleSuccessors(cluster, nil) == nil {
-		return nil
-	}
+// discoverMembers asks the known members, and then the other configured nodes, for a newer Configuration.
+func (o *Operator) discoverMembers(ctx context.Context) {
+	o.Exchange(ctx, o.GetConfiguration().ListMemberIDs(), nil)
 	nodes, ids := o.listUnknownNodes()
 	o.transport.SetNodes(slices.Concat(o.GetConfiguration().Nodes, nodes))
 	o.Exchange(ctx, ids, nil)
-	if successors := o.findPossibleSuccessors(cluster, unused); successors != nil {
+}
+
+// checkNotRetired returns ErrMayBeRetired if cluster may have had a rebuild that discoverMembers
+// did not learn of. The operator states that the nodes in unused have never been members.
+func (o *Operator) checkNotRetired(cluster topology.Site, unused []topology.NodeID) error {
+	if successors := o.listPossibleMembers(unused, cluster); len(successors) >= placement.ReplicaCount {
 		return fmt.Errorf("%w of cluster %s, because they do not know the nodes %v of the configuration file; "+
 			"start those on their disks, or name them in --confirm-unused if they have never been members; nothing was changed", ErrMayBeRetired, cluster, successors)
 	}

@@ -20,7 +20,7 @@ func (d *deployment) listVoterMajority() []*machine {
 }
 
 func (d *deployment) recoverControlGroup(stopped ...topology.NodeID) error {
-	_, err := operator.New(d.operatorTransport, d.config.GetNodes()).RecoverControlGroup(newRecoveryContext(d.t), stopped)
+	_, err := d.newOperator(d.config.GetNodes()).RecoverControlGroup(newRecoveryContext(d.t), stopped, d.listSpareIDs()...)
 	return err
 }
 

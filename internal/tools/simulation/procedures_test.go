@@ -347,7 +347,7 @@ func (p *procedureRun) recoverControl() {
 	}
 	p.startStoppedMachines()
 	p.runInterrupted("control recover", p.findPrimary(), nil, func(ctx context.Context, o *operator.Operator) error {
-		if _, err := o.RecoverControlGroup(ctx, nil); !errors.Is(err, operator.ErrHasQuorum) {
+		if _, err := o.RecoverControlGroup(ctx, nil, p.listSpareIDs()...); !errors.Is(err, operator.ErrHasQuorum) {
 			return err
 		}
 		return nil

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,11 +42,15 @@ func startOnlyRetiredNodes(t *testing.T) *deployment {
 	return d
 }
 
-// forceStandbyWithFile forces cluster b like a new command whose configuration file has nodes.
-func (d *deployment) forceStandbyWithFile(nodes []topology.Node, unused ...topology.NodeID) error {
+// newOperator returns the Operator of a new command whose configuration file has nodes.
+func (d *deployment) newOperator(nodes []topology.Node) *operator.Operator {
 	d.operatorTransport.SetRetiredNodes(nil)
 	d.operatorTransport.SetNodes(nodes)
-	_, err := operator.New(d.operatorTransport, nodes).ForceFailover(newRecoveryContext(d.t), topology.ClusterB, unused...)
+	return operator.New(d.operatorTransport, nodes)
+}
+
+func (d *deployment) forceStandbyWithFile(nodes []topology.Node, unused ...topology.NodeID) error {
+	_, err := d.newOperator(nodes).ForceFailover(newRecoveryContext(d.t), topology.ClusterB, unused...)
 	return err
 }
 
@@ -84,5 +89,30 @@ func TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild(t *testing.T)
 			t.Logf("the forced failover failed: %v", err)
 		}
 		knownbug.ExpectFailure(t, "forced-retired-old-file", violation)
+	})
+}
+
+func TestControlRecoveryDoesNotReviveRetiredNodes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		retired := d.rebuildStoppedStandby()
+		d.stopRunningMachines()
+		wiped := slices.Concat(d.listMachines(topology.ClusterA), d.listMachines(topology.Witness))
+		wipeMachines(wiped)
+		for _, started := range [][]*machine{wiped, retired} {
+			for _, m := range started {
+				m.start()
+			}
+			if err := d.recoverControlGroup(); !errors.Is(err, operator.ErrMayBeRetired) || !strings.Contains(err.Error(), "[b3 b4 b5]") {
+				t.Errorf("after the start of %s the recovery returned %v, expected %v with the rebuilt nodes", started[0].id, err, operator.ErrMayBeRetired)
+			}
+		}
+		(&procedureRun{injector: &injector{deployment: d}}).discardMachines(retired)
+		d.startStoppedMachines()
+		require.NoError(t, d.recoverControlGroup())
+		if c := require.Value(d.newOperator(d.config.GetNodes()).Refresh(t.Context())); !c.IsRetired(retired[0].id) {
+			t.Errorf("cluster b has the nodes %v, expected the rebuilt ones", c.ListNodeIDs(topology.ClusterB))
+		}
 	})
 }

@@ -129,7 +129,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'Cluster {{ $labels.affected_site }} cannot check its disks'
-          action: 'Start the witness and every node of cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}. If one has lost its disk, start it on an empty one or replace it.'
+          action: 'Start the witness and every node of cluster {{ if eq $labels.affected_site "a" }}b{{ else }}a{{ end }}. If one has lost its disk, start it on an empty one, or replace or remove it.'
 
       - alert: EpochstoreClusterDown
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="ClusterDown"})

@@ -14,13 +14,22 @@ import (
 // The nodes of the stopped cluster therefore get no watermarks until every such node has transferred those that it has.
 
 // UpdateAwaitedNodes sets AwaitedNodes in c, the first Configuration of a new
-// control group, whose SeedWatermarks include those of contributors.
-func (c *Configuration) UpdateAwaitedNodes(contributors []topology.NodeID) {
+// control group, whose SeedWatermarks include those of contributors. The replaced group may have added possibleMembers.
+func (c *Configuration) UpdateAwaitedNodes(contributors []topology.NodeID, possibleMembers ...topology.NodeID) {
 	forced := c.GetForcedCluster()
 	if c.Pending.Reason == ReasonForced && c.ClusterVersion >= release.VersionKeyUnits && !c.Clusters[forced.GetPeer()].Rebuilding {
-		c.AwaitedNodes = c.ListNodeIDs(forced, topology.Witness)
+		awaited := slices.Concat(c.AwaitedNodes, c.ListNodeIDs(forced, topology.Witness), possibleMembers)
+		c.AwaitedNodes, c.TransferredNodes = slices.Compact(slices.Sorted(slices.Values(awaited))), nil
 	}
 	c.AwaitedNodes = SubtractNodes(c.AwaitedNodes, contributors)
+}
+
+// awaitUnknownNode awaits node, a member of replaced that c lacks, and reports whether its watermarks are outstanding.
+func (c *Configuration) awaitUnknownNode(replaced *Configuration, node topology.NodeID) bool {
+	if !slices.Contains(c.AwaitedNodes, node) && !slices.Contains(c.TransferredNodes, node) && c.canAwaitNodes(replaced) {
+		c.AwaitedNodes = append(c.AwaitedNodes, node)
+	}
+	return slices.Contains(c.AwaitedNodes, node)
 }
 
 // canAwaitNodes reports whether the cluster that was taken for stopped has been neither promoted nor rebuilt since replaced.
@@ -42,7 +51,7 @@ func (c *Configuration) ListAwaitedNodes(site topology.Site) []topology.NodeID {
 // checkWatermarksComplete returns an error if ListAwaitedNodes is not empty for cluster.
 func (c *Configuration) checkWatermarksComplete(cluster topology.Site) error {
 	if nodes := c.ListAwaitedNodes(cluster); len(nodes) > 0 {
-		return newInvalidError("cluster %s cannot check its disks until the nodes %v, which missed the forced failover, have returned; start or replace them", cluster, nodes)
+		return newInvalidError("cluster %s cannot check its disks until the nodes %v, which missed the forced failover, have returned; start, replace or remove them", cluster, nodes)
 	}
 	return nil
 }
@@ -63,5 +72,12 @@ func (r RecordWatermarkTransfer) apply(c *Configuration, _ time.Time) error {
 		return fmt.Errorf("%w: the watermarks went to generation %d, expected %d", ErrConflict, r.Generation, c.GetGeneration())
 	}
 	c.AwaitedNodes = SubtractNodes(c.AwaitedNodes, []topology.NodeID{r.Node})
+	switch {
+	case c.IsMember(r.Node) || c.IsRetired(r.Node):
+	case slices.Contains(c.SupersededWitnesses, r.Node):
+		c.retireNode(r.Node)
+	case !slices.Contains(c.TransferredNodes, r.Node):
+		c.TransferredNodes = append(c.TransferredNodes, r.Node)
+	}
 	return nil
 }

@@ -84,6 +84,10 @@ type Configuration struct {
 	SeedBacklogs *Backlogs `json:"seed_backlogs,omitempty"`
 	// AwaitedNodes missed the last forced failover, and have yet to transfer the watermarks of the cluster that it took for stopped.
 	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
+	// TransferredNodes have transferred those watermarks before they were members. A node transfers once, so no merge awaits them again.
+	TransferredNodes []topology.NodeID `json:"transferred_nodes,omitempty"`
+	// SupersededWitnesses were added by a replaced control group, while this one chose another. They are retired after their transfer.
+	SupersededWitnesses []topology.NodeID `json:"superseded_witnesses,omitempty"`
 	// Voters is the desired membership of the control group, and InitialVoters
 	// the membership with which this generation started.
 	Voters        []topology.NodeID `json:"voters"`

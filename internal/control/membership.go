@@ -72,6 +72,8 @@ func (n ChangeNodes) apply(c *Configuration, _ time.Time) error {
 	for _, id := range n.Remove {
 		switch {
 		case c.IsRetired(id) || slices.Contains(c.Leaving, id):
+		case !c.IsMember(id) && slices.Contains(c.AwaitedNodes, id):
+			c.retireNode(id)
 		case !c.IsMember(id):
 			return newInvalidError("node %s is not a member", id)
 		default:
@@ -112,6 +114,7 @@ func (r RetireNode) apply(c *Configuration, _ time.Time) error {
 func (c *Configuration) retireNode(id topology.NodeID) {
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(node topology.Node) bool { return node.ID == id })
 	c.Leaving = SubtractNodes(c.Leaving, []topology.NodeID{id})
+	c.SupersededWitnesses = SubtractNodes(c.SupersededWitnesses, []topology.NodeID{id})
 	c.Disks = slices.DeleteFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == id })
 	c.Retired = append(c.Retired, id)
 }

@@ -33,7 +33,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		combined: []string{"Catalog", "Clusters", "Epochs", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
 			"DrainedThrough", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt"},
-		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes"},
+		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
@@ -153,5 +153,40 @@ func TestMergeAwaitsTheSuccessorOfTheWitness(t *testing.T) {
 		if awaited := s.ListAwaitedNodes(a); !slices.Contains(awaited, successor[0].ID) {
 			t.Errorf("with watermarks from %v, cluster a awaits the nodes %v, expected %s among them", contributors, awaited, successor[0].ID)
 		}
+	}
+}
+
+// forceWithUnknownWitness returns a forced group that awaits possibleMembers, and the state of the replaced group, which alone has added witness1.
+func forceWithUnknownWitness(t *testing.T, possibleMembers ...topology.NodeID) (forced, replaced *testState) {
+	replaced = newTestState(t)
+	forced = &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
+	forced.UpdateAwaitedNodes(forced.ListNodeIDs(b, topology.Witness), possibleMembers...)
+	forced.applyCommands(ActivateEpoch{Epoch: forced.Pending.Epoch})
+	replaced.applyCommands(ChangeNodes{Add: newNodes(topology.Witness, 1, 1), Remove: replaced.ListNodeIDs(topology.Witness)})
+	return forced, replaced
+}
+
+func TestSupersededWitnessIsRetiredOnlyAfterItsTransferOrRemoval(t *testing.T) {
+	unknown := topology.NewNodeID(topology.Witness, 1)
+	for _, release := range []Command{RecordWatermarkTransfer{Node: unknown, Generation: 1}, ChangeNodes{Remove: []topology.NodeID{unknown}}} {
+		s, replaced := forceWithUnknownWitness(t)
+		merge := MergeConfiguration{Replaced: replaced.Configuration}
+		s.applyCommands(ChangeNodes{Add: newNodes(topology.Witness, 2, 1), Remove: s.ListNodeIDs(topology.Witness)}, merge, merge)
+		if awaited := s.ListAwaitedNodes(a); !slices.Equal(awaited, []topology.NodeID{unknown}) {
+			t.Fatalf("cluster a awaits the nodes %v, expected %s", awaited, unknown)
+		}
+		s.applyCommands(release, merge)
+		if awaited := s.ListAwaitedNodes(a); len(awaited) > 0 || !s.IsRetired(unknown) {
+			t.Errorf("after %T, the nodes %v are awaited and %v retired, expected %s to be retired", release, awaited, s.Retired, unknown)
+		}
+	}
+}
+
+func TestMergeDoesNotAwaitAWitnessThatHasTransferred(t *testing.T) {
+	unknown := topology.NewNodeID(topology.Witness, 1)
+	s, replaced := forceWithUnknownWitness(t, unknown)
+	s.applyCommands(RecordWatermarkTransfer{Node: unknown, Generation: 1}, MergeConfiguration{Replaced: replaced.Configuration})
+	if awaited := s.ListAwaitedNodes(a); len(awaited) > 0 || !s.IsMember(unknown) {
+		t.Errorf("the nodes %v are awaited and the witnesses are %v, expected none and %s", awaited, s.ListNodeIDs(topology.Witness), unknown)
 	}
 }

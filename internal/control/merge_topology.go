@@ -96,23 +96,24 @@ func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site
 
 // mergeWitness leaves one staying witness. If both groups have replaced it, that is the one of c.
 func (c *Configuration) mergeWitness(replaced *Configuration) {
-	own := c.ListStayingNodes(topology.Witness)[0].ID
-	if replaced.IsMember(own) || replaced.IsRetired(own) {
-		if other := replaced.ListStayingNodes(topology.Witness)[0].ID; !c.IsRetired(other) && !slices.Contains(c.Leaving, other) {
-			if !c.IsMember(other) && c.canAwaitNodes(replaced) { // The successor has the last watermarks.
-				c.AwaitedNodes = append(c.AwaitedNodes, other)
-			}
-			c.mergeMembers(replaced, topology.Witness)
-			return
-		}
+	own, other := c.ListStayingNodes(topology.Witness)[0].ID, replaced.ListStayingNodes(topology.Witness)[0].ID
+	// A successor has the last watermarks, whether it stays or not.
+	isAwaited := !c.IsMember(other) && !c.IsRetired(other) && c.awaitUnknownNode(replaced, other)
+	if (replaced.IsMember(own) || replaced.IsRetired(own)) && !c.IsRetired(other) && !slices.Contains(c.Leaving, other) {
+		c.mergeMembers(replaced, topology.Witness)
+		return
+	}
+	if isAwaited && !slices.Contains(c.SupersededWitnesses, other) {
+		c.SupersededWitnesses = append(c.SupersededWitnesses, other)
 	}
 	c.retireUnknownNodes(replaced, topology.Witness)
 }
 
-// retireUnknownNodes retires the members of replaced at site that c lacks. They stop, and keep their data.
+// retireUnknownNodes retires the present and former members of replaced at site that c lacks,
+// except for SupersededWitnesses that replaced has not removed. They stop, and keep their data.
 func (c *Configuration) retireUnknownNodes(replaced *Configuration, site topology.Site) {
-	for _, id := range replaced.ListNodeIDs(site) {
-		if !c.IsMember(id) && !c.IsRetired(id) {
+	for _, id := range slices.Concat(SubtractNodes(replaced.ListNodeIDs(site), c.SupersededWitnesses), replaced.Leaving, replaced.Retired) {
+		if id.GetSite() == site && !c.IsMember(id) && !c.IsRetired(id) {
 			c.retireNode(id)
 		}
 	}

@@ -66,7 +66,7 @@ var definitions = []definition{
 	{FailoverBlocked, Critical, 0, "Automatic failover is blocked",
 		`Restart cluster {site}. To promote {peer} without those changes, run "epochstore failover --to {peer}".`},
 	{WatermarksMissing, Critical, 30 * time.Second, "Cluster {site} cannot check its disks",
-		"Start the witness and every node of cluster {peer}. If one has lost its disk, start it on an empty one or replace it."},
+		"Start the witness and every node of cluster {peer}. If one has lost its disk, start it on an empty one, or replace or remove it."},
 	{ClusterDown, Critical, time.Minute, "Cluster {site} is down or isolated",
 		"Start its nodes on their own disks, or repair its network. Until then no change is replicated."},
 	{ShardsUnavailable, Critical, time.Minute, "Shards of cluster {site} are unavailable",

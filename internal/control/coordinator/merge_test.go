@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -15,10 +16,10 @@ import (
 )
 
 // replaceOperator starts an Operator which, like a new command, knows only what the running nodes know.
-func (d *deployment) replaceOperator() {
+func (d *deployment) replaceOperator(addedNodes ...topology.Node) {
 	network := require.Value(transport.New(d.network.NewOptions(transport.Operator)))
 	d.t.Cleanup(func() { require.NoError(d.t, network.Close()) })
-	d.Operator = operator.New(network, d.initial.Nodes)
+	d.Operator = operator.New(network, slices.Concat(d.initial.Nodes, addedNodes))
 }
 
 // forceFailoverPast calls change while cluster b is stopped, stops the other sites and forces b. It returns the stopped nodes.
@@ -124,6 +125,45 @@ func TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster(t *testing.T) {
 			expectRefusal(t, d.getNode(a, 0))
 			d.stopNodes(stopped...)
 			d.cutSites(b, a, witness)
+		}
+	})
+}
+
+// Only the configuration file names the witness that has the last watermarks.
+func TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true, RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+		nodes, oldWitness, successor := listNodes(a, testNodeCount), topology.NewNodeID(witness, 0), topology.NewNodeID(witness, 1)
+		d.stopNodes(listNodes(b, testNodeCount)...)
+		d.waitUntil("b has no vote", func(c *control.Configuration) bool {
+			return len(control.SubtractNodes(c.ListPossibleVoters(), c.ListNodeIDs(a, witness))) == 0
+		})
+		d.stopNodes(append(listNodes(a, testNodeCount), oldWitness)...)
+		backups := map[topology.NodeID]vfs.FS{}
+		for _, id := range nodes {
+			backups[id] = vfs.NewMem()
+			require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
+		}
+		d.startNodes(append(listNodes(a, testNodeCount), successor)...)
+		d.waitUntil("the control group has a leader", func(*control.Configuration) bool { return true })
+		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(successor), []topology.NodeID{oldWitness}))
+		d.waitUntilSettled()
+		time.Sleep(10 * time.Second) // Each shard logs the entry of a new term.
+		d.stopNodes(append(listNodes(a, testNodeCount), successor)...)
+		d.startNodes(listNodes(b, testNodeCount)...)
+		d.replaceOperator(d.describeNodes(successor)...)
+		require.Value(d.ForceFailover(t.Context(), b))
+
+		maps.Copy(d.disks, backups)
+		d.startNodes(append(listNodes(a, testNodeCount), oldWitness)...)
+		time.Sleep(10 * time.Second)
+		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
+			t.Fatalf("the epochs are %+v before %s has returned", c.Epochs, successor)
+		}
+		d.startNodes(successor)
+		d.waitUntil("no node is awaited", func(c *control.Configuration) bool { return len(c.ListAwaitedNodes(a)) == 0 })
+		time.Sleep(10 * time.Second)
+		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
+			t.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
 		}
 	})
 }

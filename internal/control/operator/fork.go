@@ -21,6 +21,8 @@ type forkBase struct {
 	backlogs      *control.Backlogs // The latest that any node has of the newest generation, or nil.
 	// candidates are the nodes that can vote from the start, because they have no state to merge first.
 	candidates []topology.Node
+	// possibleMembers are configured nodes that the replaced control group may have added, and given later watermarks.
+	possibleMembers []topology.NodeID
 }
 
 // findForkBase chooses the newest known Configuration, unless one of nodes has yet to merge its own
@@ -59,7 +61,7 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 		first.RequestCompleteCopy()
 	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
-	first.UpdateAwaitedNodes(nodes)
+	first.UpdateAwaitedNodes(nodes, base.possibleMembers...)
 	if err := o.AdoptFork(base.source, first); err != nil {
 		return err
 	}

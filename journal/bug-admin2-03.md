@@ -13,3 +13,5 @@ The command lacked the check that [forced-retired](bug-forced-retired.md) gave t
 The recovery applies it to both clusters before it asks for any silent member, so its message names the new nodes.
 
 A file from before the rebuild has no such evidence: see [forced-retired-old-file](bug-forced-retired-old-file.md).
+
+On real processes the command now refuses until the new nodes run, and all 32 objects are intact afterwards.

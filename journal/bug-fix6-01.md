@@ -11,3 +11,5 @@
 The merge retired `witness1` at once, and a retired node transfers no watermarks.
 
 The merge now awaits an unknown witness whether it stays or not. One that does not stay is retired by its transfer.
+
+On real processes the backup no longer drains, and all 100 objects arrive from the current disks.

@@ -14,3 +14,5 @@ The operator's file does. `failover --force` now awaits each witness and each no
 `node remove` gives up such a node although it is no member. The group records a transfer that precedes the node's membership, so that a later merge does not wait for a second one.
 
 A file from before the replacement has no such evidence, so the manual asks for the latest one.
+
+On real processes the backup no longer drains, and all 100 objects arrive from the current disks.

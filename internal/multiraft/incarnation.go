@@ -38,6 +38,12 @@ type Inventory struct {
 	LacksWatermarks bool `json:"lacks_watermarks,omitempty"`
 }
 
+// ReachesWatermark reports whether the Host has a replica of group whose log can hold the entry of watermark.
+func (i Inventory) ReachesWatermark(group GroupID, watermark EntryID) bool {
+	last, found := i.LastEntries[group]
+	return found && last.reaches(watermark)
+}
+
 // GetInventory returns the present Inventory.
 func (h *Host) GetInventory() (Inventory, error) {
 	inventory := Inventory{StartID: h.startID, LastEntries: map[GroupID]EntryID{}, Statuses: map[GroupID]Status{}, LacksWatermarks: !h.AreWatermarksChecked()}

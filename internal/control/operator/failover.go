@@ -74,6 +74,10 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unu
 	if err != nil {
 		return nil, err
 	}
+	base.watermarks = base.watermarks.MergeWatermarks(o.fetchWitnessWatermarks(ctx, base))
+	if err := o.checkLogs(ctx, base, cluster, reachable); err != nil {
+		return nil, err
+	}
 	base.possibleMembers = o.listPossibleMembers(base.configuration, unused, cluster, topology.Witness)
 	forced, err := base.configuration.ForceFailoverAfter(base.generation, cluster, base.candidates)
 	if err != nil {

@@ -24,6 +24,7 @@ const (
 	KeyEditOnlyRestricts                          // Only Found authorized it, so it adds no grant to another version.
 	KeyEditIsCopy                                 // The preceding version is a self-copy of Found.
 	KeyEditIsSnapshot                             // It edits nothing, and keeps registers of Found for a self-copy that has yet to drain.
+	KeyEditIsSibling                              // With KeyEditIsCopy: it edits nothing, and keeps registers of Found, a copy that the preceding version did not find.
 )
 
 // keyEditMarker sorts after the hexadecimal digits of MakeKeyEditKey.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -139,12 +140,13 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 
 // writeSnapshot precedes a write to row at the last version issued. It keeps writes of an earlier epoch, which a self-copy in one of the
 // peer's epochs since then must inherit. That includes a stable edit, because the offer of the copy may have been read before that edit arrived.
+// It also includes a stable self-copy, which may be a sibling.
 func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
 	record := row.Record
 	record.RemoveDerivedEdits()
 	versions, isUndrained := record.GetVersions(), tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
 	if !slices.ContainsFunc(versions[:], func(version object.Version) bool {
-		return version.Epoch+1 < w.Epoch && (version.After(tx.state.Stable) || isUndrained && record.HasContent() && version.After(record.Content.Version))
+		return version.Epoch+1 < w.Epoch && (version.After(tx.state.Stable) || isUndrained && record.HasContent() && version.After(record.Content.GetOrigin()))
 	}) {
 		return nil
 	}
@@ -170,8 +172,16 @@ func (v view) scanKeyEdits(prefix object.Key, limit int) (edits keyEdits, err er
 		edits = append(edits, &keyEdit{KeyEdit: edit, record: stored.Record})
 		return len(edits) < limit
 	})
-	slices.SortFunc(edits, func(x, y *keyEdit) int { return x.Version.Compare(y.Version) })
+	slices.SortFunc(edits, compareKeyEdits)
 	return edits, err
+}
+
+// compareKeyEdits orders by version. The key edit of a self-copy precedes the rows of its siblings, which have the same.
+func compareKeyEdits(x, y *keyEdit) int {
+	if order := x.Version.Compare(y.Version); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(x.Flags, y.Flags), x.Found.Compare(y.Found))
 }
 
 // countThrough returns the number of edits at or below version.
@@ -259,7 +269,7 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 // findChange returns the registers that e writes in version, which is at position, and a record with their values.
 // editTree.mayChangeVersion must accept every version for which it returns any.
 func (e *keyEdit) findChange(version *object.Record, position object.VersionID) (change object.Record, registers object.Registers) {
-	if e.Flags&object.KeyEditIsCopy != 0 && position.Version == e.Version.GetPrevious() {
+	if e.isSelfCopy() && position.Version == e.Version.GetPrevious() {
 		if registers = e.getInheritedRegisters() & findDifferentValues(version, &e.source); e.source.Tags.Version == position.Version {
 			registers &^= object.TagsRegister // See endInheritance.
 		}

@@ -85,9 +85,15 @@ func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Ke
 
 func compareHighestFirst(x, y *pastVersion) int { return y.position.Compare(x.position) }
 
+// countAbove returns the number of past versions above position.
+func (h keyHistory) countAbove(position object.VersionID) int {
+	count, _ := slices.BinarySearchFunc(h.versions, position, func(past *pastVersion, position object.VersionID) int { return position.Compare(past.position) })
+	return count
+}
+
 // listVersionsAt returns the past versions at position. A null version and its tombstone can share one.
 func (h keyHistory) listVersionsAt(position object.VersionID) []*pastVersion {
-	start, _ := slices.BinarySearchFunc(h.versions, position, func(past *pastVersion, position object.VersionID) int { return position.Compare(past.position) })
+	start := h.countAbove(position)
 	end := start
 	for end < len(h.versions) && h.versions[end].position == position {
 		end++

@@ -119,7 +119,7 @@ func (tx *transaction) settleKey(key object.Key) error {
 	history.assignTargets(edits, tx.state.Stable)
 	tree, snapshotIndexes := buildEditTree(edits), edits.listSnapshotIndexes()
 	for index, edit := range edits {
-		if edit.Flags&object.KeyEditIsCopy != 0 {
+		if edit.isSelfCopy() {
 			if err := tx.settleCopySource(history, tree, snapshotIndexes, index, min(stableCount, index)); err != nil {
 				return err
 			}
@@ -205,13 +205,16 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 // settleCopySource sets the source of tree.edits[index]. The edit's row keeps what is final of it, because the source may be removed.
 func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snapshotIndexes []int, index, stableCount int) error {
 	edit, stored := tree.edits[index], tree.edits[index].record
-	history.deriveCopySource(tree, snapshotIndexes, index, stableCount, tx.state.Stable)
+	if sibling := history.deriveCopy(tree, snapshotIndexes, index, stableCount, tx.state.Stable); sibling != nil {
+		if err := tx.storeSibling(history.nullRow.key, sibling); err != nil {
+			return err
+		}
+	}
 	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
 }
 
-// deriveCopySource is settleCopySource without the write.
-func (h keyHistory) deriveCopySource(tree *editTree, snapshotIndexes []int, index, stableCount int, stable object.Version) {
-	edit := tree.edits[index]
+// deriveCopySource sets the source of edit, which is tree.edits[index] or one of its siblings.
+func (h keyHistory) deriveCopySource(edit *keyEdit, tree *editTree, snapshotIndexes []int, index, stableCount int, stable object.Version) {
 	for _, past := range h.listCopySources(edit.Found) {
 		record := past.record
 		record.RemoveDerivedEdits()

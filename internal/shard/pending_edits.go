@@ -25,8 +25,8 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	}
 	history.assignTargets(edits, source.state.Stable)
 	tree := buildEditTree(edits)
-	if index := edits.countThrough(position.Version); index < len(edits) && edits[index].Flags&object.KeyEditIsCopy != 0 {
-		history.deriveCopySource(tree, edits.listSnapshotIndexes(), index, 0, source.state.Stable)
+	if index := edits.countThrough(position.Version); index < len(edits) && edits[index].isSelfCopy() {
+		history.deriveCopy(tree, edits.listSnapshotIndexes(), index, 0, source.state.Stable)
 	}
 	if record.RemoveDerivedEdits(); tree.hasWithdrawnAuthority(record, position) {
 		record.CancelDelegation()
@@ -44,6 +44,6 @@ func (p *unitPlan) listMergedKeyEdits(source view, key object.Key) (edits keyEdi
 	}
 	stored, err := source.listKeyEdits(key)
 	edits = append(edits, stored...)
-	slices.SortStableFunc(edits, func(x, y *keyEdit) int { return x.Version.Compare(y.Version) })
+	slices.SortStableFunc(edits, compareKeyEdits)
 	return slices.CompactFunc(edits, func(x, y *keyEdit) bool { return x.KeyEdit == y.KeyEdit }), err
 }

@@ -133,6 +133,9 @@ func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change
 		if err := w.writeSnapshot(tx, row); err != nil {
 			return err
 		}
+		if err := w.recordSibling(tx, row); err != nil {
+			return err
+		}
 	}
 	change.SetVersions(object.AllRegisters, object.Version{})
 	change.SetVersions(registers, tx.state.Version)

@@ -173,10 +173,22 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		for mayBeStale && index > 0 && s.versions[index-1].id.Source == w.addedID.Source {
 			index-- // The copies of one upload keep their order.
 		}
+		if sibling := s.versions[index:sourceIndex].findIndex(object.CurrentVersionID); mayBeStale && sibling >= 0 {
+			added.inheritFromSibling(s.versions[index+sibling], s.versions[min(sourceIndex, len(s.versions)-1)])
+		}
 		s.insertVersion(index, w.addedID, added)
 		s.restrictVersions(index+1, sourceIndex+1, w)
 	}
 	s.applyEdit(w, index)
+}
+
+// inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
+func (v *version) inheritFromSibling(sibling, source version) {
+	grants := sibling.acl
+	if source.isRemoved || source.aclVersion.Epoch > sibling.id.Version.Epoch { // Exception: a revocation of the source alone holds too.
+		grants &= v.acl
+	}
+	v.tags, v.acl, v.aclVersion, v.isACLCancelled = sibling.tags, grants, sibling.aclVersion, sibling.isACLCancelled
 }
 
 // applyEdit applies an edit that found the version at foundIndex.

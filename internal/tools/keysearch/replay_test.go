@@ -55,6 +55,10 @@ var regressions = map[string]string{
 	"a null version and its two self-copies wait for each other":          "| put-deferred-private failover failover enable copy-private copy-private",
 	"a self-copy publishes a null version whose replacement waits":        "enable put-private suspend | put-private failover delete@null copy-public put-deferred-private",
 	"a grant reaches a noncurrent null version whose replacement waits":   "enable put-private suspend | put-private failover delete@null set-public put-deferred-private enable put-private",
+	"a self-copy undoes the revocation of its sibling":                    "enable put-public | failover copy-private tag failover copy-public",
+	"a removal hides a revoked sibling from a self-copy":                  "enable put-public | failover copy-private failover copy-public failover delete@1",
+	"a self-copy inherits from a removed sibling":                         "enable put-public | failover copy-private send delete@1 failover copy-public",
+	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

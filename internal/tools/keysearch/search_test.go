@@ -53,6 +53,7 @@ var spaces = []space{
 	{"chunked", []string{"", "put-public", "enable put-public"}, "put-chunked-private put-chunked-public create delete@1 set-private", bounds{}},
 	{"regrants", []string{"enable put-public", "enable put-public put-public"}, "put-public put-deferred-guest delete@1 set-guest copy-guest", bounds{}},
 	{"null-copies", []string{""}, "put-deferred-private enable copy-private", bounds{4, 3, 2}},
+	{"siblings", []string{"enable put-public"}, "copy-public set-private tag delete@1", bounds{3, 2, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 

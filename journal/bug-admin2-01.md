@@ -15,4 +15,4 @@ A bucket's ID is the revision of its creation, so the recovery now selects by th
 evicted or not transferred (`TestRevocationWithoutTombstoneIsRecoveredAtClusterVersion2`).
 
 A key of format 1 that only the new group has was either revoked by the old group or created by the new one, and no revision says which. It counts as revoked if it was created more than 30 s, the assumed
-clock skew, before the forced epoch. So 1.0.0's revocation of a younger key does not return, nor do its changes to the ACL or CORS rules of an older bucket. 1.0.0 itself recovered none of these.
+clock skew, before the forced epoch. So 1.0.0's revocation of a younger key does not return, nor do its changes to the ACL or CORS rules of an older bucket. 1.0.0 itself recovered none of these: see [admin2-01-recent-key](bug-admin2-01-recent-key.md).

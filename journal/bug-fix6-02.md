@@ -13,6 +13,6 @@ Only a merge awaited the new witness ([fix5-03](bug-fix5-03.md)), and neither `b
 The operator's file does. `failover --force` now awaits each witness and each node of the survivor that the file has and the survivor does not know, because either may have had a control vote.
 `node remove` gives up such a node although it is no member. The group records a transfer that precedes the node's membership, so that a later merge does not wait for a second one.
 
-A file from before the replacement has no such evidence, so the manual asks for the latest one.
+A file from before the replacement has no such evidence: see [fix6-02-old-file](bug-fix6-02-old-file.md).
 
 On real processes the backup no longer drains, and all 100 objects arrive from the current disks.

@@ -2,11 +2,13 @@ package control
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -70,6 +72,24 @@ func TestForcedFailoverRecoversTheChangesOfTheFirstRelease(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease(t *testing.T) {
+	forcedAt, replaced, revoked := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), newTestState(t), GenerateAccessKey()
+	replaced.Configuration = require.Value(replaced.Apply(CreateUser{Name: "ann", Key: revoked}, forcedAt.Add(-20*time.Second)))
+	replaced.ClusterVersion = release.MinClusterVersion
+	s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
+	s.Configuration = require.Value(s.Apply(ActivateEpoch{Epoch: s.Pending.Epoch}, forcedAt))
+	s.reloadFromFirstFormat()
+	s.ClusterVersion = release.MinClusterVersion
+	replaced.applyCommands(RevokeAccessKey{revoked.ID})
+	replaced.reloadFromFirstFormat()
+	s.recoverChanges(replaced.Configuration)
+	var violation error
+	if s.GetAccessKey(revoked.ID) != nil {
+		violation = errors.New("a key that was created 20 s before the forced failover is valid despite its revocation")
+	}
+	knownbug.ExpectFailure(t, "admin2-01-recent-key", violation)
 }
 
 func TestRevocationWithoutTombstoneIsRecoveredAtClusterVersion2(t *testing.T) {

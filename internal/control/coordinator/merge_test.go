@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/network/transport"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -129,33 +131,40 @@ func TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster(t *testing.T) {
 	})
 }
 
+// restoreBackupPastWitness replaces the witness by successor while b is stopped, forces b with a file that has addedNodes,
+// and starts the old witness, and cluster a on a backup from before the replacement.
+func (d *deployment) restoreBackupPastWitness(successor topology.NodeID, addedNodes ...topology.Node) {
+	nodes, oldWitness := listNodes(a, testNodeCount), topology.NewNodeID(witness, 0)
+	d.stopNodes(listNodes(b, testNodeCount)...)
+	d.waitUntil("b has no vote", func(c *control.Configuration) bool {
+		return len(control.SubtractNodes(c.ListPossibleVoters(), c.ListNodeIDs(a, witness))) == 0
+	})
+	d.stopNodes(append(listNodes(a, testNodeCount), oldWitness)...)
+	backups := map[topology.NodeID]vfs.FS{}
+	for _, id := range nodes {
+		backups[id] = vfs.NewMem()
+		require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
+	}
+	d.startNodes(append(listNodes(a, testNodeCount), successor)...)
+	d.waitUntil("the control group has a leader", func(*control.Configuration) bool { return true })
+	require.NoError(d.t, d.ChangeNodes(d.t.Context(), d.describeNodes(successor), []topology.NodeID{oldWitness}))
+	d.waitUntilSettled()
+	time.Sleep(10 * time.Second) // Each shard logs the entry of a new term.
+	d.stopNodes(append(listNodes(a, testNodeCount), successor)...)
+	d.startNodes(listNodes(b, testNodeCount)...)
+	d.replaceOperator(addedNodes...)
+	require.Value(d.ForceFailover(d.t.Context(), b))
+
+	maps.Copy(d.disks, backups)
+	d.startNodes(append(listNodes(a, testNodeCount), oldWitness)...)
+	time.Sleep(10 * time.Second)
+}
+
 // Only the configuration file names the witness that has the last watermarks.
 func TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain(t *testing.T) {
 	runTest(t, control.InitialOptions{DisableAutomaticFailover: true, RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
-		nodes, oldWitness, successor := listNodes(a, testNodeCount), topology.NewNodeID(witness, 0), topology.NewNodeID(witness, 1)
-		d.stopNodes(listNodes(b, testNodeCount)...)
-		d.waitUntil("b has no vote", func(c *control.Configuration) bool {
-			return len(control.SubtractNodes(c.ListPossibleVoters(), c.ListNodeIDs(a, witness))) == 0
-		})
-		d.stopNodes(append(listNodes(a, testNodeCount), oldWitness)...)
-		backups := map[topology.NodeID]vfs.FS{}
-		for _, id := range nodes {
-			backups[id] = vfs.NewMem()
-			require.Value(vfs.Clone(d.disks[id], backups[id], "/", "/"))
-		}
-		d.startNodes(append(listNodes(a, testNodeCount), successor)...)
-		d.waitUntil("the control group has a leader", func(*control.Configuration) bool { return true })
-		require.NoError(t, d.ChangeNodes(t.Context(), d.describeNodes(successor), []topology.NodeID{oldWitness}))
-		d.waitUntilSettled()
-		time.Sleep(10 * time.Second) // Each shard logs the entry of a new term.
-		d.stopNodes(append(listNodes(a, testNodeCount), successor)...)
-		d.startNodes(listNodes(b, testNodeCount)...)
-		d.replaceOperator(d.describeNodes(successor)...)
-		require.Value(d.ForceFailover(t.Context(), b))
-
-		maps.Copy(d.disks, backups)
-		d.startNodes(append(listNodes(a, testNodeCount), oldWitness)...)
-		time.Sleep(10 * time.Second)
+		successor := topology.NewNodeID(witness, 1)
+		d.restoreBackupPastWitness(successor, d.describeNodes(successor)...)
 		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
 			t.Fatalf("the epochs are %+v before %s has returned", c.Epochs, successor)
 		}
@@ -165,5 +174,16 @@ func TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain(t *testing.T) {
 		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
 			t.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
 		}
+	})
+}
+
+func TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness(t *testing.T) {
+	runTest(t, control.InitialOptions{DisableAutomaticFailover: true, RepairDelay: 5 * time.Second}, func(t *testing.T, d *deployment) {
+		d.restoreBackupPastWitness(topology.NewNodeID(witness, 1))
+		var violation error
+		if c := require.Value(d.Refresh(t.Context())); isDrained(c) {
+			violation = fmt.Errorf("the epochs are %+v although cluster a has lost entries", c.Epochs)
+		}
+		knownbug.ExpectFailure(t, "fix6-02-old-file", violation)
 	})
 }

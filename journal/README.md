@@ -110,6 +110,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 |---|---|---|---|
 | [fencing-11-window](bug-fencing-11-window.md) | LOSS | open | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
+| [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
+| [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
@@ -122,6 +124,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
+| [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
@@ -140,7 +143,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [21.4](bug-21.4.md) | LOSS | fixed | `TestRestoredShardRegainsFullStrength` (internal/tools/simulation) |
 | [21.5](bug-21.5.md) | LOSS | fixed | `TestRestoreFromLaggingSurvivorKeepsBodiesDespiteReclaiming` (internal/tools/simulation) |
 | [22.8](bug-22.8.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
+| [admin2-01](bug-admin2-01.md) | LOSS | fixed | `TestForcedFailoverRecoversTheChangesOfTheFirstRelease` (internal/control) |
+| [admin2-03](bug-admin2-03.md) | LOSS | fixed | `TestControlRecoveryDoesNotReviveRetiredNodes` (internal/tools/simulation) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
+| [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
 | [clients-03](bug-clients-03.md) | LOSS | fixed | `TestCopyReportsTheDrainStateOfItsSource` (internal/tools/simulation) |
 | [core-01](bug-core-01.md) | LOSS | fixed | `TestSwitchoverDropsAbandonedWrite` (internal/tools/simulation) |
@@ -158,6 +164,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
+| [fix6-01](bug-fix6-01.md) | LOSS | fixed | `TestSupersededWitnessIsRetiredOnlyAfterItsTransferOrRemoval` (internal/control) |
+| [fix6-02](bug-fix6-02.md) | LOSS | fixed | `TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain` (internal/control/coordinator), `TestMergeDoesNotAwaitAWitnessThatHasTransferred` (internal/control) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
@@ -211,6 +219,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
 | [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
 | [ops-07](bug-ops-07.md) | SECURITY | fixed | `TestIntactNodesNeverJoinASecondHistory` (internal/tools/simulation) |
+| [record2-02](bug-record2-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/siblings` (internal/tools/keysearch) |
+| [record2-03](bug-record2-03.md) | SECURITY | fixed | `TestRecreatedBucketUndoesNoDeleteUnderItsName` (internal/tools/simulation) |
+| [record2-05](bug-record2-05.md) | SECURITY | fixed | `TestReplay` and `TestSearch/null-removals` (internal/tools/keysearch) |
 | [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (internal/tools/simulation) |
 | [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
 | [s3-02](bug-s3-02.md) | SECURITY | fixed | `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol) |
@@ -230,6 +241,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [22.6](bug-22.6.md) | WRONG | fixed | `TestUndeleteShowsNoRevokedVersion` (internal/replication) |
 | [22.7](bug-22.7.md) | WRONG | fixed | `TestPendingRecordDecidesConditionsUntilItMerges` (internal/replication) |
 | [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation) |
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
@@ -244,6 +256,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
+| [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
 | [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (internal/tools/simulation) |
 | [forced-retired](bug-forced-retired.md) | WRONG | fixed | `TestClusterThatARebuildRetiredCannotBeForced`, `TestClusterWithSparesIsForcedOnceTheyAreConfirmedAsUnused` (internal/tools/simulation) |
 | [hist-04](bug-hist-04.md) | WRONG | fixed | `TestSelfCopyInTransitLabelsNoOtherVersion` (internal/tools/simulation) |
@@ -289,10 +302,12 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [21.11](bug-21.11.md) | HANG | fixed | `TestBacklogShipsToAClusterWithOnePackDisk` (internal/tools/simulation) |
 | [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation) |
 | [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation) |
+| [admin2-04](bug-admin2-04.md) | HANG | fixed | `TestNodeFetchesTheCatalogFromANodeThatItDoesNotKnow` (internal/control/coordinator) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
 | [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
+| [client2-03](bug-client2-03.md) | HANG | fixed | `TestReplacedProcessFollowsThePrimary`, `TestReplacedProcessEndsRequestToFrozenNodeAndExits`, `TestReplacedProcessKeepsRequestToResumedNode` (internal/deploy) |
 | [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
 | [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
@@ -315,6 +330,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
 | [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
+| [record2-04](bug-record2-04.md) | HANG | fixed | `TestReplay` and `TestSearch/null-copies` (internal/tools/keysearch) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |
 | [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
@@ -329,6 +345,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
+| [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
 | [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |
 | [clients-06](bug-clients-06.md) | PROMISE | fixed | `TestLongCopyOutlastsTheReadTimeoutOfItsClient`, `TestAbandonedCopyIsNotCommitted` (internal/s3), `TestEndpointForwardsInterimResponsesOfACopy` (internal/tools/devcluster) |

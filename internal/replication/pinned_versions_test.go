@@ -125,3 +125,33 @@ func TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "units-06", violation)
 }
+
+func TestReplacedVersionsShipBesideUrgentContent(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const urgentKeyCount, versionedKeyCount, roundCount, maxAgeInRounds = 6, 4, 160, 70
+		const interval = 500 * time.Millisecond
+		history := make([][]object.VersionID, versionedKeyCount)
+		for index := range history {
+			history[index] = []object.VersionID{h.uploadInlineVersion(fmt.Sprint("versioned", index), photoSize)}
+		}
+		h.requireConvergence()
+		h.linkRate.SetLimit(4 * photoSize)
+		for range roundCount {
+			for _, name := range h.uploadObjects("urgent", urgentKeyCount, photoSize) {
+				h.revokeGrants(name)
+			}
+			for index, versions := range history {
+				history[index] = append(versions, h.replaceVersion(fmt.Sprint("versioned", index), versions[len(versions)-1], photoSize))
+			}
+			time.Sleep(interval)
+		}
+		for index, versions := range history {
+			shown := require.Value(h.getWorker(clusterB).Shard.GetRecord(makeKey(fmt.Sprint("versioned", index)).MakeVersionKey(object.CurrentVersionID)))
+			age := roundCount - slices.Index(versions, shown.GetVersionID())
+			if age > maxAgeInRounds {
+				h.t.Errorf("the standby's version of key %d is %d uploads old, expected at most %d", index, age, maxAgeInRounds)
+			}
+		}
+		h.requireConvergence()
+	})
+}

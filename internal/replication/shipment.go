@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,9 @@ import (
 
 // maxAnswerAge is the time after which the peer is asked again whether it needs the content.
 const maxAnswerAge = time.Second
+
+// replacementCheckDelay lets the write that replaces a queued content become visible before that is checked.
+const replacementCheckDelay = 50 * time.Millisecond
 
 var (
 	errContentRefused  = errors.New("the peer still needs the content after receiving it")
@@ -54,7 +58,7 @@ func (w *worker) shipObject(ctx context.Context, s *shipment) (*object.Record, s
 	defer w.beginVersionTransfer(s, record)()
 	if s.isPinned || !record.Content.IsInline() {
 		var stopWatch func()
-		s.watch, stopWatch = w.Shard.WatchContent(s.key, record.Content.Version)
+		s.watch, stopWatch = w.Shard.WatchContent(s.key, record.Content.Version, nil)
 		defer stopWatch()
 	}
 	if s.isPinned && record.Content.IsInline() {
@@ -126,13 +130,40 @@ func (w *worker) acquireLinkIfNeeded(ctx context.Context, s *shipment, record *o
 			return nil, cmp.Or(err, errContentObsolete)
 		}
 	}
-	transfer, err := w.link.BeginTransfer(ctx, byteCount)
+	transfer, err := w.waitForLink(ctx, s, record, byteCount)
 	// A round trip would now leave the link idle, but the peer's writes also replicate to this shard.
 	if err == nil && w.isSuperseded(s, record) {
 		transfer.Close()
 		return nil, errContentObsolete
 	}
 	return transfer, err
+}
+
+// waitForLink is BeginTransfer, except that it fails with errContentObsolete if record is superseded during the wait.
+// Otherwise obsolete content would use up the turns of its class, which are few while a higher class fills the link.
+func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Record, byteCount int64) (*scheduler.Transfer, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var mutex sync.Mutex // No check outlasts the wait.
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		cancel(nil)
+	}()
+	cancelIfSuperseded := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if ctx.Err() == nil && w.isSuperseded(s, record) {
+			cancel(errContentObsolete)
+		}
+	}
+	_, stopWatch := w.Shard.WatchContent(s.key, record.Content.Version, func() { time.AfterFunc(replacementCheckDelay, cancelIfSuperseded) })
+	defer stopWatch()
+	cancelIfSuperseded()
+	transfer, err := w.link.BeginTransfer(ctx, byteCount)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return transfer, nil
 }
 
 // isSuperseded reports whether a delete or a write of the peer has replaced the content of shipped. A later upload

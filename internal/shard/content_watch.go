@@ -13,8 +13,9 @@ import (
 
 // ContentWatch keeps the last state of a record whose content is replaced or deleted. It is local to one replica.
 type ContentWatch struct {
-	version  object.Version
-	replaced atomic.Pointer[[]byte] // The encoded record.
+	version   object.Version
+	replaced  atomic.Pointer[[]byte] // The encoded record.
+	onReplace func()
 }
 
 type contentWatches struct {
@@ -24,8 +25,9 @@ type contentWatches struct {
 }
 
 // WatchContent starts to watch the content of key that has the given version. The caller must call stop.
-func (s *Shard) WatchContent(key object.Key, version object.Version) (watch *ContentWatch, stop func()) {
-	watch, watches := &ContentWatch{version: version}, &s.watches
+// onReplace, unless nil, is called before readers see the replacement, and must not block.
+func (s *Shard) WatchContent(key object.Key, version object.Version, onReplace func()) (watch *ContentWatch, stop func()) {
+	watch, watches := &ContentWatch{version: version, onReplace: onReplace}, &s.watches
 	watches.mutex.Lock()
 	defer watches.mutex.Unlock()
 	if watches.byKey == nil {
@@ -65,6 +67,9 @@ func (c *contentWatches) recordReplacement(key object.Key, record *object.Record
 	for _, watch := range c.byKey[key] {
 		if watch.version == record.Content.Version {
 			watch.replaced.Store(new(codec.Encode(record)))
+			if watch.onReplace != nil {
+				watch.onReplace()
+			}
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package object
 
+import "slices"
+
 //msgp:vartuple Delegation
 
 // Delegation accompanies an ACL edit that only the object's own owner, ACL or tags authorized, while
@@ -49,6 +51,16 @@ func (r *Record) CancelDelegation() {
 	r.ACL.Delegation = new(*r.ACL.Delegation)
 	r.ACL.Delegation.IsCancelled = true
 	r.reviewDelegations()
+}
+
+// ReplaceDelegationBase cancels a grantee's edit in r.ACL if it relied on the ACL of version found, whose grants turn out to be those of base.
+func (r *Record) ReplaceDelegationBase(found Version, base ACL) {
+	if d := r.ACL.Delegation; d != nil && d.Found == found && d.Base.Version == found && !slices.Equal(d.Base.Grants, base.Grants) {
+		replaced := *d
+		replaced.Base, replaced.IsCancelled = base, d.IsCancelled || d.Authority[aclIndex] != HighestVersion
+		r.ACL.Delegation = &replaced
+		r.reviewDelegations()
+	}
 }
 
 // FindCancelledRegisters returns the registers that hold an edit which merged, a later state of r, has cancelled.

@@ -262,6 +262,9 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 		change.ACL.Delegation = nil
 		date := version.GetDate()
 		*version = object.Merge(*version, change)
+		if e.isSelfCopy() && position.Version == e.Version.GetPrevious() && registers.Has(object.ACLRegister) {
+			version.ReplaceDelegationBase(position.Version, change.ACL)
+		}
 		version.SetDate(date)
 	}
 }

@@ -1,11 +1,14 @@
 package keysearch
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // removedVersionSteps leaves enough tombstones to fill the first part of a unit.
@@ -59,6 +62,8 @@ var regressions = map[string]string{
 	"a removal hides a revoked sibling from a self-copy":                  "enable put-public | failover copy-private failover copy-public failover delete@1",
 	"a self-copy inherits from a removed sibling":                         "enable put-public | failover copy-private send delete@1 failover copy-public",
 	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
+	"a revoked grantee publishes a self-copy":                             "enable put-public+guest | set-private failover copy-public+guest guest-set-public+guest",
+	"a revoked grantee publishes the sibling of a private copy":           "enable put-public+guest | failover copy-private failover copy-public+guest guest-set-public+guest",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 
@@ -78,4 +83,15 @@ func TestReplay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRevocationCancelsEditThatReliedOnInheritedGrant(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c := parseCandidate("enable put-public | set-guest send set-private failover copy-public to-primary@1 guest-set-public+guest")
+		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
+			failure = errors.New(found.detail)
+		}
+	})
+	knownbug.ExpectFailure(t, "units-08", failure)
 }

@@ -113,6 +113,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
+| [units-10](bug-units-10.md) | SECURITY | open | `TestRevocationCancelsEditThatReliedOnInheritedGrant` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
@@ -231,6 +232,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [storage-09](bug-storage-09.md) | SECURITY | fixed | `TestCompactLogPrunesTheBodyListOfAMissingSegment` (internal/storage/rowstore) |
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
 | [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
@@ -330,6 +332,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
 | [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
+| [record2-01](bug-record2-01.md) | HANG | fixed | `TestReplacedVersionsShipBesideUrgentContent` (internal/replication) |
 | [record2-04](bug-record2-04.md) | HANG | fixed | `TestReplay` and `TestSearch/null-copies` (internal/tools/keysearch) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |

@@ -1,15 +1,13 @@
-# units-07: a revoked grantee's ACL edit of a self-copy is not cancelled
+# units-07: a valid ACL edit of a grantee is cancelled
 
-- Class: SECURITY
+- Class: LOSS
 - State: fixed
-- Found by: the search of short histories, with higher bounds
+- Found by: the search of short histories
 - Test: `TestReplay` (internal/tools/keysearch)
 - Cost: none
 
-The old primary revoked a grantee, and that did not ship. On the new primary the owner copied the key onto itself with its grants restated,
-and the grantee then edited the copy's ACL. The edit outlasted the drain, and the copy stayed public.
+After a failback, the owner granted access by a key edit, and the grantee edited the ACL of its target. On the standby the owner's edit waited for a later upload's body.
+The standby cancelled the grantee's edit, so both clusters lost the grants that it had added.
 
-The copy inherits the revocation at the version of its key edit, which is in the grantee's epoch. Only a write of an older epoch cancelled an edit.
-
-Inheriting other grants now cancels an edit that relied on the restated ones. [units-08](bug-units-08.md) is the remaining case.
+`hasWithdrawnAuthority` took a snapshot, which has the version of the owner's edit and edits nothing, for that edit. It now ignores snapshots.
 This was shown in the key search, not on real processes.

@@ -1,14 +1,13 @@
-# units-08: a grantee's ACL edit of a self-copy outlasts the revocation of an inherited grant
+# units-08: a self-copy is public on the standby before an earlier key edit arrives
 
 - Class: SECURITY
-- State: open
-- Found by: a review of the fix of units-07
-- Test: `TestRevocationCancelsEditThatReliedOnInheritedGrant` (internal/tools/keysearch)
+- State: fixed
+- Found by: the search of short histories, with the row limit set to 1
+- Test: `TestReplay` (internal/tools/keysearch)
 - Cost: none
-- Known issue: If an unshipped grant of `WRITE_ACP` drains in before its revocation does, and the grantee edits the ACL of a versioned self-copy in between, that edit stays. After the drain, set the ACL again on keys that were copied onto themselves during it.
 
-A self-copy restates the ACL of its source. An offer in flight then gives the copy a grant, the grantee edits its ACL, and the revocation arrives afterwards.
+A key edit replaced a public ACL by another grant, and over 32 versions drained in above the version that it had found. A self-copy then restated the new grant.
+On the standby the key edit waited for lower versions. The copy merged, and inherited the public ACL of its source until then.
 
-Every ACL that a copy inherits has the version of its key edit. So the grantee's edit does not show which of them authorized it, and the fix of
-[units-07](bug-units-07.md) covers only the restated one. The edit would have to record the version of the source's ACL. That was not attempted.
-This was shown in the key search, not on real processes.
+The edit had no reason to wait, because a version at or above the floor preceded it. Such an edit now merges with the first part of the unit.
+This was shown in the key search, also at the real limit, and not on real processes.

@@ -93,5 +93,5 @@ func TestRevocationCancelsEditThatReliedOnInheritedGrant(t *testing.T) {
 			failure = errors.New(found.detail)
 		}
 	})
-	knownbug.ExpectFailure(t, "units-08", failure)
+	knownbug.ExpectFailure(t, "units-10", failure)
 }

@@ -46,6 +46,16 @@ func NewDelegation(found *Record, authority Registers, epoch Epoch, grants Grant
 // IsCancelled reports whether a is an edit whose authority was stale.
 func (a *ACL) IsCancelled() bool { return a.Delegation != nil && a.Delegation.IsCancelled }
 
+// HasLaterCancellation reports whether a is cancelled and other, a state of the same edit, lacks that or a write beneath it.
+// Each such write can change the grants of a cancelled edit, without raising its version.
+func (a *ACL) HasLaterCancellation(other *ACL) bool {
+	if !a.IsCancelled() || !other.IsCancelled() {
+		return a.IsCancelled()
+	}
+	base, otherBase := &a.Delegation.Base, &other.Delegation.Base
+	return base.Version.After(otherBase.Version) || base.Version == otherBase.Version && base.HasLaterCancellation(otherBase)
+}
+
 // CancelDelegation cancels the edit in r.ACL, which must have a Delegation.
 func (r *Record) CancelDelegation() {
 	r.ACL.Delegation = new(*r.ACL.Delegation)

@@ -241,7 +241,7 @@ func (e *keyEdit) endInheritance() (isChanged bool) {
 
 func (e *keyEdit) raiseInheritedRegisters(version *object.Record) (isChanged bool) {
 	newer := version.FindNewerRegisters(&e.record)
-	if version.ACL.Version == e.record.ACL.Version && version.ACL.IsCancelled() && !e.record.ACL.IsCancelled() {
+	if version.ACL.Version == e.record.ACL.Version && version.ACL.HasLaterCancellation(&e.record.ACL) {
 		newer |= object.ACLRegister
 	}
 	newer &= e.getInheritedRegisters() & new(object.NewTombstone(e.Version)).FindNewerRegisters(version)

@@ -64,6 +64,8 @@ var regressions = map[string]string{
 	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
 	"a revoked grantee publishes a self-copy":                             "enable put-public+guest | set-private failover copy-public+guest guest-set-public+guest",
 	"a revoked grantee publishes the sibling of a private copy":           "enable put-public+guest | failover copy-private failover copy-public+guest guest-set-public+guest",
+	"a self-copy misses a revocation beneath a cancelled edit":            "enable put-public+guest | set-guest send set-private failover guest-set-public+guest copy-public+guest",
+	"a self-copy misses a revocation beneath two cancelled edits":         "enable put-public+guest | set-guest send guest-set-public+guest send set-private failover guest-set-public+guest copy-public+guest",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

@@ -33,7 +33,9 @@ type version struct {
 
 	// Comparisons ignore the remaining fields.
 	aclVersion     object.Version // Of the write that set acl, or that added the marker.
+	copyVersion    object.Version // Of the self-copy that added it, or zero.
 	isACLCancelled bool
+	isACLFromCopy  bool // aclVersion is that of a self-copy.
 	isPurged       bool
 	isRemoved      bool // It only keeps its position in the oracle.
 }
@@ -176,6 +178,7 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		if sibling := s.versions[index:sourceIndex].findIndex(object.CurrentVersionID); mayBeStale && sibling >= 0 {
 			added.inheritFromSibling(s.versions[index+sibling], s.versions[min(sourceIndex, len(s.versions)-1)])
 		}
+		added.copyVersion = w.version
 		s.insertVersion(index, w.addedID, added)
 		s.restrictVersions(index+1, sourceIndex+1, w)
 	}
@@ -217,7 +220,7 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 	for index := first; index < end && w.setsACL(); index++ {
 		if v := &s.versions[index]; v.acl&^w.acl != 0 {
-			v.acl, v.aclVersion = v.acl&w.acl, w.version
+			v.acl, v.aclVersion, v.isACLFromCopy = v.acl&w.acl, w.version, w.action == actionCopy
 		}
 	}
 }
@@ -225,6 +228,19 @@ func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 // setsACL holds an exception: a self-copy that restates the grants which it found does not grant them again.
 func (w *committedWrite) setsACL() bool {
 	return w.action == actionSetACL || w.action == actionCopy && (w.acl == aclPrivate || w.acl != w.found.acl)
+}
+
+// hasSameACL reports whether v, a version in the oracle, still has the ACL of found, which a cluster showed.
+func (v version) hasSameACL(found version) bool {
+	if !v.hasSameContent(found) {
+		return false
+	}
+	// A cluster shows an inherited ACL at the version of the self-copy or at the next, that of its key edit. Only the grants identify it.
+	if isInherited := v.copyVersion.After(v.aclVersion); isInherited {
+		return v.acl == found.acl && !found.aclVersion.GetPrevious().After(v.copyVersion)
+	}
+	isFromKeyEdit := v.isACLFromCopy && v.aclVersion == found.aclVersion.GetPrevious() && v.acl == found.acl
+	return (v.aclVersion == found.aclVersion || isFromKeyEdit) && v.isACLCancelled == found.isACLCancelled
 }
 
 func (s *singleStore) editVersion(index int, w *committedWrite) {
@@ -242,8 +258,8 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 		return
 	}
 	// Exception: the guest's edit only removes grants, unless the ACL that authorized it is still in force.
-	edited.isACLCancelled = w.user == guestName && (!edited.hasSameContent(w.found) || edited.aclVersion != w.found.aclVersion || edited.isACLCancelled != w.found.isACLCancelled)
-	if edited.aclVersion = w.version; edited.isACLCancelled {
+	edited.isACLCancelled = w.user == guestName && !edited.hasSameACL(w.found)
+	if edited.aclVersion, edited.isACLFromCopy = w.version, w.action == actionCopy; edited.isACLCancelled {
 		edited.acl &= w.acl
 	} else {
 		edited.acl = w.acl

@@ -66,6 +66,9 @@ var regressions = map[string]string{
 	"a revoked grantee publishes the sibling of a private copy":           "enable put-public+guest | failover copy-private failover copy-public+guest guest-set-public+guest",
 	"a self-copy misses a revocation beneath a cancelled edit":            "enable put-public+guest | set-guest send set-private failover guest-set-public+guest copy-public+guest",
 	"a self-copy misses a revocation beneath two cancelled edits":         "enable put-public+guest | set-guest send guest-set-public+guest send set-private failover guest-set-public+guest copy-public+guest",
+	"a grantee publishes a self-copy that restates its grant":             "enable put-guest | copy-guest guest-set-public+guest",
+	"a grantee publishes a self-copy that inherits its grant":             "enable put-public+guest | set-guest failover copy-public+guest pull guest-set-public+guest",
+	"a grantee relies on the key edit of a self-copy":                     "enable put-public+guest | copy-private failover copy-guest failover to-primary@1 guest-set-public+guest",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

@@ -25,8 +25,13 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	}
 	history.assignTargets(edits, source.state.Stable)
 	tree := buildEditTree(edits)
-	if index := edits.countThrough(position.Version); index < len(edits) && edits[index].isSelfCopy() {
-		history.deriveCopy(tree, edits.listSnapshotIndexes(), index, 0, source.state.Stable)
+	if last := edits.countThrough(position.Version); last < len(edits) && edits[last].isSelfCopy() {
+		snapshotIndexes := edits.listSnapshotIndexes()
+		for index, edit := range edits[:last+1] { // The source of a self-copy may be an earlier one.
+			if edit.isSelfCopy() {
+				history.deriveCopy(tree, snapshotIndexes, index, 0, source.state.Stable)
+			}
+		}
 	}
 	if record.RemoveDerivedEdits(); tree.hasWithdrawnAuthority(record, position) {
 		record.CancelDelegation()

@@ -69,6 +69,8 @@ var regressions = map[string]string{
 	"a grantee publishes a self-copy that restates its grant":             "enable put-guest | copy-guest guest-set-public+guest",
 	"a grantee publishes a self-copy that inherits its grant":             "enable put-public+guest | set-guest failover copy-public+guest pull guest-set-public+guest",
 	"a grantee relies on the key edit of a self-copy":                     "enable put-public+guest | copy-private failover copy-guest failover to-primary@1 guest-set-public+guest",
+	"a pending upload denies the copy of a self-copy":                     "enable put-public | failover copy-public copy-public put-chunked-private failover pull",
+	"a pending self-copy denies the copy of a self-copy":                  "enable put-public | failover copy-public pull tag failover pull copy-public failover set-private@1 delete@1 copy-public failover put-deferred-private pull",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
 }
 

@@ -124,7 +124,8 @@ func (v *verification) findAbsentFragments(ctx context.Context, address shardAdd
 	if reports.deployment.ClusterVersion < release.VersionKeyUnits {
 		return nil
 	}
-	for node, received := range reports.responses {
+	for _, member := range reports.deployment.Nodes {
+		node, received := member.ID, reports.responses[member.ID]
 		if node.GetSite() != address.cluster || received.report == nil {
 			continue
 		}

@@ -190,3 +190,17 @@ func TestMergeDoesNotAwaitAWitnessThatHasTransferred(t *testing.T) {
 		t.Errorf("the nodes %v are awaited and the witnesses are %v, expected none and %s", awaited, s.ListNodeIDs(topology.Witness), unknown)
 	}
 }
+
+func TestMergeKeepsANodeWhoseSuccessorWasRemoved(t *testing.T) {
+	replaced := newTestState(t)
+	nodes := replaced.ListNodes(b)
+	successor := newNodes(b, len(nodes), 1)
+	s := &testState{require.Value(replaced.ForceFailover(b, nodes)), t}
+	s.UpdateAwaitedNodes(s.ListNodeIDs(b, topology.Witness), successor[0].ID)
+	s.applyCommands(ActivateEpoch{Epoch: s.Pending.Epoch}, ChangeNodes{Remove: []topology.NodeID{successor[0].ID}})
+	replaced.applyCommands(ChangeNodes{Add: successor, Remove: replaced.ListNodeIDs(b)[placement.ReplicaCount-1:]})
+	s.applyCommands(MergeConfiguration{Replaced: replaced.Configuration})
+	if err := placement.CheckDomains(s.ListStayingNodes(b)); err != nil || !s.IsRetired(successor[0].ID) {
+		t.Errorf("the nodes %v are leaving and %v retired, and CheckDomains returned %v", s.Leaving, s.Retired, err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/epochstore/epochstore/internal/control/placement"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -75,7 +76,7 @@ func (c *Configuration) mergeDisks(replaced *Configuration, site topology.Site) 
 }
 
 // mergeMembers gives each node at site the later of its two states: unknown, member, leaving, retired.
-// A node that has a replica or a vote in c stays leaving until it has none.
+// A node that has a replica or a vote in c stays leaving until it has none, and stays a member if its failure domain is needed.
 func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site) {
 	for _, node := range replaced.ListNodes(site) {
 		if !c.IsMember(node.ID) && !c.IsRetired(node.ID) {
@@ -88,10 +89,16 @@ func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site
 		case id.GetSite() != site || c.IsRetired(id):
 		case replaced.IsRetired(id) && c.IsEvacuated(id):
 			c.retireNode(id)
-		case !slices.Contains(c.Leaving, id):
+		case !slices.Contains(c.Leaving, id) && c.keepsDomainsWithout(id):
 			c.Leaving = append(c.Leaving, id)
 		}
 	}
+}
+
+// keepsDomainsWithout reports whether id is a witness, or the other staying nodes of its cluster span enough failure domains.
+func (c *Configuration) keepsDomainsWithout(id topology.NodeID) bool {
+	others := slices.DeleteFunc(c.ListStayingNodes(id.GetSite()), func(node topology.Node) bool { return node.ID == id })
+	return id.GetSite() == topology.Witness || placement.CheckDomains(others) == nil
 }
 
 // mergeWitness leaves one staying witness. If both groups have replaced it, that is the one of c.

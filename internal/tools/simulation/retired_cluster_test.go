@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/control/placement"
@@ -114,5 +116,17 @@ func TestControlRecoveryDoesNotReviveRetiredNodes(t *testing.T) {
 		if c := require.Value(d.newOperator(d.config.GetNodes()).Refresh(t.Context())); !c.IsRetired(retired[0].id) {
 			t.Errorf("cluster b has the nodes %v, expected the rebuilt ones", c.ListNodeIDs(topology.ClusterB))
 		}
+	})
+}
+
+func TestVerifyIgnoresTheDisksOfARunningSpare(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		(&procedureRun{injector: &injector{deployment: d}}).startSpares(topology.ClusterB, 1)
+		time.Sleep(pastLease)
+		d.operatorTransport.SetNodes(d.config.GetNodes()) // A new command asks every node of the file.
+		_, err := admin.NewClient(d.operatorTransport, d.config.GetNodes()).Verify(t.Context(), admin.VerifyOptions{Bodies: true, ShippingTimeout: time.Second})
+		require.NoError(t, err)
 	})
 }

@@ -63,14 +63,21 @@ func (h keyHistory) deriveCopy(tree *editTree, snapshotIndexes []int, index, sta
 		}
 	}
 	h.deriveCopySource(sibling, tree, snapshotIndexes, index, stableCount, stable)
-	if !position.Version.After(sibling.source.Tags.Version) {
-		edit.source.Tags = sibling.source.Tags
+	// A bound edit, or one with a version ID, reaches only the found version. It wins if it is from a later epoch than the sibling, and is the later write.
+	isLaterEdit := func(found, inherited object.Version) bool {
+		return found.Epoch > position.Version.Epoch && found.After(inherited)
 	}
-	if acl := sibling.source.ACL; !position.Version.After(acl.Version) {
-		if edit.source.ACL.Version.Epoch > position.Version.Epoch { // A revocation of the found version alone holds too.
-			acl.Grants = object.IntersectGrants(acl.Grants, edit.source.ACL.Grants)
+	source := &edit.source
+	isSourceRemoved := source.Tags.Version == edit.Version.GetPrevious() // See endInheritance.
+	if tags := sibling.source.Tags; !position.Version.After(tags.Version) && (isSourceRemoved || !isLaterEdit(source.Tags.Version, tags.Version)) {
+		source.Tags = tags
+	}
+	isDelegated := source.ACL.Delegation != nil // The sibling did not authorize the grantee.
+	if acl := sibling.source.ACL; !position.Version.After(acl.Version) && (isDelegated || !isLaterEdit(source.ACL.Version, acl.Version)) {
+		if source.ACL.Version.Epoch > position.Version.Epoch { // A revocation of the found version alone holds too.
+			acl.Grants = object.IntersectGrants(acl.Grants, source.ACL.Grants)
 		}
-		edit.source.ACL = acl
+		source.ACL = acl
 	}
 	return sibling
 }
@@ -86,7 +93,8 @@ func (tx *transaction) storeSibling(key object.Key, sibling *keyEdit) error {
 	return tx.storeMetadata(offer.Key, &merged)
 }
 
-// recordSibling precedes a write to row. If that is a sibling, even one that has yet to arrive, it stores the row's registers for each self-copy above it.
+// recordSibling precedes a write to row. If that is a sibling, even one that has yet to arrive, it stores the row's registers for each local self-copy above it.
+// A self-copy of the peer may arrive after the write, so it relies on writeSnapshot, which adds one row for all of them.
 func (w *Write) recordSibling(tx *transaction, row *recordRow) error {
 	if !row.key.IsVersion() {
 		return nil
@@ -99,7 +107,8 @@ func (w *Write) recordSibling(tx *transaction, row *recordRow) error {
 	record.RemoveDerivedEdits()
 	edits, err := tx.getView().scanKeyEdits(key.MakeSelfCopyPrefix(), math.MaxInt)
 	for index := 0; index < len(edits) && err == nil; index++ {
-		if edit := edits[index]; edit.isSelfCopy() && position.Compare(edit.Found) > 0 && position.Compare(edit.getCopyPosition()) < 0 {
+		edit := edits[index]
+		if isLocal := edit.Version.Epoch%2 == w.Epoch%2; isLocal && edit.isSelfCopy() && position.Compare(edit.Found) > 0 && position.Compare(edit.getCopyPosition()) < 0 {
 			sibling := edit.makeSibling(position)
 			sibling.raiseInheritedRegisters(&record)
 			err = tx.storeSibling(key, sibling)

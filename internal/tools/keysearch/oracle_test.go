@@ -33,9 +33,11 @@ type version struct {
 
 	// Comparisons ignore the remaining fields.
 	aclVersion     object.Version // Of the write that set acl, or that added the marker.
+	tagsVersion    object.Version // Of the edit that set tags, or zero.
 	copyVersion    object.Version // Of the self-copy that added it, or zero.
 	isACLCancelled bool
 	isACLFromCopy  bool // aclVersion is that of a self-copy.
+	isACLFromGuest bool // aclVersion is that of the guest's edit.
 	isPurged       bool
 	isRemoved      bool // It only keeps its position in the oracle.
 }
@@ -186,12 +188,20 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 }
 
 // inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
+// Exception: an edit of the source alone holds if it is from a later epoch than the sibling, and follows the sibling's edits.
 func (v *version) inheritFromSibling(sibling, source version) {
-	grants := sibling.acl
-	if source.isRemoved || source.aclVersion.Epoch > sibling.id.Version.Epoch { // Exception: a revocation of the source alone holds too.
-		grants &= v.acl
+	siblingEpoch := sibling.id.Version.Epoch
+	if source.isRemoved || source.tagsVersion.Epoch <= siblingEpoch || sibling.tagsVersion.After(source.tagsVersion) {
+		v.tags, v.tagsVersion = sibling.tags, sibling.tagsVersion
 	}
-	v.tags, v.acl, v.aclVersion, v.isACLCancelled = sibling.tags, grants, sibling.aclVersion, sibling.isACLCancelled
+	grants := sibling.acl
+	if source.isRemoved || source.aclVersion.Epoch > siblingEpoch {
+		if !source.isRemoved && !source.isACLFromGuest && source.aclVersion.After(sibling.aclVersion) {
+			return
+		}
+		grants &= v.acl // Any other revocation of the source holds too.
+	}
+	v.acl, v.aclVersion, v.isACLCancelled = grants, sibling.aclVersion, sibling.isACLCancelled
 }
 
 // applyEdit applies an edit that found the version at foundIndex.
@@ -220,7 +230,7 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 	for index := first; index < end && w.setsACL(); index++ {
 		if v := &s.versions[index]; v.acl&^w.acl != 0 {
-			v.acl, v.aclVersion, v.isACLFromCopy = v.acl&w.acl, w.version, w.action == actionCopy
+			v.acl, v.aclVersion, v.isACLFromCopy, v.isACLFromGuest = v.acl&w.acl, w.version, w.action == actionCopy, false
 		}
 	}
 }
@@ -249,7 +259,7 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 	}
 	edited := &s.versions[index]
 	if w.action == actionSetTags {
-		edited.tags = w.label
+		edited.tags, edited.tagsVersion = w.label, w.version
 	}
 	if w.action == actionCopy {
 		edited.headers = w.label
@@ -258,7 +268,8 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 		return
 	}
 	// Exception: the guest's edit only removes grants, unless the ACL that authorized it is still in force.
-	edited.isACLCancelled = w.user == guestName && !edited.hasSameACL(w.found)
+	edited.isACLFromGuest = w.user == guestName
+	edited.isACLCancelled = edited.isACLFromGuest && !edited.hasSameACL(w.found)
 	if edited.aclVersion, edited.isACLFromCopy = w.version, w.action == actionCopy; edited.isACLCancelled {
 		edited.acl &= w.acl
 	} else {

@@ -54,6 +54,7 @@ var spaces = []space{
 	{"regrants", []string{"enable put-public", "enable put-public put-public"}, "put-public put-deferred-guest delete@1 set-guest copy-guest", bounds{}},
 	{"null-copies", []string{""}, "put-deferred-private enable copy-private", bounds{4, 3, 2}},
 	{"siblings", []string{"enable put-public"}, "copy-public set-private tag delete@1", bounds{3, 2, 2}},
+	{"sibling-edits", []string{"enable put-private"}, "copy-private copy-public bound-set-public tag@1", bounds{3, 2, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 

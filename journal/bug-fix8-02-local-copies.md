@@ -1,0 +1,14 @@
+# fix8-02-local-copies: writes to many drained self-copies store a row for each local self-copy of the key
+
+- Class: HANG
+- State: open
+- Found by: a review of the fix of fix8-02
+- Test: `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard)
+- Cost: none
+- Known issue: If each cluster has copied one versioned key onto itself hundreds of times, removing or editing the old primary's copies during the drain can stall the key's shard for seconds. Wait for the drain first.
+
+This is [fix8-02](bug-fix8-02.md) with the removals on the cluster that made the later self-copies. With 10 copies on each cluster, the test counts 100 rows.
+The stall was not measured on real processes.
+
+No snapshot covers a self-copy of the write's own epoch. Skipping the siblings beneath the highest is unsafe, because its removal may have yet to arrive.
+So is skipping a removed self-copy, because a later one may inherit from it. A fix needs one row for each sibling that serves every self-copy, and was not attempted.

@@ -113,6 +113,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
+| [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | open | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard) |
 | [units-10](bug-units-10.md) | SECURITY | open | `TestRevocationCancelsEditThatReliedOnInheritedGrant` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
@@ -120,6 +121,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats` (internal/shard) |
 | [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
+| [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
@@ -205,6 +207,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
+| [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
 | [guards-04](bug-guards-04.md) | SECURITY | fixed | `TestFieldsOfVersion2CannotBeJoined` (internal/s3/auth) |
@@ -233,6 +236,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
 | [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
 | [22.12](bug-22.12.md) | WRONG | fixed | `TestDateOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control) |
@@ -293,6 +297,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [tools-01](bug-tools-01.md) | WRONG | fixed | `TestRestoreFromARestoredPeerKeepsCollectedDeletes` (internal/tools/simulation), `TestRestoreFromARebuiltPeerKeepsCollectedDeletes` (test/operation) |
 | [units-03](bug-units-03.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [units-05](bug-units-05.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-12](bug-units-12.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-13](bug-units-13.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
@@ -322,6 +328,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
+| [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
+| [fix8-02](bug-fix8-02.md) | HANG | fixed | `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard) |
 | [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers` (internal/deploy) |
 | [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
@@ -360,6 +368,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
+| [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (internal/tools/simulation) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |

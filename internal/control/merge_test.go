@@ -13,6 +13,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -203,4 +204,13 @@ func TestMergeKeepsANodeWhoseSuccessorWasRemoved(t *testing.T) {
 	if err := placement.CheckDomains(s.ListStayingNodes(b)); err != nil || !s.IsRetired(successor[0].ID) {
 		t.Errorf("the nodes %v are leaving and %v retired, and CheckDomains returned %v", s.Leaving, s.Retired, err)
 	}
+}
+
+func TestMergeOfTwoRemovalsKeepsThreeFailureDomains(t *testing.T) {
+	replaced, spare := newTestState(t), newNodes(a, 3, 1)
+	replaced.applyCommands(ChangeNodes{Add: spare})
+	s := replaced.forkGroup(b)
+	replaced.applyCommands(ChangeNodes{Remove: []topology.NodeID{spare[0].ID}}, RetireNode{ID: spare[0].ID})
+	s.applyCommands(ChangeNodes{Remove: s.ListNodeIDs(a)[:1]}, MergeConfiguration{Replaced: replaced.Configuration})
+	knownbug.ExpectFailure(t, "fix9-01", placement.CheckDomains(s.ListStayingNodes(a)))
 }

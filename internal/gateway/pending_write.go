@@ -60,5 +60,8 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 	if mayBeStale && write.hasKeyUnits() && edit.Authority != 0 {
 		acl.Delegation = object.NewDelegation(write.found, edit.Authority, lease.Epoch, acl.Grants)
 	}
+	canOverrideSibling := write.hasKeyUnits() && write.selfCopy == nil && edit.Authority == 0 && edit.Restricted == 0
+	acl.OverridesSibling = canOverrideSibling && mayBeStale && edit.IsBound && !write.hasVersionID
+	write.Record.Tags.OverridesSibling = edit.Registers.Has(object.TagsRegister) && (acl.OverridesSibling || canOverrideSibling && write.hasVersionID)
 	return nil
 }

@@ -1115,18 +1115,10 @@ func (z *Fields) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Headers")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Tags.Version.Epoch))
-	o = msgp.AppendUint64(o, z.Tags.Version.Sequence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Tags.Values)))
-	for za0001 := range z.Tags.Values {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Tags.Values[za0001].Name)
-		o = msgp.AppendString(o, z.Tags.Values[za0001].Value)
+	o, err = z.Tags.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tags")
+		return
 	}
 	o, err = z.ACL.MarshalMsg(o)
 	if err != nil {
@@ -1153,109 +1145,10 @@ func (z *Fields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Tags.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tags")
 			return
-		}
-		for zb0002 > 0 {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tags", "Version")
-				return
-			}
-			for zb0003 > 0 {
-				{
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tags", "Version", "Epoch")
-						return
-					}
-					z.Tags.Version.Epoch = Epoch(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Tags.Version.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Tags", "Version", "Sequence")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Tags", "Values")
-				return
-			}
-			if zb0005 > zf88ce922limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Tags.Values) >= int(zb0005) {
-				z.Tags.Values = (z.Tags.Values)[:zb0005]
-			} else {
-				z.Tags.Values = make([]Pair, zb0005)
-			}
-			for za0001 := range z.Tags.Values {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Tags", "Values", za0001)
-					return
-				}
-				for zb0006 > 0 {
-					z.Tags.Values[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tags", "Values", za0001, "Name")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					z.Tags.Values[za0001].Value, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Tags", "Values", za0001, "Value")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					for ; zb0006 > 0; zb0006-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1282,11 +1175,7 @@ func (z *Fields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fields) Msgsize() (s int) {
-	s = 1 + z.Headers.Msgsize() + 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Tags.Values {
-		s += 1 + msgp.StringPrefixSize + len(z.Tags.Values[za0001].Name) + msgp.StringPrefixSize + len(z.Tags.Values[za0001].Value)
-	}
-	s += z.ACL.Msgsize()
+	s = 1 + z.Headers.Msgsize() + z.Tags.Msgsize() + z.ACL.Msgsize()
 	return
 }
 
@@ -1836,26 +1725,53 @@ func (z Registers) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Tags) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Underived) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Version.Epoch))
-	o = msgp.AppendUint64(o, z.Version.Sequence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0001 := range z.Values {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Values[za0001].Name)
-		o = msgp.AppendString(o, z.Values[za0001].Value)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Fields.Headers.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fields", "Headers")
+		return
+	}
+	o, err = z.Fields.Tags.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fields", "Tags")
+		return
+	}
+	o, err = z.Fields.ACL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fields", "ACL")
+		return
+	}
+	if z.Unbound == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Unbound.Headers.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbound", "Headers")
+			return
+		}
+		o, err = z.Unbound.Tags.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbound", "Tags")
+			return
+		}
+		o, err = z.Unbound.ACL.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbound", "ACL")
+			return
+		}
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Tags) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Underived) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -1866,25 +1782,29 @@ func (z *Tags) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Fields")
 			return
 		}
 		for zb0002 > 0 {
-			{
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Version", "Epoch")
-					return
-				}
-				z.Version.Epoch = Epoch(zb0003)
+			bts, err = z.Fields.Headers.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fields", "Headers")
+				return
 			}
 			if zb0002--; zb0002 == 0 {
 				break
 			}
-			z.Version.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			bts, err = z.Fields.Tags.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Version", "Sequence")
+				err = msgp.WrapError(err, "Fields", "Tags")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fields.ACL.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fields", "ACL")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1901,46 +1821,48 @@ func (z *Tags) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Values")
-			return
-		}
-		if zb0004 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Values) >= int(zb0004) {
-			z.Values = (z.Values)[:zb0004]
-		} else {
-			z.Values = make([]Pair, zb0004)
-		}
-		for za0001 := range z.Values {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Values", za0001)
 				return
 			}
-			for zb0005 > 0 {
-				z.Values[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+			z.Unbound = nil
+		} else {
+			if z.Unbound == nil {
+				z.Unbound = new(Fields)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unbound")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Unbound.Headers.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Values", za0001, "Name")
+					err = msgp.WrapError(err, "Unbound", "Headers")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				z.Values[za0001].Value, bts, err = msgp.ReadStringBytes(bts)
+				bts, err = z.Unbound.Tags.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Values", za0001, "Value")
+					err = msgp.WrapError(err, "Unbound", "Tags")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				bts, err = z.Unbound.ACL.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unbound", "ACL")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1965,91 +1887,12 @@ func (z *Tags) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Tags) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Values {
-		s += 1 + msgp.StringPrefixSize + len(z.Values[za0001].Name) + msgp.StringPrefixSize + len(z.Values[za0001].Value)
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Underived) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Fields.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fields")
-		return
-	}
-	if z.Unbound == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Unbound.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Unbound")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Underived) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Fields.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fields")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Unbound = nil
-		} else {
-			if z.Unbound == nil {
-				z.Unbound = new(Fields)
-			}
-			bts, err = z.Unbound.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unbound")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Underived) Msgsize() (s int) {
-	s = 1 + z.Fields.Msgsize()
+	s = 1 + 1 + z.Fields.Headers.Msgsize() + z.Fields.Tags.Msgsize() + z.Fields.ACL.Msgsize()
 	if z.Unbound == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Unbound.Msgsize()
+		s += 1 + z.Unbound.Headers.Msgsize() + z.Unbound.Tags.Msgsize() + z.Unbound.ACL.Msgsize()
 	}
 	return
 }

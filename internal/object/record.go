@@ -5,8 +5,8 @@ import (
 	"strconv"
 )
 
-//msgp:ignore Record
-//msgp:vartuple Key Fields Content Part Checksum Headers Tags Pair
+//msgp:ignore Record Tags
+//msgp:vartuple Key Fields Content Part Checksum Headers Pair
 
 // BucketID identifies one incarnation of a bucket. IDs are never reused, so a
 // re-created bucket cannot show its predecessor's objects.
@@ -99,6 +99,8 @@ type Headers struct {
 type Tags struct {
 	Version Version
 	Values  []Pair
+	// OverridesSibling is as in ACL. An edit with a version ID sets it too.
+	OverridesSibling bool
 }
 
 // Pair is one header or tag.

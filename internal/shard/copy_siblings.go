@@ -63,17 +63,17 @@ func (h keyHistory) deriveCopy(tree *editTree, snapshotIndexes []int, index, sta
 		}
 	}
 	h.deriveCopySource(sibling, tree, snapshotIndexes, index, stableCount, stable)
-	// A bound edit, or one with a version ID, reaches only the found version. It wins if it is from a later epoch than the sibling, and is the later write.
+	// An edit with OverridesSibling reaches only the found version. It wins if it is from a later epoch than the sibling, and is the later write.
 	isLaterEdit := func(found, inherited object.Version) bool {
 		return found.Epoch > position.Version.Epoch && found.After(inherited)
 	}
 	source := &edit.source
-	isSourceRemoved := source.Tags.Version == edit.Version.GetPrevious() // See endInheritance.
-	if tags := sibling.source.Tags; !position.Version.After(tags.Version) && (isSourceRemoved || !isLaterEdit(source.Tags.Version, tags.Version)) {
+	keepsTags := source.Tags.OverridesSibling && isLaterEdit(source.Tags.Version, sibling.source.Tags.Version)
+	if tags := sibling.source.Tags; !position.Version.After(tags.Version) && !keepsTags {
 		source.Tags = tags
 	}
-	isDelegated := source.ACL.Delegation != nil // The sibling did not authorize the grantee.
-	if acl := sibling.source.ACL; !position.Version.After(acl.Version) && (isDelegated || !isLaterEdit(source.ACL.Version, acl.Version)) {
+	keepsACL := source.ACL.OverridesSibling && isLaterEdit(source.ACL.Version, sibling.source.ACL.Version)
+	if acl := sibling.source.ACL; !position.Version.After(acl.Version) && !keepsACL {
 		if source.ACL.Version.Epoch > position.Version.Epoch { // A revocation of the found version alone holds too.
 			acl.Grants = object.IntersectGrants(acl.Grants, source.ACL.Grants)
 		}

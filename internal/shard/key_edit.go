@@ -259,7 +259,7 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 	if change, registers := e.findChange(version, position); registers != 0 {
 		change.SetVersions(object.AllRegisters, object.Version{})
 		change.SetVersions(registers, e.Version)
-		change.ACL.Delegation = nil
+		change.ACL.Delegation, change.ACL.OverridesSibling, change.Tags.OverridesSibling = nil, false, false
 		date := version.GetDate()
 		*version = object.Merge(*version, change)
 		if e.isSelfCopy() && position.Version == e.Version.GetPrevious() && registers.Has(object.ACLRegister) {

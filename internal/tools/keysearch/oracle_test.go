@@ -37,7 +37,8 @@ type version struct {
 	copyVersion    object.Version // Of the self-copy that added it, or zero.
 	isACLCancelled bool
 	isACLFromCopy  bool // aclVersion is that of a self-copy.
-	isACLFromGuest bool // aclVersion is that of the guest's edit.
+	isACLBound     bool // aclVersion is that of the owner's edit with If-Match.
+	hasOwnerTags   bool // tagsVersion is that of the owner's edit with If-Match or a version ID.
 	isPurged       bool
 	isRemoved      bool // It only keeps its position in the oracle.
 }
@@ -188,18 +189,20 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 }
 
 // inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
-// Exception: an edit of the source alone holds if it is from a later epoch than the sibling, and follows the sibling's edits.
+// In a single store, only an edit with If-Match would have changed both the source and the sibling, whose ETag is the same.
 func (v *version) inheritFromSibling(sibling, source version) {
 	siblingEpoch := sibling.id.Version.Epoch
-	if source.isRemoved || source.tagsVersion.Epoch <= siblingEpoch || sibling.tagsVersion.After(source.tagsVersion) {
+	// Exception: the owner's tag edit with a version ID holds too. The guest's never does.
+	keepsTags := !source.isRemoved && source.hasOwnerTags && source.tagsVersion.Epoch > siblingEpoch && source.tagsVersion.After(sibling.tagsVersion)
+	if !keepsTags {
 		v.tags, v.tagsVersion = sibling.tags, sibling.tagsVersion
 	}
 	grants := sibling.acl
 	if source.isRemoved || source.aclVersion.Epoch > siblingEpoch {
-		if !source.isRemoved && !source.isACLFromGuest && source.aclVersion.After(sibling.aclVersion) {
+		if !source.isRemoved && source.isACLBound && source.aclVersion.After(sibling.aclVersion) {
 			return
 		}
-		grants &= v.acl // Any other revocation of the source holds too.
+		grants &= v.acl // Exception: any other edit of the source removes grants too. It adds none.
 	}
 	v.acl, v.aclVersion, v.isACLCancelled = grants, sibling.aclVersion, sibling.isACLCancelled
 }
@@ -208,7 +211,8 @@ func (v *version) inheritFromSibling(sibling, source version) {
 func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 	// A cut from before the found version was added does not show which one the edit targets.
 	precedesFound := foundIndex == len(s.versions) && w.found != version{}
-	if w.namedID != object.CurrentVersionID || w.isBound || precedesFound {
+	isGuestTagEdit := w.user == guestName && w.action == actionSetTags // Exception: no other content authorized it.
+	if w.namedID != object.CurrentVersionID || w.isBound || isGuestTagEdit || precedesFound {
 		s.editVersion(foundIndex, w)
 		return
 	}
@@ -230,7 +234,7 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 	for index := first; index < end && w.setsACL(); index++ {
 		if v := &s.versions[index]; v.acl&^w.acl != 0 {
-			v.acl, v.aclVersion, v.isACLFromCopy, v.isACLFromGuest = v.acl&w.acl, w.version, w.action == actionCopy, false
+			v.acl, v.aclVersion, v.isACLFromCopy, v.isACLBound = v.acl&w.acl, w.version, w.action == actionCopy, false
 		}
 	}
 }
@@ -260,6 +264,7 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 	edited := &s.versions[index]
 	if w.action == actionSetTags {
 		edited.tags, edited.tagsVersion = w.label, w.version
+		edited.hasOwnerTags = w.user != guestName && (w.isBound || w.namedID != object.CurrentVersionID)
 	}
 	if w.action == actionCopy {
 		edited.headers = w.label
@@ -268,8 +273,8 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 		return
 	}
 	// Exception: the guest's edit only removes grants, unless the ACL that authorized it is still in force.
-	edited.isACLFromGuest = w.user == guestName
-	edited.isACLCancelled = edited.isACLFromGuest && !edited.hasSameACL(w.found)
+	edited.isACLBound = w.user != guestName && w.isBound
+	edited.isACLCancelled = w.user == guestName && !edited.hasSameACL(w.found)
 	if edited.aclVersion, edited.isACLFromCopy = w.version, w.action == actionCopy; edited.isACLCancelled {
 		edited.acl &= w.acl
 	} else {

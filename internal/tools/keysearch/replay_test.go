@@ -2,13 +2,17 @@ package keysearch
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/tools/s3client"
 )
 
 // removedVersionSteps leaves enough tombstones to fill the first part of a unit.
@@ -65,6 +69,12 @@ var regressions = map[string]string{
 	"a sibling undoes a bound edit that follows a key edit":               "enable put-public | failover copy-public failover set-private bound-set-public copy-public",
 	"a grantee's edit of the source overrides a private sibling":          "enable put-guest | failover copy-private failover guest-set-public+guest copy-public+guest",
 	"a grant of the source overrides a sibling of its epoch":              "enable put-public | failover copy-private set-public@2 failover copy-public",
+	"an edit by version ID restores a grant that a sibling removed":       "enable put-public+guest | failover copy-private failover set-public@1 copy-public",
+	"an edit of the null version restores a grant of its sibling":         "put-public+guest enable | failover copy-private failover set-public@1 copy-public",
+	"a sibling undoes a later bound grant of the null version":            "put-private enable | failover copy-private failover bound-set-public copy-public",
+	"a sibling undoes a later bound tag edit":                             "enable put-public | failover copy-public tag failover bound-tag copy-public",
+	"a grantee's tags override those of a sibling":                        "enable put-guest | failover copy-private tag failover guest-tag copy-guest",
+	"a grantee's tags by version ID override those of a sibling":          "enable put-guest | failover copy-private tag failover guest-tag@1 copy-guest",
 	"a removal hides a revoked sibling from a self-copy":                  "enable put-public | failover copy-private failover copy-public failover delete@1",
 	"a self-copy inherits from a removed sibling":                         "enable put-public | failover copy-private send delete@1 failover copy-public",
 	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
@@ -107,4 +117,19 @@ func TestRevocationCancelsEditThatReliedOnInheritedGrant(t *testing.T) {
 		}
 	})
 	knownbug.ExpectFailure(t, "units-10", failure)
+}
+
+// The oracle's hasSameACL accepts this history, so the test reads the result itself.
+func TestRegrantCancelsGranteeEditOfSelfCopy(t *testing.T) {
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c, d := parseCandidate("enable put-guest | set-private set-guest failover copy-guest guest-set-public+guest"), startDeployment(t)
+		d.runHistory(c.setup, c.steps, false)
+		e := &execution{deployment: d}
+		response := e.sendRequest(anonymousName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID)
+		if status := response.Header.StatusCode(); status != http.StatusForbidden {
+			failure = fmt.Errorf("an anonymous read after the drain has status %d, expected 403", status)
+		}
+	})
+	knownbug.ExpectFailure(t, "fix9-03", failure)
 }

@@ -55,6 +55,7 @@ var spaces = []space{
 	{"null-copies", []string{""}, "put-deferred-private enable copy-private", bounds{4, 3, 2}},
 	{"siblings", []string{"enable put-public"}, "copy-public set-private tag delete@1", bounds{3, 2, 2}},
 	{"sibling-edits", []string{"enable put-private"}, "copy-private copy-public bound-set-public tag@1", bounds{3, 2, 2}},
+	{"sibling-grants", []string{"enable put-public+guest"}, "copy-private copy-public copy-public+guest set-public@1 guest-tag@1", bounds{3, 2, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 

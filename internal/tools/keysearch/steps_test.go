@@ -116,6 +116,9 @@ func defineSteps() history {
 		addStep(step{action: actionDeliver, position: position}, "to-primary@%d", position)
 		addStep(step{action: actionDeliver, position: position, isFromPrimary: true}, "to-standby@%d", position)
 	}
+	addStep(step{action: actionSetTags, isBound: true}, "bound-tag")
+	addStep(step{action: actionSetTags, user: guestName}, "guest-tag")
+	addStep(step{action: actionSetTags, user: guestName, position: 1}, "guest-tag@1")
 	return steps
 }
 

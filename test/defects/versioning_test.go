@@ -60,7 +60,7 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 			"internal/shard/sweep.go", "makeRecordKey(prefix.MakeVersionPrefix()), ", "",
 		}, "./internal/shard", "TestVersionsConvergeUnderDelayedAndRepeatedOffers", "ends with versions"},
 		"a grant reaches the noncurrent versions that drain in": {
-			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay", "violates privacy",
+			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay/a_grant_reaches_a_noncurrent_version", "violates privacy",
 		},
 		"an edit misses a target beneath the version that it found": {patch{
 			"internal/shard/key_history.go", "!h.wasFoundRemoved(edit, stable)", "true",

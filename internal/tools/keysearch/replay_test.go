@@ -96,7 +96,7 @@ func TestReplay(t *testing.T) {
 	if *replayedHistory != "" {
 		histories = map[string]string{"flag": *replayedHistory}
 	}
-	for _, name := range slices.Sorted(maps.Keys(histories)) { // A planted defect must give the same first failure in every run.
+	for _, name := range slices.Sorted(maps.Keys(histories)) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := parseCandidate(histories[name])

@@ -122,12 +122,14 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
+| [fix9-01](bug-fix9-01.md) | HANG | open | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |
 | [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
+| [fix9-03](bug-fix9-03.md) | PROMISE | open | `TestRegrantCancelsGranteeEditOfSelfCopy` (internal/tools/keysearch) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
@@ -208,6 +210,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
+| [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
 | [guards-04](bug-guards-04.md) | SECURITY | fixed | `TestFieldsOfVersion2CannotBeJoined` (internal/s3/auth) |

@@ -2,7 +2,7 @@
 
 - Class: SECURITY
 - State: open
-- Found by: a tester who reviewed the fix of record2-02
+- Found by: an independent test of the fix for record2-02
 - Test: `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard)
 - Cost: none
 - Known issue: In a versioned bucket, an unshipped self-copy becomes current without the tags or ACL that you set with `If-Match` during the drain, although its ETag matches. Revoke without a condition, or repeat the edit after the drain.
@@ -14,3 +14,5 @@ Newer content cancels a bound edit, but this copy has the bytes and the ETag tha
 
 A bound edit changes only the version that it finds, and writes no key edit. A fix needs a new kind of key edit, which applies only if its target is a copy
 of the same upload. That changes what ships and how every key edit settles, and was not attempted.
+
+If the unshipped copy was made outside a drain, a second self-copy does not bring the edit back either.

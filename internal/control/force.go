@@ -131,8 +131,30 @@ func (c *Configuration) hasRevoked(row *catalogRow, next *Configuration) bool {
 	return true // The forced epoch is still pending.
 }
 
-// SplitCommand splits r into commands that fit a log entry even if every bucket has the largest settings.
-func (r RecoverBuckets) SplitCommand() (commands []Command) {
+// PlanCommands returns the commands that apply r to next, with public access blocked for each bucket that loses its name.
+// The submitter sets the block because the effect of RecoverBuckets is released. Another bucket can take a name
+// before the commands apply, so unless isComplete, the caller plans again from their result.
+func (r RecoverBuckets) PlanCommands(next *Configuration) (commands []Command, isComplete bool) {
+	isComplete, r.Buckets = true, slices.Clone(r.Buckets)
+	for index, bucket := range r.Buckets {
+		current, isNew := next.FindBucketByID(bucket.ID), r.isNewBucket(next, bucket.ID)
+		if isNew && next.GetBucket(bucket.Name) != nil || current != nil && current.Name != bucket.Name {
+			// This revision is above every change in the replaced group, and below every change in a later one.
+			r.Buckets[index] = new(*bucket)
+			r.Buckets[index].blockPublicAccess(uint64(r.Generation) * forcedRevisionGap)
+		}
+		isComplete = isComplete && !isNew
+	}
+	return r.splitCommand(), isComplete
+}
+
+// isNewBucket reports whether the bucket id of r was created after the fork, and c has yet to recover it.
+func (r RecoverBuckets) isNewBucket(c *Configuration, id object.BucketID) bool {
+	return !slices.Contains(c.RecoveredBuckets, id) && uint64(id) > c.Forks[r.Generation-1]
+}
+
+// splitCommand splits r into commands that fit a log entry even if every bucket has the largest settings.
+func (r RecoverBuckets) splitCommand() (commands []Command) {
 	const batchSize = 4
 	for keyIDs := range slices.Chunk(r.RevokedKeyIDs, maxCatalogTombstones) {
 		commands = append(commands, RecoverBuckets{Generation: r.Generation, RevokedKeyIDs: keyIDs})
@@ -154,7 +176,7 @@ func (r RecoverBuckets) apply(c *Configuration, _ time.Time) error {
 	c.recoverRevocations(r.RevokedKeyIDs)
 	for _, bucket := range r.Buckets {
 		// Every returning node submits the bucket.
-		if slices.Contains(c.RecoveredBuckets, bucket.ID) || uint64(bucket.ID) <= c.Forks[r.Generation-1] {
+		if !r.isNewBucket(c, bucket.ID) {
 			c.recoverSettings(bucket)
 			continue
 		}

@@ -19,7 +19,7 @@ func (c *Configuration) PlanMerge(next *Configuration) (commands []Command, isCo
 	case next.ClusterVersion < c.ClusterVersion:
 		return []Command{RaiseClusterVersion{Revision: next.Revision, Version: c.ClusterVersion}}, false
 	case next.ClusterVersion < release.VersionKeyUnits:
-		return c.FindLostBuckets(next).SplitCommand(), true
+		return c.FindLostBuckets(next).PlanCommands(next)
 	case c.Catalog == nil:
 		return []Command{MergeConfiguration{Replaced: c}}, true
 	}

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/lifecycle"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
+	"github.com/epochstore/epochstore/internal/release"
 )
 
 func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
@@ -44,5 +46,43 @@ func TestForcedFailoverKeepsTheLatestChangeOfEachSetting(t *testing.T) {
 	}
 	if s.CatalogRevision != revision {
 		t.Errorf("repeated recoveries raised the catalog revision from %d to %d", revision, s.CatalogRevision)
+	}
+}
+
+func TestRenamedBucketBlocksPublicAccessAtClusterVersion2(t *testing.T) {
+	for _, isNameTakenAfterPlan := range []bool{false, true} {
+		replaced := newTestState(t)
+		replaced.ClusterVersion = release.MinClusterVersion
+		s := replaced.forkGroup(b)
+		lost, uncontested := replaced.createBucket("photos"), replaced.createBucket("videos")
+		lagging := replaced.Configuration
+		replaced.applyCommands(SetPublicAccessBlock{lost.GetReference(), PublicAccessBlock{IsConfigured: true}})
+		expectBlock := func(id object.BucketID, expected bool) {
+			t.Helper()
+			bucket := s.FindBucketByID(id)
+			if block := bucket.PublicAccessBlock; block.IgnoresACLs != expected || block.RestrictsBuckets != expected {
+				t.Errorf("isNameTakenAfterPlan=%t: bucket %s has %+v, expected IgnoresACLs and RestrictsBuckets to be %t", isNameTakenAfterPlan, bucket.Name, block, expected)
+			}
+		}
+		if !isNameTakenAfterPlan {
+			s.createBucket("photos")
+		}
+		commands, isComplete := lagging.PlanMerge(s.Configuration)
+		if isNameTakenAfterPlan {
+			s.createBucket("photos")
+		}
+		if s.applyCommands(commands...); isNameTakenAfterPlan && !isComplete {
+			s.recoverChanges(lagging)
+		}
+		expectBlock(lost.ID, true)
+		expectBlock(uncontested.ID, false)
+
+		// A node of release 1.1.0 submits the bucket unchanged.
+		s.applyCommands(RecoverBuckets{Generation: 1, Buckets: []*Bucket{replaced.GetBucket("photos")}})
+		expectBlock(lost.ID, true)
+
+		s.applyCommands(SetPublicAccessBlock{Bucket: s.FindBucketByID(lost.ID).GetReference()})
+		s.recoverChanges(replaced.Configuration)
+		expectBlock(lost.ID, false)
 	}
 }

@@ -2,8 +2,10 @@ package controlrpc
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
@@ -26,9 +28,16 @@ func (c *Client) submitLostBuckets(ctx context.Context) error {
 		return err
 	}
 	c.isRecovering.Store(true)
-	for _, command := range lost.SplitCommand() {
-		if _, err := c.Submit(ctx, command); err != nil {
-			return err
+	if generation := int(c.GetConfiguration().GetGeneration()); generation < lost.Generation {
+		return fmt.Errorf("the node knows generation %d of the control group, expected at least %d", generation, lost.Generation)
+	}
+	for isComplete := false; !isComplete; {
+		var commands []control.Command
+		commands, isComplete = lost.PlanCommands(c.GetConfiguration())
+		for _, command := range commands {
+			if _, err := c.Submit(ctx, command); err != nil {
+				return err
+			}
 		}
 	}
 	c.isRecovering.Store(false)

@@ -9,7 +9,6 @@ import (
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard"
-	"github.com/epochstore/epochstore/internal/storage/retryfs"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -39,7 +38,8 @@ func (n *Node) openRaftHost() error {
 	}
 	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
 		Transport:       n.transport,
-		FS:              retryfs.FS{FS: options.FS, ShouldRetry: n.shouldRetryWrite},
+		FS:              options.FS,
+		OnNoSpace:       n.handleNoSpace,
 		Directory:       n.directory,
 		Initial:         initial,
 		ConfiguredNodes: configuredNodes,

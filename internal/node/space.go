@@ -6,20 +6,16 @@ import (
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
 )
 
-// spaceTimeout bounds the wait for room for the control configuration, without which the node stops.
-const spaceTimeout = 20 * time.Second
-
 // controlYieldDuration is how long after a failed write of the control configuration the node does not lead the control group.
 const controlYieldDuration = time.Second
 
-func (n *Node) shouldRetryWrite(waited time.Duration) bool {
+func (n *Node) handleNoSpace(waited time.Duration) {
 	n.log.GetSpace() // A measurement releases the log's ballast.
 
 	if waited > 0 && n.host != nil {
 		// A control leader answers no command until it has stored the result.
 		n.host.YieldControlLeadership(controlYieldDuration)
 	}
-	return waited < spaceTimeout
 }
 
 func (n *Node) getDiskUsage() controlrpc.DiskUsage {

@@ -2,6 +2,7 @@ package controlrpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +22,9 @@ func (r *Remote) adoptFrom(ctx context.Context, source topology.NodeID, configur
 		if !r.GetConfiguration().IsMember(source) {
 			r.onUnknownSource(configuration)
 		}
-		if err := r.fetchCatalog(ctx, source, configuration); err != nil {
+		if err := r.fetchCatalog(ctx, source, configuration); errors.Is(err, errNoSpace) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w: fetch the catalog from node %s: %s", control.ErrUnavailable, source, err.Error())
 		}
 	}

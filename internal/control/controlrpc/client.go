@@ -24,6 +24,7 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/storage/retryfs"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -40,6 +41,8 @@ type ClientOptions struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	OnFatal    func(error)
+	// OnNoSpace, if set, is called after each write that lacks space, with the time since the first of them.
+	OnNoSpace func(waited time.Duration)
 	// ConfiguredNodes are all nodes of the configuration file, including those that Initial lacks.
 	ConfiguredNodes []topology.Node
 }
@@ -68,10 +71,13 @@ type Client struct {
 
 	offered *control.Configuration // The latest one that an unknown node has offered, or nil. Guarded by adoptLock.
 
+	noSpaceSince atomic.Pointer[time.Time] // Nil unless a write has lacked space since the last successful save.
+
 	hasEarlierState atomic.Bool
 	onFirstStart    func(*control.Configuration)
 
 	successor           atomic.Pointer[control.Configuration] // Without its Catalog. It is written under adoptLock.
+	isSuccessorUnsaved  bool                                  // Guarded by adoptLock.
 	onSuccessor         chan struct{}
 	lastMerge           completedMerge // Guarded by adoptLock.
 	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
@@ -95,13 +101,13 @@ func OpenClient(options ClientOptions) (*Client, error) {
 	c := &Client{
 		options:     options,
 		self:        options.Transport.GetSelf(),
-		files:       control.NewConfigurationStore(options.FS, options.Directory),
 		onSuccessor: make(chan struct{}, 1),
 		onApplied:   make(chan struct{}, 1),
 		onRenewal:   make(chan struct{}, 1),
 		renewNow:    make(chan struct{}, 1),
 		stop:        func() {},
 	}
+	c.files = control.NewConfigurationStore(retryfs.FS{FS: options.FS, ShouldRetry: c.shouldRetryWrite}, options.Directory)
 	known, err := c.files.LoadConfiguration()
 	var minRevision uint64
 	if errors.Is(err, control.ErrDamagedCatalog) {
@@ -210,9 +216,7 @@ func (c *Client) stopIfUnusable(configuration *control.Configuration) error {
 
 // installConfiguration persists a newer Configuration and then publishes it.
 func (c *Client) installConfiguration(configuration *control.Configuration) error {
-	if err := c.files.SaveConfiguration(configuration); err != nil {
-		err = fmt.Errorf("persist the control configuration: %w", err)
-		c.options.OnFatal(err)
+	if err := c.checkSave("the control configuration", c.files.SaveConfiguration(configuration)); err != nil {
 		return err
 	}
 	c.inheritWatermarks(configuration)
@@ -242,7 +246,7 @@ func (c *Client) adoptApplied(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.onApplied:
-			if err := c.Adopt(c.applied.Load()); err != nil {
+			if err := c.Adopt(c.applied.Load()); err != nil && !errors.Is(err, errNoSpace) {
 				c.options.OnFatal(err)
 			}
 		}
@@ -281,5 +285,7 @@ func (c *Client) getReport() NodeReport {
 		Latencies:         c.replicas.GetLatencies(),
 		MaxClusterVersion: release.MaxClusterVersion,
 		SecretsKeyID:      c.options.SecretsKey.GetID(),
+
+		LacksConfigurationSpace: c.getSpaceWait() >= spaceReportDelay,
 	}
 }

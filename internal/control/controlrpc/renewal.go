@@ -2,6 +2,7 @@ package controlrpc
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -53,6 +54,10 @@ func (c *Client) renewLeases(ctx context.Context) {
 		cancel()
 		if err == nil && !areWatermarksConfirmed { // The watermarks are those of the groups that this Configuration assigns.
 			err = c.adoptFrom(ctx, answer.voter, answer.response.Configuration)
+		}
+		if errors.Is(err, errNoSpace) {
+			waitForRenewal()
+			continue
 		}
 		if err != nil {
 			c.renewalFailureCount.Add(1)

@@ -2,6 +2,7 @@ package controlrpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -51,17 +52,26 @@ func (c *Client) checkSuccessor(next *control.Configuration) error {
 				state.catalogExpiresAt = time.Time{}
 			}
 		})
-		if err := c.files.SaveSuccessor(next); err != nil {
-			err = fmt.Errorf("persist the configuration of a forced failover: %w", err)
-			c.options.OnFatal(err)
-			return err
-		}
-		wait.Notify(c.onSuccessor)
+		c.isSuccessorUnsaved = true
+		defer wait.Notify(c.onSuccessor)
+	}
+	if err := c.saveSuccessor(); err != nil {
+		return err
 	}
 	if !isAdoptable {
 		return errUnmerged
 	}
 	return nil
+}
+
+// saveSuccessor makes the recorded successor durable. The caller holds adoptLock.
+func (c *Client) saveSuccessor() error {
+	if !c.isSuccessorUnsaved {
+		return nil
+	}
+	err := c.checkSave("the configuration of a forced failover", c.files.SaveSuccessor(c.successor.Load()))
+	c.isSuccessorUnsaved = err != nil
+	return err
 }
 
 // forgetSuccessor removes the record of the successor if the durable Configuration adopted has reached its generation.
@@ -100,7 +110,9 @@ func (c *Client) joinSuccessors(ctx context.Context) {
 			case <-c.onSuccessor:
 			case <-ctx.Done():
 			}
-		} else if err := c.joinSuccessor(ctx, successor); err != nil && c.isSuperseded() {
+		} else if err := c.joinSuccessor(ctx, successor); errors.Is(err, errNoSpace) {
+			_ = wait.Sleep(ctx, RenewalInterval)
+		} else if err != nil && c.isSuperseded() {
 			c.options.Logger.Warn("control group of a forced failover not joined yet", "error", err)
 			c.replicas.SkipWatermarks() // If that group is lost too, this cluster needs shard leaders to be forced.
 			_ = wait.Sleep(ctx, RenewalInterval)
@@ -110,6 +122,11 @@ func (c *Client) joinSuccessors(ctx context.Context) {
 
 // joinSuccessor merges the node's state into the group of successor, and then adopts that group's Configuration.
 func (c *Client) joinSuccessor(ctx context.Context, successor *control.Configuration) error {
+	unlock := c.lockAdoption()
+	err := c.saveSuccessor() // After the merge, a restart must not return the node to its own group.
+	if unlock(); err != nil {
+		return err
+	}
 	remote := NewRemote(c.transport, successor, c.now)
 	remote.onPeers = func(latest *control.Configuration) {
 		defer c.lockAdoption()()

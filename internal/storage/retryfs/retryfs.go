@@ -3,6 +3,7 @@ package retryfs
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 )
 
 const retryDelay = 100 * time.Millisecond
+
+// ErrRetriesEnded wraps the ENOSPC of an operation for which ShouldRetry returned false.
+var ErrRetriesEnded = errors.New("the wait for free space has ended")
 
 // FS is a file system whose writes wait for free space.
 type FS struct {
@@ -20,8 +24,12 @@ type FS struct {
 
 func (f FS) retryOperation(operation func() error) error {
 	for waited := time.Duration(0); ; waited += retryDelay {
-		if err := operation(); !errors.Is(err, syscall.ENOSPC) || !f.ShouldRetry(waited) {
+		err := operation()
+		if !errors.Is(err, syscall.ENOSPC) {
 			return err
+		}
+		if !f.ShouldRetry(waited) {
+			return fmt.Errorf("%w: %w", ErrRetriesEnded, err)
 		}
 		time.Sleep(retryDelay)
 	}

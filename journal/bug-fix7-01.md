@@ -11,4 +11,4 @@ When `a` returned, the merge made `b0` a leaving node although it had no success
 
 Each group had checked the failure domains of its own change, and nothing checked their combination. The merge now starts a removal only if three domains remain.
 
-On real processes the epochs drain, and uploads get 200. [fix9-01](bug-fix9-01.md) remains.
+On real processes the epochs drain, and uploads get 200. [fix9-01](bug-fix9-01.md) extends the fix.

@@ -1,12 +1,15 @@
 # fix9-01: a removal on each side of a forced failover leaves two failure domains
 
 - Class: HANG
-- State: open
+- State: fixed
 - Found by: an independent test of the fix for fix7-01
 - Test: `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control)
-- Cost: none
-- Known issue: If a forced cluster missed the removal of a node, and you remove another node of that node's cluster before the other cluster returns, two failure domains can remain. That cluster then stores no large objects. Add a node in a third domain.
+- Cost: the merge can cancel a removal that the new group has started. A `node remove` that still waits for it then fails
 
-This is the remainder of [fix7-01](bug-fix7-01.md). The merge can drop a removal that the replaced group had only started, but not one that it had completed.
+`a0` was removed while `b` was down. `b` was forced, and `a1` was removed there. When `a` returned it had two failure domains, stored no large objects, and replication to it stalled.
 
-It would have to cancel the new group's own removal, return that node's evacuating disks to service, and fail a `node remove` that is still waiting. That was not attempted.
+This was the remainder of [fix7-01](bug-fix7-01.md). The merge could drop only a removal that the replaced group had started. It also counted the domain of a node without an active pack disk
+(`TestMergeOfTwoRemovalsKeepsThreeFailureDomainsWithPackDisks`).
+
+The merge now takes all removals, and then cancels unfinished ones of either group until three domains have pack disks. A node's disks return to service with it, unless their evacuation has ended.
+It cannot undo two completed removals, or a `disk retire`.

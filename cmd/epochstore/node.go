@@ -98,7 +98,7 @@ func newNodeChangeCommand(use, description string, checkArguments cobra.Position
 		if err != nil {
 			return err
 		}
-		if err := operator.CheckStaying(configuration, added); err != nil {
+		if err := errors.Join(operator.CheckStaying(configuration, added), operator.CheckRemoved(configuration, removed)); err != nil {
 			return err
 		}
 		return printReport(command.OutOrStdout(), listMembers(configuration), false, formatMembers)

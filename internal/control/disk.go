@@ -117,18 +117,22 @@ func (r RetireDisk) apply(c *Configuration, _ time.Time) error {
 }
 
 // checkPackDomains refuses a removal from cluster that leaves too few failure domains with a pack disk.
-// A node without any listed disk counts, because a new one registers its disks only as a member.
 func (n ChangeNodes) checkPackDomains(c *Configuration, cluster topology.Site) error {
 	if c.ClusterVersion < release.VersionKeyUnits || !slices.ContainsFunc(n.Remove, func(id topology.NodeID) bool { return id.GetSite() == cluster }) {
 		return nil
 	}
-	nodes := slices.DeleteFunc(c.ListStayingNodes(cluster), func(node topology.Node) bool {
-		return !c.hasActiveDisk(node.ID) && slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node.ID })
-	})
-	if err := placement.CheckDomains(nodes); err != nil {
+	if err := placement.CheckDomains(c.listPackNodes(cluster)); err != nil {
 		return newInvalidError("after the change, too few nodes of cluster %s have a pack disk: %v; add a disk first", cluster, err)
 	}
 	return nil
+}
+
+// listPackNodes returns the staying nodes of cluster that have an active pack disk.
+// A node without any listed disk counts, because a new one registers its disks only as a member.
+func (c *Configuration) listPackNodes(cluster topology.Site) []topology.Node {
+	return slices.DeleteFunc(c.ListStayingNodes(cluster), func(node topology.Node) bool {
+		return !c.hasActiveDisk(node.ID) && slices.ContainsFunc(c.Disks, func(d Disk) bool { return d.ID.GetNode() == node.ID })
+	})
 }
 
 func (c *Configuration) hasActiveDisk(node topology.NodeID) bool {

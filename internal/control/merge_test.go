@@ -13,7 +13,6 @@ import (
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/release"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -209,8 +208,43 @@ func TestMergeKeepsANodeWhoseSuccessorWasRemoved(t *testing.T) {
 func TestMergeOfTwoRemovalsKeepsThreeFailureDomains(t *testing.T) {
 	replaced, spare := newTestState(t), newNodes(a, 3, 1)
 	replaced.applyCommands(ChangeNodes{Add: spare})
-	s := replaced.forkGroup(b)
-	replaced.applyCommands(ChangeNodes{Remove: []topology.NodeID{spare[0].ID}}, RetireNode{ID: spare[0].ID})
-	s.applyCommands(ChangeNodes{Remove: s.ListNodeIDs(a)[:1]}, MergeConfiguration{Replaced: replaced.Configuration})
-	knownbug.ExpectFailure(t, "fix9-01", placement.CheckDomains(s.ListStayingNodes(a)))
+	shared := *replaced
+	replaced.applyCommands(ChangeNodes{Remove: []topology.NodeID{spare[0].ID}})
+	lagging := replaced.Configuration
+	replaced.applyCommands(RetireNode{ID: spare[0].ID})
+	for _, order := range [][]*Configuration{{replaced.Configuration}, {lagging, replaced.Configuration}, {replaced.Configuration, lagging}} {
+		s := shared.forkGroup(b)
+		s.applyCommands(ChangeNodes{Remove: s.ListNodeIDs(a)[:1]})
+		for _, known := range order {
+			s.applyCommands(MergeConfiguration{Replaced: known})
+		}
+		if err := placement.CheckDomains(s.ListStayingNodes(a)); err != nil || !s.IsRetired(spare[0].ID) {
+			t.Errorf("the nodes %v are leaving and %v retired, and CheckDomains returned %v", s.Leaving, s.Retired, err)
+		}
+	}
+}
+
+func TestMergeOfTwoRemovalsKeepsThreeFailureDomainsWithPackDisks(t *testing.T) {
+	for _, isEvacuated := range []bool{false, true} {
+		replaced := newTestState(t)
+		replaced.applyCommands(ChangeNodes{Add: newNodes(a, 3, 2)})
+		nodes := replaced.ListNodeIDs(a)
+		for _, id := range nodes {
+			replaced.applyCommands(RegisterDisks{Disks: []Disk{{ID: topology.NewDiskID(id, 1), Directory: "/disk"}}})
+		}
+		replaced.applyCommands(RetireDisk{ID: topology.NewDiskID(nodes[4], 1)})
+		s := replaced.forkGroup(b)
+		s.applyCommands(ChangeNodes{Remove: nodes[:1]})
+		replaced.applyCommands(ChangeNodes{Remove: nodes[1:2]})
+		expected := nodes[:1]
+		if isEvacuated { // Only the other node still has a disk to offer.
+			replaced.applyCommands(FinishDiskEvacuation{ID: topology.NewDiskID(nodes[1], 1)})
+			expected = nodes[1:2]
+		}
+		for range 2 {
+			if s.applyCommands(MergeConfiguration{Replaced: replaced.Configuration}); !slices.Equal(s.Leaving, expected) {
+				t.Errorf("isEvacuated=%t: the nodes %v are leaving, expected %v", isEvacuated, s.Leaving, expected)
+			}
+		}
+	}
 }

@@ -32,6 +32,7 @@ func (c *Configuration) mergeCluster(replaced *Configuration, site topology.Site
 	}
 	c.mergeDisks(replaced, site)
 	c.mergeMembers(replaced, site)
+	c.cancelRemovals(replaced, site)
 	c.mergeWriteOffs(replaced, site)
 }
 
@@ -76,7 +77,7 @@ func (c *Configuration) mergeDisks(replaced *Configuration, site topology.Site) 
 }
 
 // mergeMembers gives each node at site the later of its two states: unknown, member, leaving, retired.
-// A node that has a replica or a vote in c stays leaving until it has none, and stays a member if its failure domain is needed.
+// A node that has a replica or a vote in c stays leaving until it has none.
 func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site) {
 	for _, node := range replaced.ListNodes(site) {
 		if !c.IsMember(node.ID) && !c.IsRetired(node.ID) {
@@ -89,16 +90,26 @@ func (c *Configuration) mergeMembers(replaced *Configuration, site topology.Site
 		case id.GetSite() != site || c.IsRetired(id):
 		case replaced.IsRetired(id) && c.IsEvacuated(id):
 			c.retireNode(id)
-		case !slices.Contains(c.Leaving, id) && c.keepsDomainsWithout(id):
+		case !slices.Contains(c.Leaving, id):
 			c.Leaving = append(c.Leaving, id)
 		}
 	}
 }
 
-// keepsDomainsWithout reports whether id is a witness, or the other staying nodes of its cluster span enough failure domains.
-func (c *Configuration) keepsDomainsWithout(id topology.NodeID) bool {
-	others := slices.DeleteFunc(c.ListStayingNodes(id.GetSite()), func(node topology.Node) bool { return node.ID == id })
-	return id.GetSite() == topology.Witness || placement.CheckDomains(others) == nil
+// cancelRemovals returns leaving nodes at site to service until the staying ones span enough failure domains, with and
+// without regard to pack disks. It cancels the latest removal first, and last one whose node replaced has already stopped.
+func (c *Configuration) cancelRemovals(replaced *Configuration, site topology.Site) {
+	candidates := slices.Concat(slices.DeleteFunc(slices.Clone(c.Leaving), func(id topology.NodeID) bool { return !replaced.IsRetired(id) }),
+		SubtractNodes(c.Leaving, replaced.Retired))
+	for _, listNodes := range []func(topology.Site) []topology.Node{c.listPackNodes, c.ListStayingNodes} {
+		for _, id := range slices.Backward(candidates) {
+			leaving, domainCount := c.Leaving, placement.CountDomains(listNodes(site))
+			c.Leaving = SubtractNodes(leaving, []topology.NodeID{id})
+			if domainCount >= placement.ReplicaCount || placement.CountDomains(listNodes(site)) == domainCount {
+				c.Leaving = leaving
+			}
+		}
+	}
 }
 
 // mergeWitness leaves one staying witness. If both groups have replaced it, that is the one of c.

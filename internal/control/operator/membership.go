@@ -43,6 +43,14 @@ func CheckStaying(configuration *control.Configuration, nodes []topology.Node) e
 	return nil
 }
 
+// CheckRemoved returns ErrConflict if one of removed is a member of configuration, in which no node is leaving.
+func CheckRemoved(configuration *control.Configuration, removed []topology.NodeID) error {
+	if index := slices.IndexFunc(removed, configuration.IsMember); index >= 0 {
+		return fmt.Errorf("%w: the merge after a forced failover cancelled the removal of node %s, whose failure domain is needed; add a node first", control.ErrConflict, removed[index])
+	}
+	return nil
+}
+
 // checkRunning waits until each of nodes answers at its address, which catches
 // a mistyped one before it becomes a member.
 func (o *Operator) checkRunning(ctx context.Context, nodes []topology.Node) error {

@@ -46,14 +46,19 @@ func PlaceShards(nodes []topology.Node, shardCount int) ([][]topology.NodeID, er
 
 // CheckDomains returns an error unless nodes span enough failure domains to hold a shard.
 func CheckDomains(nodes []topology.Node) error {
+	if domainCount := CountDomains(nodes); domainCount < ReplicaCount {
+		return fmt.Errorf("%d nodes span %d failure domains, expected at least %d", len(nodes), domainCount, ReplicaCount)
+	}
+	return nil
+}
+
+// CountDomains returns the number of failure domains that nodes span.
+func CountDomains(nodes []topology.Node) int {
 	domains := map[string]bool{}
 	for _, node := range nodes {
 		domains[node.FailureDomain] = true
 	}
-	if len(domains) < ReplicaCount {
-		return fmt.Errorf("%d nodes span %d failure domains, expected at least %d", len(nodes), len(domains), ReplicaCount)
-	}
-	return nil
+	return len(domains)
 }
 
 // interleaveDomains orders nodes so that the members of each failure domain are evenly spaced.

@@ -13,3 +13,5 @@ This was the remainder of [fix7-01](bug-fix7-01.md). The merge could drop only a
 
 The merge now takes all removals, and then cancels unfinished ones of either group until three domains have pack disks. A node's disks return to service with it, unless their evacuation has ended.
 It cannot undo two completed removals, or a `disk retire`.
+
+On real processes `a1` stays, the backlog drains, and `a` accepts uploads of 3 MiB.

@@ -13,3 +13,5 @@ A node stores a configuration before it uses it, and took 20 s without space for
 
 After those 20 s the adoption now fails at once, and each renewal repeats it. The same holds for the record of a forced failover, which the node stores before it merges its state.
 The exit had also moved the node's work elsewhere. So a node without space is now marked slow, which moves its leaderships, and stops reporting the shards that it still leads, which permits an automatic failover.
+
+On real processes, with one or all three disks of `a` kept full for about a minute, no node exited and every `user create` succeeded. With three, `b` became the primary. With free space the nodes resumed, and `verify` agreed.

@@ -13,4 +13,4 @@ Since [record2-02](bug-record2-02.md), a self-copy always took its sibling's tag
 Such an edit writes no key edit, so it never reaches the sibling. The key search's single store had the same rule. No release has this bug.
 
 A register of the source now wins if it was written in a later epoch than the sibling, and after the sibling's register. A grantee's edit
-still only removes grants, because the sibling did not authorize it. [fix9-02](bug-fix9-02.md) narrowed this rule. [Without a second copy](bug-fix8-01-sibling-edit.md), the edit is still missing from the current version.
+still only removes grants, because the sibling did not authorize it. [fix9-02](bug-fix9-02.md) narrowed this rule. [Without a second copy](bug-fix8-01-sibling-edit.md), the edit was still missing from the current version.

@@ -60,8 +60,12 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 	if mayBeStale && write.hasKeyUnits() && edit.Authority != 0 {
 		acl.Delegation = object.NewDelegation(write.found, edit.Authority, lease.Epoch, acl.Grants)
 	}
-	canOverrideSibling := write.hasKeyUnits() && write.selfCopy == nil && edit.Authority == 0 && edit.Restricted == 0
-	acl.OverridesSibling = canOverrideSibling && mayBeStale && edit.IsBound && !write.hasVersionID
-	write.Record.Tags.OverridesSibling = edit.Registers.Has(object.TagsRegister) && (acl.OverridesSibling || canOverrideSibling && write.hasVersionID)
+	switch {
+	case !write.hasKeyUnits() || write.selfCopy != nil:
+	case edit.Authority != 0 || edit.Restricted != 0:
+		write.EditFlags |= shard.EditIsByGrantee
+	case edit.HasDateCondition && !write.hasVersionID:
+		write.EditFlags |= shard.EditHasDateCondition
+	}
 	return nil
 }

@@ -75,8 +75,10 @@ type Edit struct {
 	Grants    []object.Grant
 	// IsBound makes the edit apply only to the content that the object has when it
 	// commits, and not to newer content that drains in.
-	IsBound   bool
-	VersionID object.VersionID
+	IsBound bool
+	// HasDateCondition says that the condition may fail for another version with the same ETag.
+	HasDateCondition bool
+	VersionID        object.VersionID
 	// Authority names the registers of Condition.Observed without which the user could not have set Grants.
 	Authority object.Registers
 	// Restricted names those of Registers that the user may not write in every object. They reach no content that drains in.

@@ -15,9 +15,6 @@ type ACL struct {
 	Grants  Grants
 	// Delegation is nil unless a write of an older epoch can cancel this one. It is immutable.
 	Delegation *Delegation
-	// OverridesSibling marks a bound edit without a version ID, by a user whom the bucket authorizes. A later self-copy of
-	// this version prefers it to the register of an earlier self-copy that it did not find. It excludes a Delegation.
-	OverridesSibling bool
 }
 
 // Grants is the value of an ACL.
@@ -90,18 +87,17 @@ func IntersectGrants(grants, limit Grants) Grants {
 	return common
 }
 
-// An ACL is encoded as an array of Version, Grants and, if one is set, Delegation or OverridesSibling.
-// A generated codec would neither omit those nor reset them.
+// An ACL is encoded as an array of its fields, without a nil Delegation. A generated codec would neither omit it nor reset it.
 const (
-	plainACLLength    = 2
-	extendedACLLength = 3
+	plainACLLength     = 2
+	delegatedACLLength = 3
 )
 
 // MarshalMsg implements msgp.Marshaler.
 func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(plainACLLength)
-	if a.Delegation != nil || a.OverridesSibling {
-		length = extendedACLLength
+	if a.Delegation != nil {
+		length = delegatedACLLength
 	}
 	data, err = a.Version.MarshalMsg(msgp.AppendArrayHeader(data, length))
 	if err == nil {
@@ -109,17 +105,15 @@ func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
 	}
 	if err == nil && a.Delegation != nil {
 		data, err = a.Delegation.MarshalMsg(data)
-	} else if a.OverridesSibling {
-		data = msgp.AppendBool(data, true)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Grants.
 func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
-	a.Delegation, a.OverridesSibling = nil, false
+	a.Delegation = nil
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && length != plainACLLength && length != extendedACLLength {
+	if err == nil && length != plainACLLength && length != delegatedACLLength {
 		err = msgp.ArrayError{Wanted: plainACLLength, Got: length}
 	}
 	if err == nil {
@@ -128,11 +122,7 @@ func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err == nil {
 		data, err = a.Grants.UnmarshalMsg(data)
 	}
-	if err == nil && length == extendedACLLength {
-		if msgp.NextType(data) == msgp.BoolType {
-			a.OverridesSibling, data, err = msgp.ReadBoolBytes(data)
-			return data, err
-		}
+	if err == nil && length == delegatedACLLength {
 		a.Delegation = new(Delegation)
 		data, err = a.Delegation.UnmarshalMsg(data)
 	}
@@ -141,7 +131,7 @@ func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
 
 // Msgsize implements msgp.Sizer.
 func (a *ACL) Msgsize() int {
-	size := 1 + msgp.BoolSize + a.Version.Msgsize() + a.Grants.Msgsize()
+	size := 1 + a.Version.Msgsize() + a.Grants.Msgsize()
 	if a.Delegation != nil {
 		size += a.Delegation.Msgsize()
 	}

@@ -25,6 +25,7 @@ const (
 	KeyEditIsCopy                                 // The preceding version is a self-copy of Found.
 	KeyEditIsSnapshot                             // It edits nothing, and keeps registers of Found for a self-copy that has yet to drain.
 	KeyEditIsSibling                              // With KeyEditIsCopy: it edits nothing, and keeps registers of Found, a copy that the preceding version did not find.
+	KeyEditIsBound                                // It had a condition on the content, so it changes only versions with the bytes of Found, whose MD5 it has.
 )
 
 // keyEditMarker sorts after the hexadecimal digits of MakeKeyEditKey.

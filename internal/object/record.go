@@ -99,8 +99,9 @@ type Headers struct {
 type Tags struct {
 	Version Version
 	Values  []Pair
-	// OverridesSibling is as in ACL. An edit with a version ID sets it too.
-	OverridesSibling bool
+	// BaseVersion is zero unless the edit may not be valid for another copy of this version: a grantee's, or one with
+	// a date condition. It is then the version of the last write that was not a grantee's, which may be Version itself.
+	BaseVersion Version
 }
 
 // Pair is one header or tag.

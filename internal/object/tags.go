@@ -6,7 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
-// Tags are encoded as an array of their fields, without a false OverridesSibling. A generated codec would neither omit it nor reset it.
+// Tags are encoded as an array of their fields, without a zero BaseVersion. A generated codec would neither omit it nor reset it.
 const (
 	plainTagsLength    = 2
 	extendedTagsLength = 3
@@ -16,7 +16,7 @@ const (
 // MarshalMsg implements msgp.Marshaler.
 func (t *Tags) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(plainTagsLength)
-	if t.OverridesSibling {
+	if t.BaseVersion != (Version{}) {
 		length = extendedTagsLength
 	}
 	data, err = t.Version.MarshalMsg(msgp.AppendArrayHeader(data, length))
@@ -24,15 +24,15 @@ func (t *Tags) MarshalMsg(data []byte) (_ []byte, err error) {
 	for index := 0; index < len(t.Values) && err == nil; index++ {
 		data, err = t.Values[index].MarshalMsg(data)
 	}
-	if t.OverridesSibling {
-		data = msgp.AppendBool(data, true)
+	if err == nil && length == extendedTagsLength {
+		data, err = t.BaseVersion.MarshalMsg(data)
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Values.
 func (t *Tags) UnmarshalMsg(data []byte) ([]byte, error) {
-	t.OverridesSibling = false
+	t.BaseVersion = Version{}
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
 	if err == nil && length != plainTagsLength && length != extendedTagsLength {
 		err = msgp.ArrayError{Wanted: plainTagsLength, Got: length}
@@ -55,14 +55,14 @@ func (t *Tags) UnmarshalMsg(data []byte) ([]byte, error) {
 		data, err = t.Values[index].UnmarshalMsg(data)
 	}
 	if err == nil && length == extendedTagsLength {
-		t.OverridesSibling, data, err = msgp.ReadBoolBytes(data)
+		data, err = t.BaseVersion.UnmarshalMsg(data)
 	}
 	return data, err
 }
 
 // Msgsize implements msgp.Sizer.
 func (t *Tags) Msgsize() int {
-	size := 1 + t.Version.Msgsize() + msgp.ArrayHeaderSize + msgp.BoolSize
+	size := 1 + t.Version.Msgsize() + msgp.ArrayHeaderSize + t.BaseVersion.Msgsize()
 	for index := range t.Values {
 		size += t.Values[index].Msgsize()
 	}

@@ -48,6 +48,7 @@ func (r *request) makeSelfCopyEdit(source *copySource, options *copyOptions, rec
 	edit := gateway.Edit{Registers: object.HeadersRegister | object.ACLRegister, Headers: options.metadata.Headers, Grants: options.metadata.Grants}
 	conditions := parseReadConditions(r.Headers, "if-")
 	edit.IsBound = source.hasVersionID || source.conditions.namesContent() || conditions.namesContent()
+	edit.HasDateCondition = source.conditions.dependsOnDate()
 	if options.replacesTags {
 		edit.Registers |= object.TagsRegister
 		edit.Tags = options.metadata.Tags

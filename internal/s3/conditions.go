@@ -70,6 +70,11 @@ func (c *readConditions) namesContent() bool {
 	return *c != readConditions{ifMatch: c.ifMatch} || c.ifMatch != "" && unquoteETag(c.ifMatch) != "*"
 }
 
+// dependsOnDate reports whether evaluateRecord can differ for two records with the same ETag.
+func (c *readConditions) dependsOnDate() bool {
+	return c.ifMatch == "" && c.ifUnmodifiedSince != "" || c.ifNoneMatch == "" && c.ifModifiedSince != ""
+}
+
 // parseSeconds converts an HTTP date to Unix seconds.
 func parseSeconds(text string) (int64, bool) {
 	if text == "" {

@@ -84,6 +84,7 @@ func (r *request) mayNameUndrainedContent(configuration *control.Configuration, 
 func (r *request) editObject(edit gateway.Edit, condition gateway.Condition) (gateway.WriteResult, error) {
 	conditions := parseReadConditions(r.Headers, "if-")
 	edit.IsBound = edit.IsBound || conditions.namesContent() || r.versionID == object.NullVersionID // No other version changes its content.
+	edit.HasDateCondition = edit.HasDateCondition || conditions.dependsOnDate()
 	edit.VersionID = r.versionID
 	result, err := r.reportWrite(r.server.gateway.EditObject(r.server.ctx, r.bucket, r.key, edit, condition))
 	if err == nil {

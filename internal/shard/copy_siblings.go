@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -29,7 +31,7 @@ func (e *keyEdit) getCopyPosition() object.VersionID {
 // makeSibling returns the row for the sibling at position. Its registers have the version of the upload until they are raised.
 func (e *keyEdit) makeSibling(position object.VersionID) *keyEdit {
 	sibling := &keyEdit{KeyEdit: object.KeyEdit{Version: e.Version, Found: position, Flags: object.KeyEditIsCopy | object.KeyEditIsSibling}}
-	sibling.record.Content = object.Content{Version: e.Version, Deleted: true}
+	sibling.record.Content = e.record.Content
 	sibling.record.SetVersions(object.TagsRegister|object.ACLRegister, position.Source)
 	return sibling
 }
@@ -63,23 +65,29 @@ func (h keyHistory) deriveCopy(tree *editTree, snapshotIndexes []int, index, sta
 		}
 	}
 	h.deriveCopySource(sibling, tree, snapshotIndexes, index, stableCount, stable)
-	// An edit with OverridesSibling reaches only the found version. It wins if it is from a later epoch than the sibling, and is the later write.
-	isLaterEdit := func(found, inherited object.Version) bool {
-		return found.Epoch > position.Version.Epoch && found.After(inherited)
-	}
 	source := &edit.source
-	keepsTags := source.Tags.OverridesSibling && isLaterEdit(source.Tags.Version, sibling.source.Tags.Version)
-	if tags := sibling.source.Tags; !position.Version.After(tags.Version) && !keepsTags {
-		source.Tags = tags
+	if tags := sibling.source.Tags; !position.Version.After(tags.Version) {
+		source.Tags = mergeSiblingTags(source.Tags, tags, position.Version.Epoch)
 	}
-	keepsACL := source.ACL.OverridesSibling && isLaterEdit(source.ACL.Version, sibling.source.ACL.Version)
-	if acl := sibling.source.ACL; !position.Version.After(acl.Version) && !keepsACL {
+	if acl := sibling.source.ACL; !position.Version.After(acl.Version) {
 		if source.ACL.Version.Epoch > position.Version.Epoch { // A revocation of the found version alone holds too.
 			acl.Grants = object.IntersectGrants(acl.Grants, source.ACL.Grants)
 		}
 		source.ACL = acl
 	}
 	return sibling
+}
+
+// mergeSiblingTags returns the tags that a self-copy inherits. found are those of the version that it found, and sibling those of a copy from siblingEpoch.
+// An edit that did not reach the sibling counts if it is not a grantee's, is from a later epoch, and is the later write.
+func mergeSiblingTags(found, sibling object.Tags, siblingEpoch object.Epoch) object.Tags {
+	if edited := cmp.Or(found.BaseVersion, found.Version); edited.Epoch <= siblingEpoch || !edited.After(sibling.Version) {
+		return sibling
+	}
+	if found.BaseVersion != (object.Version{}) { // The values may not be valid for the sibling, so they only remove tags.
+		found.Values = slices.DeleteFunc(slices.Clone(found.Values), func(tag object.Pair) bool { return !slices.Contains(sibling.Values, tag) })
+	}
+	return found
 }
 
 // storeSibling merges sibling into its row among the key edits of the object key.

@@ -80,9 +80,7 @@ func TestBoundRevocationReachesUnshippedSelfCopy(t *testing.T) {
 		Record: new(object.Record), Registers: object.ACLRegister, EditFlags: EditBound,
 	})
 	link.b.shipKeyUnit()
-	var failure error
 	if versions := link.a.listKeyVersions(); versions[0].isPublic {
-		failure = fmt.Errorf("cluster a holds %v, expected a private current version", versions)
+		t.Errorf("cluster a holds %v, expected a private current version", versions)
 	}
-	knownbug.ExpectFailure(t, "fix8-01-sibling-edit", failure)
 }

@@ -22,6 +22,10 @@ const (
 	// EditKeepsRestatedGrants leaves the ACL register alone if the edit only repeats its
 	// grants, so that it cannot undo an unshipped revocation.
 	EditKeepsRestatedGrants
+	// EditIsByGrantee says that another version with the same bytes may not permit the edit. With EditBound, it only removes grants from one.
+	EditIsByGrantee
+	// EditHasDateCondition says that another version with the same bytes may fail the edit's condition. It too only removes grants from one.
+	EditHasDateCondition
 )
 
 // editRecord runs an OperationEdit on row.
@@ -39,6 +43,7 @@ func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult)
 	if registers.Has(object.HeadersRegister) {
 		result.ETag = row.Record.Content.GetETag()
 	}
+	w.Record.Tags.BaseVersion = w.selectTagsBaseVersion(tx, row.Record, registers)
 	if err := w.writeRegisters(tx, row, &row.Record, w.Record, registers, rowstore.Body{}, result); err != nil || row.Record.Underived == nil {
 		return StatusApplied, err
 	}
@@ -46,6 +51,20 @@ func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult)
 	err := errors.Join(tx.settleKey(row.key.GetObjectKey()), row.load(tx.getView(), row.key))
 	result.Versions = new(row.Record.GetVersions())
 	return StatusApplied, err
+}
+
+// selectTagsBaseVersion returns object.Tags.BaseVersion for an edit that is about to write the given registers of record.
+func (w *Write) selectTagsBaseVersion(tx *transaction, record object.Record, registers object.Registers) (version object.Version) {
+	switch {
+	case !registers.Has(object.TagsRegister) || w.Versioning == VersioningOff && !w.MayMissVersioning:
+	case w.EditFlags&EditIsByGrantee != 0:
+		record.RemoveDerivedEdits()
+		version = cmp.Or(record.Tags.BaseVersion, record.Tags.Version)
+	case w.EditFlags&EditHasDateCondition != 0:
+		version = tx.state.Version
+		version.Sequence++
+	}
+	return version
 }
 
 // selectRegisters returns the registers of record that the edit writes.

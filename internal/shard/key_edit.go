@@ -14,6 +14,7 @@ import (
 
 // An edit without a version ID changes the version that it finds. While an older epoch is undrained, that may differ
 // from its target: the version that a single store would have had as current. So the edit is also stored as a key edit.
+// That includes a bound edit, because its target may be an undrained copy with the same ETag.
 //
 // A key edit is a tombstone in object.NamespaceKeyEdits, so it ships like any other. The edited registers
 // have its own version. In that of a self-copy, a lower version marks a register that the copy inherits from its source.
@@ -45,8 +46,15 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 		row.assumeTombstone(tx.state.Stable)
 	}
 	found := &row.Record
-	needsKeyEdit := w.mayBeStale(tx, found) && w.EditFlags&EditBound == 0
+	needsKeyEdit := w.mayBeStale(tx, found)
 	edit, registers := w.describeKeyEdit(found), w.selectRegisters(found)
+	if w.EditFlags&EditBound != 0 {
+		if edit.Flags |= object.KeyEditIsBound; w.EditFlags&(EditIsByGrantee|EditHasDateCondition) != 0 {
+			edit.Flags |= object.KeyEditOnlyRestricts
+			edit.record.Headers.Values, edit.record.Tags.Values, registers = nil, nil, registers&object.ACLRegister
+		}
+		needsKeyEdit = needsKeyEdit && w.hasKeyUnits() && found.HasContent() && registers != 0
+	}
 	switch {
 	case found.HasContent():
 		write := *w
@@ -81,7 +89,7 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 // describeKeyEdit returns the key edit of w, without its version.
 func (w *Write) describeKeyEdit(found *object.Record) *keyEdit {
 	edit := &keyEdit{record: object.Record{
-		Content: object.Content{Deleted: true}, Headers: object.Headers{Values: w.Record.Headers.Values},
+		Content: object.Content{Deleted: true, MD5: found.Content.MD5}, Headers: object.Headers{Values: w.Record.Headers.Values},
 		Tags: object.Tags{Values: w.Record.Tags.Values}, ACL: object.ACL{Grants: w.Record.ACL.Grants},
 	}}
 	if found.IsVisible() {
@@ -259,7 +267,7 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 	if change, registers := e.findChange(version, position); registers != 0 {
 		change.SetVersions(object.AllRegisters, object.Version{})
 		change.SetVersions(registers, e.Version)
-		change.ACL.Delegation, change.ACL.OverridesSibling, change.Tags.OverridesSibling = nil, false, false
+		change.ACL.Delegation, change.Tags.BaseVersion = nil, object.Version{}
 		date := version.GetDate()
 		*version = object.Merge(*version, change)
 		if e.isSelfCopy() && position.Version == e.Version.GetPrevious() && registers.Has(object.ACLRegister) {
@@ -278,6 +286,9 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 		}
 		return e.source, registers
 	}
+	if !e.matchesContent(&version.Content, position) {
+		return change, 0
+	}
 	isTarget := position == e.target
 	if delegation := version.ACL.Delegation; delegation != nil && version.ACL.Version.After(e.Version) {
 		version = &object.Record{ACL: delegation.Base} // e lies beneath the grantee's edit.
@@ -288,11 +299,26 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 	if change, registers = e.record, e.getEditedRegisters(); !isTarget {
 		registers &= object.ACLRegister
 	}
-	if !isTarget || e.Flags&object.KeyEditOnlyRestricts != 0 {
+	isOtherUpload := e.Flags&object.KeyEditIsBound != 0 && !e.hasSameOrigin(position)
+	if !isTarget || isOtherUpload || e.Flags&object.KeyEditOnlyRestricts != 0 {
 		change.ACL.Grants = object.IntersectGrants(version.ACL.Grants, change.ACL.Grants)
 		registers &= findDifferentValues(version, &change) | ^object.ACLRegister
 	}
 	return change, registers
+}
+
+// hasSameOrigin reports whether the version at position has its bytes from the same upload as the one that e found.
+func (e *keyEdit) hasSameOrigin(position object.VersionID) bool {
+	return cmp.Or(position.Source, position.Version) == cmp.Or(e.Found.Source, e.Found.Version)
+}
+
+// matchesContent reports whether e is unbound, or content, which is at position, has the bytes that e found.
+// A null version that replaces the found one cancels the edit whatever its bytes, as in an unversioned bucket.
+func (e *keyEdit) matchesContent(content *object.Content, position object.VersionID) bool {
+	if e.Flags&object.KeyEditIsBound == 0 || e.hasSameOrigin(position) {
+		return true // The copy of a multipart upload has another MD5.
+	}
+	return content.MD5 == e.record.Content.MD5 && (e.Flags&object.KeyEditFoundNull == 0 || content.Flags&object.ContentHasVersionID != 0)
 }
 
 // findDifferentValues compares the tags and the grants of x and y.

@@ -110,7 +110,7 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 	hiddenSince, err := v.findEarliestAbove(key, position, edits[0].Version, edits[len(edits)-1].Version)
 	shown = new(*merged)
 	for _, edit := range edits {
-		if position != edit.Found && hiddenSince.After(edit.Version) {
+		if position != edit.Found && hiddenSince.After(edit.Version) && edit.matchesContent(&merged.Content, position) {
 			shown.SetVersions(edit.getEditedRegisters()&edit.record.FindNewerRegisters(shown), edit.Version)
 		}
 	}

@@ -230,7 +230,11 @@ func (h keyHistory) deriveCopySource(edit *keyEdit, tree *editTree, snapshotInde
 	if !isOverwritten && h.wasFoundRemoved(edit, stable) {
 		edit.endInheritance()
 	}
-	source := object.Record{Content: object.Content{Version: edit.Found.Version}, Tags: edit.record.Tags, ACL: edit.record.ACL}
+	source := object.Record{Tags: edit.record.Tags, ACL: edit.record.ACL}
+	source.Content = object.Content{Version: edit.Found.Version, MD5: edit.record.Content.MD5}
+	if edit.Flags&object.KeyEditFoundNull == 0 {
+		source.Content.Flags = object.ContentHasVersionID
+	}
 	tree.applyEdits(&source, edit.Found, 0, stableCount)
 	edit.raiseInheritedRegisters(&source)
 	tree.applyEdits(&source, edit.Found, stableCount, index)

@@ -231,9 +231,13 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 	w := &committedWrite{step: s, label: len(e.writes) + 1, site: e.control.getPrimary(), versioning: e.control.getBucket().Versioning}
 	request := s.makeRequest(w.label, e.control.initial.FindUser(guestName).ID)
 	if s.isBound || e.canPull && (s.action == actionCopy || s.user == guestName) { // The oracle needs what the request finds after its pull.
-		etag := e.sendRequest(ownerName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID).Header.Peek("etag")
+		head := e.sendRequest(ownerName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID)
+		condition := s3client.Header{Name: "if-match", Value: cmp.Or(string(head.Header.Peek("etag")), "missing")}
+		if date := head.Header.Peek("last-modified"); s.isDated && head.CheckStatus() == nil {
+			condition = s3client.Header{Name: "if-unmodified-since", Value: string(date)}
+		}
 		if e.observeCluster(w.site); s.isBound {
-			request.Headers = append(request.Headers, s3client.Header{Name: "if-match", Value: cmp.Or(string(etag), "missing")})
+			request.Headers = append(request.Headers, condition)
 		}
 	}
 	shown := e.shown[w.site]

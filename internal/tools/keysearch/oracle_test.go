@@ -32,13 +32,12 @@ type version struct {
 	acl                 acl
 
 	// Comparisons ignore the remaining fields.
-	aclVersion     object.Version // Of the write that set acl, or that added the marker.
-	tagsVersion    object.Version // Of the edit that set tags, or zero.
-	copyVersion    object.Version // Of the self-copy that added it, or zero.
+	aclVersion     object.Version    // Of the write that set acl, or that added the marker.
+	tagEdits       []*committedWrite // Every edit of tags, oldest first.
+	origin         int               // The label of the upload, or of the last self-copy outside a drain.
+	copyVersion    object.Version    // Of the self-copy that added it, or zero.
 	isACLCancelled bool
 	isACLFromCopy  bool // aclVersion is that of a self-copy.
-	isACLBound     bool // aclVersion is that of the owner's edit with If-Match.
-	hasOwnerTags   bool // tagsVersion is that of the owner's edit with If-Match or a version ID.
 	isPurged       bool
 	isRemoved      bool // It only keeps its position in the oracle.
 }
@@ -109,7 +108,7 @@ func (s *singleStore) applyWrite(w *committedWrite) {
 	}
 	switch w.action {
 	case actionPut:
-		s.insertVersion(0, id, version{body: w.label, acl: w.acl, aclVersion: w.version})
+		s.insertVersion(0, id, version{body: w.label, origin: w.label, acl: w.acl, aclVersion: w.version})
 	case actionDelete:
 		s.applyDelete(w, id)
 	case actionPurge:
@@ -181,7 +180,9 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		if sibling := s.versions[index:sourceIndex].findIndex(object.CurrentVersionID); mayBeStale && sibling >= 0 {
 			added.inheritFromSibling(s.versions[index+sibling], s.versions[min(sourceIndex, len(s.versions)-1)])
 		}
-		added.copyVersion = w.version
+		if added.copyVersion = w.version; !mayBeStale {
+			added.origin = w.label
+		}
 		s.insertVersion(index, w.addedID, added)
 		s.restrictVersions(index+1, sourceIndex+1, w)
 	}
@@ -189,20 +190,22 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 }
 
 // inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
-// In a single store, only an edit with If-Match would have changed both the source and the sibling, whose ETag is the same.
 func (v *version) inheritFromSibling(sibling, source version) {
 	siblingEpoch := sibling.id.Version.Epoch
-	// Exception: the owner's tag edit with a version ID holds too. The guest's never does.
-	keepsTags := !source.isRemoved && source.hasOwnerTags && source.tagsVersion.Epoch > siblingEpoch && source.tagsVersion.After(sibling.tagsVersion)
-	if !keepsTags {
-		v.tags, v.tagsVersion = sibling.tags, sibling.tagsVersion
+	v.tags, v.tagEdits = sibling.tags, sibling.tagEdits
+	// Exception: the owner's later tag edit of the source holds too. If it depended on the source's date, or the guest has
+	// overwritten it, the copy keeps the tags that both versions have, and no two edits write the same.
+	for _, edit := range source.tagEdits {
+		isLater := edit.version.Epoch > siblingEpoch && !slices.ContainsFunc(sibling.tagEdits, func(other *committedWrite) bool { return other.label >= edit.label })
+		if isLater && !source.isRemoved && edit.user != guestName {
+			if v.tags, v.tagEdits = source.tags, source.tagEdits; source.tags != edit.label || edit.isDated {
+				v.tags = 0
+			}
+		}
 	}
 	grants := sibling.acl
 	if source.isRemoved || source.aclVersion.Epoch > siblingEpoch {
-		if !source.isRemoved && source.isACLBound && source.aclVersion.After(sibling.aclVersion) {
-			return
-		}
-		grants &= v.acl // Exception: any other edit of the source removes grants too. It adds none.
+		grants &= v.acl // Exception: an edit of the source alone removes grants too. It adds none.
 	}
 	v.acl, v.aclVersion, v.isACLCancelled = grants, sibling.aclVersion, sibling.isACLCancelled
 }
@@ -210,31 +213,33 @@ func (v *version) inheritFromSibling(sibling, source version) {
 // applyEdit applies an edit that found the version at foundIndex.
 func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 	// A cut from before the found version was added does not show which one the edit targets.
-	precedesFound := foundIndex == len(s.versions) && w.found != version{}
-	isGuestTagEdit := w.user == guestName && w.action == actionSetTags // Exception: no other content authorized it.
-	if w.namedID != object.CurrentVersionID || w.isBound || isGuestTagEdit || precedesFound {
-		s.editVersion(foundIndex, w)
-		return
-	}
-	targetIndex := s.versions.findIndex(object.CurrentVersionID)
+	precedesFound := foundIndex == len(s.versions) && w.found.id != object.VersionID{}
 	// Exception: the found version changes too, and those between it and the target lose what the edit does not grant.
 	s.editVersion(foundIndex, w)
-	if targetIndex < 0 || targetIndex == foundIndex {
+	targetIndex := s.versions.findIndex(object.CurrentVersionID)
+	if w.namedID != object.CurrentVersionID || precedesFound || targetIndex < 0 || targetIndex == foundIndex {
 		return
 	}
-	if w.user == guestName && w.versioning != "" { // Exception: the target did not authorize the guest.
+	// Exception: the target did not authorize the guest, and has another date. A bound edit grants nothing on another upload.
+	isOtherUpload := foundIndex < len(s.versions) && s.versions[targetIndex].origin != s.versions[foundIndex].origin
+	if w.isDated || w.isBound && w.setsACL() && isOtherUpload || w.user == guestName && (w.versioning != "" || w.isBound || w.action == actionSetTags) {
 		s.restrictVersions(targetIndex, targetIndex+1, w)
-	} else {
+	} else if w.matchesVersion(s.versions[targetIndex]) {
 		s.editVersion(targetIndex, w)
 	}
 	s.restrictVersions(targetIndex+1, foundIndex, w)
 }
 
+// matchesVersion reports whether w has no condition, or v has the ETag that it found. Exception: a new null version cancels it.
+func (w *committedWrite) matchesVersion(v version) bool {
+	return !w.isBound || v.body == w.found.body && (v.id != object.NullVersionID || w.found.id != object.NullVersionID)
+}
+
 // restrictVersions removes from the versions in [first, end) what w does not grant.
 func (s *singleStore) restrictVersions(first, end int, w *committedWrite) {
 	for index := first; index < end && w.setsACL(); index++ {
-		if v := &s.versions[index]; v.acl&^w.acl != 0 {
-			v.acl, v.aclVersion, v.isACLFromCopy, v.isACLBound = v.acl&w.acl, w.version, w.action == actionCopy, false
+		if v := &s.versions[index]; v.acl&^w.acl != 0 && w.matchesVersion(*v) {
+			v.acl, v.aclVersion, v.isACLFromCopy = v.acl&w.acl, w.version, w.action == actionCopy
 		}
 	}
 }
@@ -263,8 +268,7 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 	}
 	edited := &s.versions[index]
 	if w.action == actionSetTags {
-		edited.tags, edited.tagsVersion = w.label, w.version
-		edited.hasOwnerTags = w.user != guestName && (w.isBound || w.namedID != object.CurrentVersionID)
+		edited.tags, edited.tagEdits = w.label, append(slices.Clip(edited.tagEdits), w)
 	}
 	if w.action == actionCopy {
 		edited.headers = w.label
@@ -273,7 +277,6 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 		return
 	}
 	// Exception: the guest's edit only removes grants, unless the ACL that authorized it is still in force.
-	edited.isACLBound = w.user != guestName && w.isBound
 	edited.isACLCancelled = w.user == guestName && !edited.hasSameACL(w.found)
 	if edited.aclVersion, edited.isACLFromCopy = w.version, w.action == actionCopy; edited.isACLCancelled {
 		edited.acl &= w.acl

@@ -18,6 +18,8 @@ type property string
 const (
 	// After the drain, and again after the collection of tombstones, both clusters equal the single store.
 	propertyConvergence property = "convergence"
+	// After the drain of one upload's edits and self-copies, the current version agrees with a store that has none of the oracle's exceptions.
+	propertySerialOrder property = "serial order"
 	// At every step, a version is public on a cluster only if it is so at one of the cluster's cuts.
 	propertyPrivacy property = "privacy"
 	// At every step, a cluster's current version is that of one of its cuts.
@@ -153,6 +155,9 @@ func (c *checker) checkConvergence() {
 		if !slices.EqualFunc(c.shown[site], expected, version.isEqual) {
 			c.reportViolation(propertyConvergence, "cluster %s holds %v, expected %v", site, c.shown[site], expected)
 		}
+		if err := checkAgainstPlainStore(c.writes, c.shown[site].getVersion(object.CurrentVersionID)); err != nil {
+			c.reportViolation(propertySerialOrder, "cluster %s holds %v: %v", site, c.shown[site], err)
+		}
 	}
 }
 
@@ -180,6 +185,7 @@ func (c *checker) checkWriteStatus(w *committedWrite, response *s3client.Respons
 		}
 	case err == nil:
 	case w.user == guestName && response.Header.StatusCode() == http.StatusForbidden:
+	case w.isDated && response.Header.StatusCode() == http.StatusPreconditionFailed: // Several contents may share the date.
 	case w.isBound && response.Header.StatusCode() == http.StatusPreconditionFailed && string(response.Header.Peek(pulledHeader)) == "incomplete" && c.mayHavePendingUpload(w):
 	case w.action == actionPut || w.action == actionDelete || w.found.body != 0 || response.Header.StatusCode() >= http.StatusInternalServerError:
 		c.reportViolation(propertyAvailability, "%s fails with %v; the cluster holds %v", w.name, err, c.shown[w.site])

@@ -56,6 +56,8 @@ var spaces = []space{
 	{"siblings", []string{"enable put-public"}, "copy-public set-private tag delete@1", bounds{3, 2, 2}},
 	{"sibling-edits", []string{"enable put-private"}, "copy-private copy-public bound-set-public tag@1", bounds{3, 2, 2}},
 	{"sibling-grants", []string{"enable put-public+guest"}, "copy-private copy-public copy-public+guest set-public@1 guest-tag@1", bounds{3, 2, 2}},
+	{"sibling-conditions", []string{"enable put-public"}, "copy-private copy-public dated-set-public bound-set-private", bounds{3, 2, 2}},
+	{"sibling-tags", []string{"enable put-guest"}, "copy-guest bound-tag dated-tag guest-tag", bounds{3, 2, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 
@@ -63,7 +65,8 @@ var spaces = []space{
 var mixedSpace = space{
 	"mixed", []string{"", "put-guest", "enable put-private put-public+guest", "put-public enable put-private delete suspend"},
 	"enable suspend put-private put-guest put-deferred-public create delete delete@1 delete@2 delete@null purge tag tag@2 " +
-		"set-private set-public set-guest set-private@2 set-public@1 bound-set-public guest-set-public+guest copy-private copy-public",
+		"set-private set-public set-guest set-private@2 set-public@1 bound-set-public guest-set-public+guest copy-private copy-public " +
+		"bound-set-private bound-tag dated-set-public dated-tag guest-tag",
 	bounds{},
 }
 

@@ -56,6 +56,7 @@ type step struct {
 	isConditional bool // If-None-Match: *
 	namesNull     bool // versionId=null, even if the primary shows no null version.
 	isBound       bool // If-Match with the ETag that the primary shows.
+	isDated       bool // With isBound: If-Unmodified-Since with the date that the primary shows, instead of If-Match.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
 	isFromPrimary bool
@@ -106,6 +107,8 @@ func defineSteps() history {
 		addStep(step{action: actionCopy, acl: grants}, "copy-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants}, "set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true}, "bound-set-%s", grants)
+		addStep(step{action: actionSetACL, acl: grants, isBound: true, isDated: true}, "dated-set-%s", grants)
+		addStep(step{action: actionSetACL, acl: grants, isBound: true, user: guestName}, "guest-bound-set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, user: guestName}, "guest-set-%s", grants)
 	}
 	for position := 1; position <= 6; position++ {
@@ -117,6 +120,7 @@ func defineSteps() history {
 		addStep(step{action: actionDeliver, position: position, isFromPrimary: true}, "to-standby@%d", position)
 	}
 	addStep(step{action: actionSetTags, isBound: true}, "bound-tag")
+	addStep(step{action: actionSetTags, isBound: true, isDated: true}, "dated-tag")
 	addStep(step{action: actionSetTags, user: guestName}, "guest-tag")
 	addStep(step{action: actionSetTags, user: guestName, position: 1}, "guest-tag@1")
 	return steps

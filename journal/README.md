@@ -359,6 +359,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
+| [ci-5](bug-ci-5.md) | PROMISE | fixed | `TestOutageNeitherLosesNorPublishesObjects` (test/interop) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
 | [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |

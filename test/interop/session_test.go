@@ -78,7 +78,7 @@ func (s *session) runProgram(environment []string, program string, arguments ...
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
-		s.t.Fatalf("%s %q: %v\n%s%s", program, arguments, err, output, &diagnostics)
+		s.t.Fatalf("%s %q: %v\n%s%s", program, arguments, err, &diagnostics, output)
 	}
 	return string(output)
 }

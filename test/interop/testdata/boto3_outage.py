@@ -5,6 +5,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 from email.utils import format_datetime
 from datetime import timezone
 from pathlib import Path
@@ -228,7 +229,18 @@ class RevalidateUnchangedObject(RevalidateAfterHeaderEdit):
         self.expect_validation(self.get_date_path().read_text(), True, urls=cluster_urls[1:])
 
     def check_result(self):
-        self.expect_validation(self.get_date_path().read_text(), True)
+        date = self.get_date_path().read_text()
+        self.expect_validation(date, True, urls=cluster_urls[1:])
+        # Cluster a issued the date, so it sends the whole body whenever b takes over 0.5 s to confirm it.
+        self.wait_until_validated(cluster_urls[0], {"If-Modified-Since": date}, 304)
+        self.wait_until_validated(cluster_urls[0], {"If-Range": date, "Range": "bytes=1-"}, 206)
+
+    def wait_until_validated(self, url, headers, status):
+        deadline = time.monotonic() + 30
+        while (reply := urllib3.request("GET", f"{url}/{bucket}/{self.key}", headers=headers)).status != status:
+            expect_equal((reply.status, reply.data), (200, self.old))
+            assert time.monotonic() < deadline, f"{url} still answers 200 to {headers}, expected {status}"
+            time.sleep(0.1)
 
 
 class RestoreNoncurrentVersion(Case):

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,27 +29,19 @@ func (s fileStore) getPath(name string) string { return s.fileSystem.PathJoin(s.
 
 // load decodes the named file into value, and reports whether the file exists.
 func (s fileStore) load(name string, value any) (bool, error) {
-	path := s.getPath(name)
-	encoded, err := atomicfile.Read(s.fileSystem, path)
-	if errors.Is(err, fs.ErrNotExist) {
+	err := atomicfile.ReadJSON(s.fileSystem, s.getPath(name), value)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
+	case errors.Is(err, atomicfile.ErrCorrupt):
+		return false, fmt.Errorf("%w; if the other nodes are healthy, move the data directory aside and start again", err)
 	}
-	if err != nil {
-		return false, err
-	}
-	if err := json.Unmarshal(encoded, value); err != nil {
-		return false, fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", path, err)
-	}
-	return true, nil
+	return err == nil, err
 }
 
 // save replaces the named file atomically and durably.
 func (s fileStore) save(name string, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(s.fileSystem, s.getPath(name), encoded)
+	return atomicfile.WriteJSON(s.fileSystem, s.getPath(name), value)
 }
 
 func (s fileStore) remove(name string) error {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -56,18 +55,14 @@ func openDataDirectory(fileSystem vfs.FS, directory string, expected identity) (
 }
 
 func checkIdentity(fileSystem vfs.FS, directory string, expected identity) error {
-	encoded, err := atomicfile.Read(fileSystem, fileSystem.PathJoin(directory, identityFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return stampIdentity(fileSystem, directory, expected)
-	}
-	if err != nil {
-		return err
-	}
 	var stored identity
-	err = json.Unmarshal(encoded, &stored)
-	switch {
+	switch err := atomicfile.ReadJSON(fileSystem, fileSystem.PathJoin(directory, identityFile), &stored); {
+	case errors.Is(err, fs.ErrNotExist):
+		return stampIdentity(fileSystem, directory, expected)
+	case errors.Is(err, atomicfile.ErrCorrupt):
+		return fmt.Errorf("%w; if the other nodes are healthy, move the data directory aside and start again", err)
 	case err != nil:
-		return fmt.Errorf("%s is corrupt (%w); if the other nodes are healthy, move the data directory aside and start again", identityFile, err)
+		return err
 	case stored.FormatVersion < oldestDiskFormatVersion || stored.FormatVersion > expected.FormatVersion:
 		return fmt.Errorf("its format version is %d, but this build reads only versions %d to %d", stored.FormatVersion, oldestDiskFormatVersion, expected.FormatVersion)
 	case stored.DeploymentID != expected.DeploymentID:
@@ -104,9 +99,5 @@ func stampIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
 }
 
 func writeIdentity(fileSystem vfs.FS, directory string, stamp identity) error {
-	encoded, err := json.Marshal(stamp)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(fileSystem, fileSystem.PathJoin(directory, identityFile), encoded)
+	return atomicfile.WriteJSON(fileSystem, fileSystem.PathJoin(directory, identityFile), stamp)
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -45,8 +44,8 @@ func (n *Node) checkFirstReleaseHasStopped() error {
 // hasFirstReleaseDirectory leaves errors to openDataDirectory.
 func (n *Node) hasFirstReleaseDirectory() bool {
 	var stored identity
-	encoded, err := atomicfile.Read(n.options.FS, n.options.FS.PathJoin(n.directory, identityFile))
-	return err == nil && json.Unmarshal(encoded, &stored) == nil && stored.FormatVersion == firstReleaseFormatVersion
+	err := atomicfile.ReadJSON(n.options.FS, n.options.FS.PathJoin(n.directory, identityFile), &stored)
+	return err == nil && stored.FormatVersion == firstReleaseFormatVersion
 }
 
 // isRunningFirstRelease reports whether peer completes a TLS handshake that offers only firstReleaseProtocol.

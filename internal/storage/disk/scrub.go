@@ -3,7 +3,6 @@ package disk
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -118,8 +117,7 @@ func (d *Disk) verifyFragments(ctx context.Context, position ScrubState, beforeF
 func (d *Disk) loadScrubState() ScrubState {
 	state := d.GetStatus().Scrub
 	if state.StartedAt.IsZero() {
-		encoded, _ := atomicfile.Read(d.fs, d.fs.PathJoin(d.directory, scrubFile))
-		_ = json.Unmarshal(encoded, &state)
+		_ = atomicfile.ReadJSON(d.fs, d.fs.PathJoin(d.directory, scrubFile), &state)
 	}
 	if now := d.options.Now(); !state.IsResumable(now) {
 		return ScrubState{State: state.StartPass(now)}
@@ -139,7 +137,5 @@ func (d *Disk) publishScrubState(state ScrubState) {
 // saveScrubState ignores a failure, which at worst repeats a part of the pass.
 func (d *Disk) saveScrubState() {
 	defer d.operations.endOperation(d.operations.beginOperation())
-	if encoded, err := json.Marshal(d.GetStatus().Scrub); err == nil {
-		_ = d.observeError(atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, scrubFile), encoded))
-	}
+	_ = d.observeError(atomicfile.WriteJSON(d.fs, d.fs.PathJoin(d.directory, scrubFile), d.GetStatus().Scrub))
 }

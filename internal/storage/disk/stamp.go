@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,16 +30,12 @@ type stamp struct {
 
 // readStamp returns the ID of the disk if it belongs to this node.
 func (d *Disk) readStamp() (topology.DiskID, error) {
-	encoded, err := atomicfile.Read(d.fs, d.fs.PathJoin(d.directory, stampFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, errNoStamp
-	} else if err != nil {
-		return 0, err
-	}
 	var stored stamp
-	switch err := json.Unmarshal(encoded, &stored); {
+	switch err := atomicfile.ReadJSON(d.fs, d.fs.PathJoin(d.directory, stampFile), &stored); {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, errNoStamp
 	case err != nil:
-		return 0, fmt.Errorf("%s is corrupt: %w", stampFile, err)
+		return 0, err
 	case stored.FormatVersion != formatVersion:
 		return 0, fmt.Errorf("its format version is %d, but this build reads only version %d", stored.FormatVersion, formatVersion)
 	case stored.DeploymentID != d.options.DeploymentID:
@@ -78,11 +73,7 @@ func (d *Disk) formatDirectory() (topology.DiskID, error) {
 		}
 	}
 	id := topology.NewDiskID(d.options.Node, rand.Uint64())
-	encoded, err := json.Marshal(stamp{formatVersion, d.options.DeploymentID, id})
-	if err != nil {
-		return 0, err
-	}
-	return id, atomicfile.Write(d.fs, d.fs.PathJoin(d.directory, stampFile), encoded)
+	return id, atomicfile.WriteJSON(d.fs, d.fs.PathJoin(d.directory, stampFile), stamp{formatVersion, d.options.DeploymentID, id})
 }
 
 // claimDirectory calls Options.ClaimDisk. The directory of a shard counts as fragments, because only a write creates it.

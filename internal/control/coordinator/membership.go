@@ -99,9 +99,9 @@ func planEvacuation(v *view, site topology.Site, reports controlrpc.ShardReports
 			continue // Only a leader can change a group's membership.
 		}
 		for _, from := range replicas {
-			// A shard makes one move at a time, unless a lost replica may be blocking it.
+			// A shard makes one move at a time, unless a replica that is lost, or leaving and down, may be blocking it.
 			isLeaving := slices.Contains(v.configuration.Leaving, from)
-			if v.isLost(from) && !v.isReturning(site) || isLeaving && cluster.Departing[shard] == nil {
+			if v.isLost(from) && !v.isReturning(site) || isLeaving && (cluster.Departing[shard] == nil || !v.isAlive(from)) {
 				if move, found := placement.PlanReplacement(cluster.Placement, v.configuration.ListNodes(site), shard, from, targets); found {
 					return control.SetReplicas{Revision: v.configuration.Revision, Cluster: site, Move: move, IsRepair: !isLeaving}
 				}

@@ -11,5 +11,5 @@ and the grantee then edited the copy's ACL. The edit outlasted the drain, and th
 
 The copy inherits the revocation at the version of its key edit, which is in the grantee's epoch. Only a write of an older epoch cancelled an edit.
 
-Inheriting other grants now cancels an edit that relied on the restated ones. [units-10](bug-units-10.md) is the remaining case.
+Inheriting other grants now cancels an edit that relied on the restated ones. [units-10](bug-units-10.md) was the remaining case.
 This was shown in the key search, not on real processes.

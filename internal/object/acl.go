@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/tinylib/msgp/msgp"
@@ -15,7 +16,12 @@ type ACL struct {
 	Grants  Grants
 	// Delegation is nil unless a write of an older epoch can cancel this one. It is immutable.
 	Delegation *Delegation
+	// Origin is zero unless a self-copy has inherited Grants. It is then the version of the write that set them, and Delegation is nil.
+	Origin Version
 }
+
+// GetOrigin returns the version of the write that set the grants of a.
+func (a *ACL) GetOrigin() Version { return cmp.Or(a.Origin, a.Version) }
 
 // Grants is the value of an ACL.
 type Grants []Grant
@@ -87,10 +93,11 @@ func IntersectGrants(grants, limit Grants) Grants {
 	return common
 }
 
-// An ACL is encoded as an array of its fields, without a nil Delegation. A generated codec would neither omit it nor reset it.
+// An ACL is encoded as an array of its fields, up to the last that is set. A generated codec would neither omit the others nor reset them.
 const (
 	plainACLLength     = 2
 	delegatedACLLength = 3
+	inheritedACLLength = 4
 )
 
 // MarshalMsg implements msgp.Marshaler.
@@ -98,6 +105,8 @@ func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
 	length := uint32(plainACLLength)
 	if a.Delegation != nil {
 		length = delegatedACLLength
+	} else if a.Origin != (Version{}) {
+		length = inheritedACLLength
 	}
 	data, err = a.Version.MarshalMsg(msgp.AppendArrayHeader(data, length))
 	if err == nil {
@@ -105,15 +114,17 @@ func (a *ACL) MarshalMsg(data []byte) (_ []byte, err error) {
 	}
 	if err == nil && a.Delegation != nil {
 		data, err = a.Delegation.MarshalMsg(data)
+	} else if err == nil && length == inheritedACLLength {
+		data, err = a.Origin.MarshalMsg(msgp.AppendNil(data))
 	}
 	return data, err
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler. It reuses the memory of Grants.
 func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
-	a.Delegation = nil
+	a.Delegation, a.Origin = nil, Version{}
 	length, data, err := msgp.ReadArrayHeaderBytes(data)
-	if err == nil && length != plainACLLength && length != delegatedACLLength {
+	if err == nil && (length < plainACLLength || length > inheritedACLLength) {
 		err = msgp.ArrayError{Wanted: plainACLLength, Got: length}
 	}
 	if err == nil {
@@ -125,13 +136,17 @@ func (a *ACL) UnmarshalMsg(data []byte) ([]byte, error) {
 	if err == nil && length == delegatedACLLength {
 		a.Delegation = new(Delegation)
 		data, err = a.Delegation.UnmarshalMsg(data)
+	} else if err == nil && length == inheritedACLLength {
+		if data, err = msgp.ReadNilBytes(data); err == nil {
+			data, err = a.Origin.UnmarshalMsg(data)
+		}
 	}
 	return data, err
 }
 
 // Msgsize implements msgp.Sizer.
 func (a *ACL) Msgsize() int {
-	size := 1 + a.Version.Msgsize() + a.Grants.Msgsize()
+	size := 1 + msgp.NilSize + a.Version.Msgsize() + a.Origin.Msgsize() + a.Grants.Msgsize()
 	if a.Delegation != nil {
 		size += a.Delegation.Msgsize()
 	}

@@ -812,8 +812,8 @@ func (z *Date) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(RegisterCount))
 	for za0001 := range z.Authority {
 		// array header, size 2
@@ -842,6 +842,17 @@ func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.BaseContent.Epoch))
 	o = msgp.AppendUint64(o, z.BaseContent.Sequence)
 	o = msgp.AppendBool(o, z.IsCancelled)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.FoundOrigin.Epoch))
+	o = msgp.AppendUint64(o, z.FoundOrigin.Sequence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FoundGrants)))
+	for za0003 := range z.FoundGrants {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, string(z.FoundGrants[za0003].Grantee))
+		o = msgp.AppendUint8(o, uint8(z.FoundGrants[za0003].Permission))
+	}
 	return
 }
 
@@ -1055,6 +1066,103 @@ func (z *Delegation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FoundOrigin")
+			return
+		}
+		for zb0013 > 0 {
+			{
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FoundOrigin", "Epoch")
+					return
+				}
+				z.FoundOrigin.Epoch = Epoch(zb0014)
+			}
+			if zb0013--; zb0013 == 0 {
+				break
+			}
+			z.FoundOrigin.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FoundOrigin", "Sequence")
+				return
+			}
+			if zb0013--; zb0013 == 0 {
+				break
+			}
+			for ; zb0013 > 0; zb0013-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FoundGrants")
+			return
+		}
+		if zb0015 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.FoundGrants) >= int(zb0015) {
+			z.FoundGrants = (z.FoundGrants)[:zb0015]
+		} else {
+			z.FoundGrants = make(Grants, zb0015)
+		}
+		for za0003 := range z.FoundGrants {
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FoundGrants", za0003)
+				return
+			}
+			for zb0016 > 0 {
+				{
+					var zb0017 string
+					zb0017, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FoundGrants", za0003, "Grantee")
+						return
+					}
+					z.FoundGrants[za0003].Grantee = UserID(zb0017)
+				}
+				if zb0016--; zb0016 == 0 {
+					break
+				}
+				{
+					var zb0018 uint8
+					zb0018, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FoundGrants", za0003, "Permission")
+						return
+					}
+					z.FoundGrants[za0003].Permission = Permission(zb0018)
+				}
+				if zb0016--; zb0016 == 0 {
+					break
+				}
+				for ; zb0016 > 0; zb0016-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1073,7 +1181,10 @@ func (z *Delegation) Msgsize() (s int) {
 	for za0002 := range z.Kept {
 		s += 1 + msgp.StringPrefixSize + len(string(z.Kept[za0002].Grantee)) + msgp.Uint8Size
 	}
-	s += z.Base.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+	s += z.Base.Msgsize() + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.FoundGrants {
+		s += 1 + msgp.StringPrefixSize + len(string(z.FoundGrants[za0003].Grantee)) + msgp.Uint8Size
+	}
 	return
 }
 

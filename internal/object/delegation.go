@@ -18,6 +18,9 @@ type Delegation struct {
 	Base        ACL
 	BaseContent Version
 	IsCancelled bool
+	// If a self-copy had inherited the ACL at Found, these are its Origin and Grants. Version does not identify such an ACL.
+	FoundOrigin Version
+	FoundGrants Grants
 }
 
 // aclIndex is the index of the ACL in Versions.
@@ -27,9 +30,15 @@ const aclIndex = RegisterCount - 1
 func NewDelegation(found *Record, authority Registers, epoch Epoch, grants Grants) *Delegation {
 	stored := *found
 	stored.RemoveDerivedEdits() // A key edit is the Base only while it reaches this version.
+	if found.ACL.IsCancelled() && found.ACL.Version == stored.ACL.Version {
+		stored.ACL = found.ACL // The edit does not rely on the grants that a key edit has already cancelled.
+	}
 	delegation := Delegation{
 		Authority: Versions{HighestVersion, HighestVersion, HighestVersion, HighestVersion},
 		Found:     found.ACL.Version, Kept: grants, Base: stored.ACL, BaseContent: stored.getBoundACLContent(),
+	}
+	if found.ACL.Origin != (Version{}) {
+		delegation.FoundOrigin, delegation.FoundGrants = found.ACL.Origin, found.ACL.Grants
 	}
 	if chain := found.ACL.Delegation; chain != nil && !chain.IsCancelled && found.ACL.Version.Epoch == epoch {
 		delegation = *chain
@@ -61,16 +70,6 @@ func (r *Record) CancelDelegation() {
 	r.ACL.Delegation = new(*r.ACL.Delegation)
 	r.ACL.Delegation.IsCancelled = true
 	r.reviewDelegations()
-}
-
-// ReplaceDelegationBase cancels a grantee's edit in r.ACL if it relied on the ACL of version found, whose grants turn out to be those of base.
-func (r *Record) ReplaceDelegationBase(found Version, base ACL) {
-	if d := r.ACL.Delegation; d != nil && d.Found == found && d.Base.Version == found && !slices.Equal(d.Base.Grants, base.Grants) {
-		replaced := *d
-		replaced.Base, replaced.IsCancelled = base, d.IsCancelled || d.Authority[aclIndex] != HighestVersion
-		r.ACL.Delegation = &replaced
-		r.reviewDelegations()
-	}
 }
 
 // FindCancelledRegisters returns the registers that hold an edit which merged, a later state of r, has cancelled.
@@ -129,7 +128,7 @@ func (a ACL) raiseBase(other ACL, boundContent Version) ACL {
 	}
 	delegation := *a.Delegation
 	a.Delegation = &delegation
-	if isInChain := other.Version.Epoch == a.Version.Epoch && other.Version.After(delegation.Found); isInChain {
+	if isInChain := other.Version.Epoch == a.Version.Epoch && other.Version.After(delegation.Found) && other.Origin == (Version{}); isInChain {
 		if other.Delegation == nil {
 			return a
 		}
@@ -152,6 +151,14 @@ func (d *Delegation) followCancelledBase(previous ACL) {
 	}
 }
 
+// followInheritedBase cancels d if it relied on the ACL that a self-copy had inherited, and the copy has since inherited another.
+func (d *Delegation) followInheritedBase() {
+	isInherited := d.FoundOrigin != Version{} && d.Base.Origin != Version{} && !d.Found.After(d.Base.Version)
+	if isInherited && d.Authority[aclIndex] != HighestVersion && (d.Base.Origin != d.FoundOrigin || !slices.Equal(d.Base.Grants, d.FoundGrants)) {
+		d.IsCancelled = true
+	}
+}
+
 // cancelIfStale returns a as it applies to content. It is cancelled if a source shows that an older epoch has replaced its authority.
 func (a ACL) cancelIfStale(content Version, sources []*Record) ACL {
 	if a.Delegation == nil {
@@ -160,6 +167,7 @@ func (a ACL) cancelIfStale(content Version, sources []*Record) ACL {
 	delegation := *a.Delegation
 	delegation.Base = delegation.Base.cancelIfStale(content, sources)
 	delegation.followCancelledBase(a.Delegation.Base)
+	delegation.followInheritedBase()
 	for _, source := range sources {
 		versions := source.GetVersions()
 		versions[aclIndex] = delegation.Base.Version

@@ -125,12 +125,13 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	edit, registers, source := w.describeKeyEdit(&current), w.selectRegisters(&current), current
 	edit.Flags |= object.KeyEditIsCopy
 	source.RemoveDerivedEdits()
-	w.Record.ACL.Delegation = nil
+	w.Record.ACL.Delegation, w.Record.ACL.Origin = nil, object.Version{}
 	if !registers.Has(object.TagsRegister) {
 		w.Record.Tags.Values, edit.record.Tags = slices.Clone(current.Tags.Values), source.Tags
 	}
 	if !registers.Has(object.ACLRegister) {
 		w.Record.ACL.Grants, edit.record.ACL = slices.Clone(current.ACL.Grants), source.ACL
+		w.Record.ACL.Origin = current.ACL.GetOrigin()
 	}
 	propagated := registers &^ (w.RestrictedRegisters &^ object.ACLRegister)
 	if w.RestrictedRegisters.Has(object.ACLRegister) {
@@ -270,9 +271,6 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 		change.ACL.Delegation, change.Tags.BaseVersion = nil, object.Version{}
 		date := version.GetDate()
 		*version = object.Merge(*version, change)
-		if e.isSelfCopy() && position.Version == e.Version.GetPrevious() && registers.Has(object.ACLRegister) {
-			version.ReplaceDelegationBase(position.Version, change.ACL)
-		}
 		version.SetDate(date)
 	}
 }
@@ -281,10 +279,7 @@ func (e *keyEdit) applyTo(version *object.Record, position object.VersionID) {
 // editTree.mayChangeVersion must accept every version for which it returns any.
 func (e *keyEdit) findChange(version *object.Record, position object.VersionID) (change object.Record, registers object.Registers) {
 	if e.isSelfCopy() && position.Version == e.Version.GetPrevious() {
-		if registers = e.getInheritedRegisters() & findDifferentValues(version, &e.source); e.source.Tags.Version == position.Version {
-			registers &^= object.TagsRegister // See endInheritance.
-		}
-		return e.source, registers
+		return e.findInheritedChange(version, position)
 	}
 	if !e.matchesContent(&version.Content, position) {
 		return change, 0
@@ -305,6 +300,22 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 		registers &= findDifferentValues(version, &change) | ^object.ACLRegister
 	}
 	return change, registers
+}
+
+// findInheritedChange is findChange for the self-copy of e.
+func (e *keyEdit) findInheritedChange(version *object.Record, position object.VersionID) (change object.Record, registers object.Registers) {
+	change, stored := e.source, object.Record{Tags: version.Tags, ACL: version.ACL}
+	for stored.ACL.Delegation != nil { // A grantee's edit of the copy depends on the ACL beneath it.
+		stored.ACL = stored.ACL.Delegation.Base
+	}
+	change.ACL.Origin = change.ACL.GetOrigin()
+	if registers = findDifferentValues(&stored, &change); stored.ACL.Origin != change.ACL.Origin {
+		registers |= object.ACLRegister
+	}
+	if change.Tags.Version == position.Version {
+		registers &^= object.TagsRegister // See endInheritance.
+	}
+	return change, registers & e.getInheritedRegisters()
 }
 
 // hasSameOrigin reports whether the version at position has its bytes from the same upload as the one that e found.

@@ -196,7 +196,7 @@ func (v *version) setRecord(record *object.Record) {
 		return label
 	}
 	v.body, v.headers, v.tags = getBodyLabel(int(record.Content.Size)), findLabel(record.Headers.Values), findLabel(record.Tags.Values)
-	v.aclVersion, v.isACLCancelled = record.ACL.Version, record.ACL.IsCancelled()
+	v.aclVersion, v.isACLCancelled = record.ACL.GetOrigin(), record.ACL.IsCancelled()
 	for _, grant := range record.ACL.Grants {
 		if grant.IsPublic() {
 			v.acl |= aclPublic

@@ -35,7 +35,6 @@ type version struct {
 	aclVersion     object.Version    // Of the write that set acl, or that added the marker.
 	tagEdits       []*committedWrite // Every edit of tags, oldest first.
 	origin         int               // The label of the upload, or of the last self-copy outside a drain.
-	copyVersion    object.Version    // Of the self-copy that added it, or zero.
 	isACLCancelled bool
 	isACLFromCopy  bool // aclVersion is that of a self-copy.
 	isPurged       bool
@@ -180,9 +179,10 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		if sibling := s.versions[index:sourceIndex].findIndex(object.CurrentVersionID); mayBeStale && sibling >= 0 {
 			added.inheritFromSibling(s.versions[index+sibling], s.versions[min(sourceIndex, len(s.versions)-1)])
 		}
-		if added.copyVersion = w.version; !mayBeStale {
-			added.origin = w.label
+		if !mayBeStale {
+			added.origin, added.aclVersion = w.label, w.version
 		}
+		added.isACLCancelled = false // No edit of the copy has been cancelled.
 		s.insertVersion(index, w.addedID, added)
 		s.restrictVersions(index+1, sourceIndex+1, w)
 	}
@@ -207,7 +207,7 @@ func (v *version) inheritFromSibling(sibling, source version) {
 	if source.isRemoved || source.aclVersion.Epoch > siblingEpoch {
 		grants &= v.acl // Exception: an edit of the source alone removes grants too. It adds none.
 	}
-	v.acl, v.aclVersion, v.isACLCancelled = grants, sibling.aclVersion, sibling.isACLCancelled
+	v.acl, v.aclVersion, v.isACLFromCopy = grants, sibling.aclVersion, sibling.isACLFromCopy
 }
 
 // applyEdit applies an edit that found the version at foundIndex.
@@ -254,12 +254,8 @@ func (v version) hasSameACL(found version) bool {
 	if !v.hasSameContent(found) {
 		return false
 	}
-	// A cluster shows an inherited ACL at the version of the self-copy or at the next, that of its key edit. Only the grants identify it.
-	if isInherited := v.copyVersion.After(v.aclVersion); isInherited {
-		return v.acl == found.acl && !found.aclVersion.GetPrevious().After(v.copyVersion)
-	}
-	isFromKeyEdit := v.isACLFromCopy && v.aclVersion == found.aclVersion.GetPrevious() && v.acl == found.acl
-	return (v.aclVersion == found.aclVersion || isFromKeyEdit) && v.isACLCancelled == found.isACLCancelled
+	isFromKeyEdit := v.isACLFromCopy && v.aclVersion == found.aclVersion.GetPrevious()
+	return (v.aclVersion == found.aclVersion || isFromKeyEdit) && v.acl == found.acl && v.isACLCancelled == found.isACLCancelled
 }
 
 func (s *singleStore) editVersion(index int, w *committedWrite) {

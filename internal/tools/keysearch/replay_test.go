@@ -1,18 +1,11 @@
 package keysearch
 
 import (
-	"errors"
-	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/s3client"
 )
 
 // removedVersionSteps leaves enough tombstones to fill the first part of a unit.
@@ -99,6 +92,12 @@ var regressions = map[string]string{
 	"a grantee publishes a self-copy that restates its grant":             "enable put-guest | copy-guest guest-set-public+guest",
 	"a grantee publishes a self-copy that inherits its grant":             "enable put-public+guest | set-guest failover copy-public+guest pull guest-set-public+guest",
 	"a grantee relies on the key edit of a self-copy":                     "enable put-public+guest | copy-private failover copy-guest failover to-primary@1 guest-set-public+guest",
+	"a grantee's edit outlasts the revocation of an inherited grant":      "enable put-public | set-guest send set-private failover copy-public to-primary@1 guest-set-public+guest",
+	"a grantee's edit of a second copy outlasts that revocation":          "enable put-public | set-guest send set-private failover copy-public copy-public to-primary@1 guest-set-public+guest",
+	"a grantee's edit of a self-copy outlasts a revocation and regrant":   "enable put-guest | set-private set-guest failover copy-guest guest-set-public+guest",
+	"a grantee's edit of a second copy outlasts a revocation and regrant": "enable put-guest | set-private set-guest failover copy-guest copy-guest guest-set-public+guest",
+	"a sibling that restates a grant cancels a grantee's edit":            "enable put-guest | failover copy-guest failover copy-guest guest-set-public+guest",
+	"the cancelled edit of a self-copy cancels the next one":              "enable put-guest | set-guest failover copy-guest guest-set-public+guest pull guest-set-public+guest",
 	"a pending upload denies the copy of a self-copy":                     "enable put-public | failover copy-public copy-public put-chunked-private failover pull",
 	"a pending self-copy denies the copy of a self-copy":                  "enable put-public | failover copy-public pull tag failover pull copy-public failover set-private@1 delete@1 copy-public failover put-deferred-private pull",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
@@ -120,30 +119,4 @@ func TestReplay(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestRevocationCancelsEditThatReliedOnInheritedGrant(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		c := parseCandidate("enable put-public | set-guest send set-private failover copy-public to-primary@1 guest-set-public+guest")
-		if found := startDeployment(t).runHistory(c.setup, c.steps, false).violation; found != nil {
-			failure = errors.New(found.detail)
-		}
-	})
-	knownbug.ExpectFailure(t, "units-10", failure)
-}
-
-// The oracle's hasSameACL accepts this history, so the test reads the result itself.
-func TestRegrantCancelsGranteeEditOfSelfCopy(t *testing.T) {
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		c, d := parseCandidate("enable put-guest | set-private set-guest failover copy-guest guest-set-public+guest"), startDeployment(t)
-		d.runHistory(c.setup, c.steps, false)
-		e := &execution{deployment: d}
-		response := e.sendRequest(anonymousName, &s3client.Request{Method: http.MethodHead}, object.CurrentVersionID)
-		if status := response.Header.StatusCode(); status != http.StatusForbidden {
-			failure = fmt.Errorf("an anonymous read after the drain has status %d, expected 403", status)
-		}
-	})
-	knownbug.ExpectFailure(t, "fix9-03", failure)
 }

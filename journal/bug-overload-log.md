@@ -1,13 +1,23 @@
 # overload-log: The log grows while uploads outrun packing
 
 - Class: HANG
-- State: open
+- State: fixed
 - Found by: a benchmark on separate machines
-- Test: `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation)
-- Cost: none
-- Known issue: If uploads of up to 1 MiB arrive faster than the pack disks take them, no `SlowDown` limits them. The log grows until its disk reaches the reserve, and uploads are then refused as on a full disk.
+- Test: `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore)
+- Cost: while packing is overdue, a shard admits 80% of its rate, so a sustained load that only the log could take now gets `SlowDown`. A background fragment needs a round trip per 16 MiB. The effect on peak throughput was not measured
 
-In the test, all 480 uploads were accepted while 162 were packed. In the second run of [record-23](bug-record-23.md), where log and packs shared one capped disk, pack writes timed out and the log grew to 265 MiB in 90 s.
+In the test, all 480 uploads were accepted while 162 were packed. In the second run of [record-23](bug-record-23.md), where log and packs shared one capped disk, pack writes timed out and the log kept growing.
 
-Admission follows the rate of the log alone. A fix would admit uploads at the rate of packing once that is overdue. It must tell slow packing from failed packing, or a fault of the pack disks
-would stop the small uploads that now continue through it. No attempt was made.
+Admission followed the rate of the log alone. And the sender of a fragment gave up 30 s after its last piece, even if the disk was still writing, so packing stopped under overload.
+
+Once a round of packing is overdue, its completed packs now set a [limit on uploads](../docs/storage.md#packing-the-log). A failed round removes it, so a fault of the pack disks stops no small upload.
+The sender of a background fragment asks for the disk's progress, and times out only without any. With a receiver of 1.1.0 it behaves as before.
+
+On real processes, 2 x 3 nodes with two shards, `set-disk-rate 4MB` and `pack_age_seconds = 10` took 32 KiB uploads from 199 clients for 390 s:
+
+| One run each | Log and index of `a0` | Its packs at the end |
+|---|---|---|
+| Before | 764 MiB, still growing | 155 MiB |
+| After | At most 398 MiB in samples 30 s apart, and 235 MiB at the end | 667 MiB |
+
+The limit does not apply to the other cluster's backlog, and a new leader measures the rate anew.

@@ -16,7 +16,7 @@ import (
 // startDataPath starts the services that store and replicate objects.
 func (n *Node) startDataPath() error {
 	router := shardrpc.NewRouter(n.transport, n.control.GetConfiguration)
-	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now})
+	server := shardrpc.NewServer(shardrpc.ServerOptions{Transport: n.transport, Host: n.host, Scheduler: n.scheduler, Now: n.options.Now, AdmitUpload: n.packing.AdmitUpload})
 	n.stopLater(server.Close)
 	n.startFragmentMaintenance(router, server)
 	n.startHealing(router)

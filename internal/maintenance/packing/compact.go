@@ -24,6 +24,7 @@ func (s *Service) CompactShard(ctx context.Context, id topology.ShardID) error {
 	if errors.Is(reclaimError, errUnreadableBodies) {
 		reclaimError = nil // Nothing can move them, and the status reports their packs.
 	}
-	_, _, packingError := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0)
+	// This round packs the whole log in the caller's class, so its duration must not limit uploads.
+	_, _, packingError := w.packer.packBodies(ctx, s.options.Log.GetEndPosition(), 0, new(uploadLimiter))
 	return errors.Join(reclaimError, packingError, w.eraser.eraseNames(ctx, true))
 }

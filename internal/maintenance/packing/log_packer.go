@@ -27,8 +27,9 @@ const (
 // logPacker moves bodies from the leader's log into packs.
 type logPacker struct {
 	*worker
-	writer *packwriter.Writer
-	lock   *semaphore.Weighted // Held while bodies are being moved.
+	writer  *packwriter.Writer
+	lock    *semaphore.Weighted // Held while bodies are being moved.
+	limiter uploadLimiter
 
 	// Only the periodic task uses these.
 	ages         logAges
@@ -74,6 +75,7 @@ func (p *logPacker) observeDrain() bool {
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	p.ages.advanceAgedPosition(p.options.Log.GetEndPosition(), p.options.PackAge, p.observeDrain())
 	if !p.options.Packs.CanWriteFullStrength() {
+		p.limiter.removeLimit()
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
 	position, minCost := p.ages.agedPosition, p.getPackSize()/minPackDivisor
@@ -83,7 +85,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
 		minCost = 0
 	}
-	hasMoved, hasRemainder, err := p.packBodies(scheduler.WithClass(ctx, scheduler.ClassIngest), position, minCost)
+	hasMoved, hasRemainder, err := p.packBodies(scheduler.WithClass(ctx, scheduler.ClassIngest), position, minCost, &p.limiter)
 	if err == nil && (hasMoved || !hasRemainder) {
 		p.waitingSince = time.Time{}
 	}
@@ -93,13 +95,14 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	return err
 }
 
-// packBodies packs the bodies up to a position of the log, except for a remainder below minCost.
-func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int64) (hasMoved, hasRemainder bool, err error) {
+// packBodies packs the bodies up to a position of the log, except for a remainder below minCost. It reports its rate to limiter.
+func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int64, limiter *uploadLimiter) (hasMoved, hasRemainder bool, err error) {
 	if err := p.lock.Acquire(ctx, 1); err != nil {
 		return false, false, err
 	}
 	defer p.lock.Release(1)
-	target, bodyCount := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, movedBytes: &p.packedBytes}, 0
+	limiter.beginRound()
+	target, bodyCount := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, movedBytes: &p.packedBytes, observePack: limiter.observePack}, 0
 	walkError := p.Shard.WalkLogBodies(ctx, func(body shard.StoredBody) bool {
 		if body.Body.Location.GetEndPosition() > position {
 			return false
@@ -110,5 +113,6 @@ func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int
 	if err = cmp.Or(err, walkError); err == nil && target.pendingCost >= minCost {
 		err = target.flushBodies(ctx)
 	}
+	limiter.endRound(err)
 	return bodyCount > len(target.pending), len(target.pending) > 0, cmp.Or(err, target.readError)
 }

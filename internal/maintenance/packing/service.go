@@ -97,6 +97,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 	incarnation := s.options.GetConfiguration().Clusters[s.options.Cluster].GetShardIncarnation(leader.ID)
 	w := &worker{Service: s, Leader: leader}
 	w.packer = logPacker{worker: w, writer: leader.NewPackWriter(s.options.Packs, incarnation), lock: semaphore.NewWeighted(1)}
+	w.packer.limiter.overdueDelay = max(s.options.PackAge, minOverdueDelay)
 	w.reclaimer = reclaimer{
 		worker: w, writer: leader.NewPackWriter(reserveStore{s.options.Packs}, incarnation), lock: semaphore.NewWeighted(1),
 		lastRoundAt: time.Now(), lowestDeadShare: 1,

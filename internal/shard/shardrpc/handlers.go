@@ -38,6 +38,8 @@ func (s *Server) handleProposeUpload(request Request) {
 	switch {
 	case !request.Group.GetShortage().AdmitsUpload(len(request.Payload)):
 		request.ReplyError(ErrDiskFull)
+	case s.admitUpload != nil && !s.admitUpload(request.ID, len(request.Payload)):
+		request.ReplyError(ErrOverloaded)
 	case len(request.Payload) >= minLargeCommandSize:
 		go s.proposeLargeCommand(request)
 	default:

@@ -37,6 +37,8 @@ type ServerOptions struct {
 	Host      *multiraft.Host
 	Scheduler *scheduler.Scheduler
 	Now       func() time.Time // The wall clock, for Last-Modified.
+	// AdmitUpload, if set, reports whether a shard's log may take an upload of byteCount bytes. It must not block.
+	AdmitUpload func(id topology.ShardID, byteCount int) bool
 }
 
 // Server answers the requests that Routers send to this node's shards.
@@ -47,6 +49,7 @@ type Server struct {
 	bulkWorkers   *workerPool
 	listWorkers   *workerPool
 	uploads       uploadBacklogs
+	admitUpload   func(id topology.ShardID, byteCount int) bool
 	pullerLookup  atomic.Pointer[PullerLookup]
 	writeHandlers map[transport.Method]func(Request)
 	scheduler     *scheduler.Scheduler
@@ -62,6 +65,7 @@ func NewServer(options ServerOptions) *Server {
 		transport:   options.Transport,
 		host:        options.Host,
 		scheduler:   options.Scheduler,
+		admitUpload: options.AdmitUpload,
 		clock:       newWallClock(options.Now),
 		readWorkers: newWorkerPool(readWorkerCount, readQueueSize),
 		bulkWorkers: newWorkerPool(bulkWorkerCount, bulkQueueSize),

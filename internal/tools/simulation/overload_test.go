@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"sync"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -54,26 +54,42 @@ func TestUploadsBeyondTheRateOfPackingGetSlowDown(t *testing.T) {
 			}
 			return nil
 		}
-		for _, m := range f.listMachines(topology.ClusterA) {
+		machines := f.listMachines(topology.ClusterA)
+		for _, m := range machines {
 			m.process.trap.Store(&delayFragments)
 		}
 		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterA)[0], f.makeWorkloadOptions("", nil).Client))
 		defer client.CloseIdleConnections()
+		isUploadAccepted := func(key string) bool {
+			var response s3client.Response
+			require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: key, Body: make([]byte, packedBodySize)}, &response))
+			status := response.Header.StatusCode()
+			if status != http.StatusOK && !bytes.Contains(response.Body, []byte("<Code>SlowDown</Code>")) {
+				f.t.Fatalf("the upload of %s has status %d, expected 200 or SlowDown", key, status)
+			}
+			return status == http.StatusOK
+		}
 		// The pack disks take a segment in 5 s, and the uploads fill one in 2 s.
 		const uploadCount = 480
-		for index := range uploadCount {
-			var response s3client.Response
-			require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: fmt.Sprint("upload", index), Body: make([]byte, packedBodySize)}, &response))
-			if response.Header.StatusCode() != http.StatusOK {
-				knownbug.ExpectFailure(f.t, "overload-log", nil)
-				return
+		for index := 1; isUploadAccepted(fmt.Sprint("upload", index)); index++ {
+			if index == uploadCount {
+				f.t.Fatalf("all %d uploads were accepted, and the log has %d segments", uploadCount, f.countSegments())
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
-		var violation error
-		if packedCount := require.Value(f.admin.GetStatus(f.t.Context())).Clusters[topology.ClusterA].Packs.LiveBytes / packedBodySize; packedCount < uploadCount/2 {
-			violation = fmt.Errorf("all %d uploads were accepted although only %d were packed, and the log has %d segments", uploadCount, packedCount, f.countSegments())
+
+		// Failed pack disks end the limit. It would admit fewer than 60 of these uploads.
+		for _, m := range machines {
+			m.failPackDisk(m.listPackDirectories()[0])
 		}
-		knownbug.ExpectFailure(f.t, "overload-log", violation)
+		time.Sleep(30 * time.Second)
+		for index := range 80 {
+			if !isUploadAccepted(fmt.Sprint("later", index)) {
+				f.t.Fatalf("upload %d after the failure of the pack disks got SlowDown", index)
+			}
+		}
+		for _, m := range machines {
+			require.NoError(f.t, m.replacePackDisk(m.listPackDirectories()[0]))
+		}
 	})
 }

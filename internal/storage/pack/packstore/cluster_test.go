@@ -33,11 +33,12 @@ type testCluster struct {
 
 type testNode struct {
 	*Store
-	id        topology.NodeID
-	fs        *vfs.MemFS
-	stop      func()
-	delay     atomic.Int64 // Of each read and sync of a fragment.
-	readCount atomic.Int64
+	id         topology.NodeID
+	fs         *vfs.MemFS
+	stop       func()
+	delay      atomic.Int64 // Of each read and sync of a fragment.
+	writeDelay atomic.Int64 // Of each write to a file.
+	readCount  atomic.Int64
 }
 
 func startCluster(t testing.TB, nodeCount, domainCount int) *testCluster {
@@ -83,6 +84,9 @@ func (n *testNode) interceptOperation(operation errorfs.Op) error {
 	}
 	if operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileSyncData {
 		time.Sleep(time.Duration(n.delay.Load()))
+	}
+	if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
+		time.Sleep(time.Duration(n.writeDelay.Load()))
 	}
 	return nil
 }

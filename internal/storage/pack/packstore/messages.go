@@ -1,6 +1,8 @@
 package packstore
 
 import (
+	"time"
+
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler"
 	"github.com/epochstore/epochstore/internal/storage/disk"
@@ -13,7 +15,7 @@ import (
 //msgp:replace topology.DiskID with:uint64
 //msgp:replace topology.NodeID with:uint32
 //msgp:replace scheduler.Class with:uint8
-//msgp:vartuple writeRequest repairRequest candidate pieceHeader readRequest deleteRequest nodeReport diskReport
+//msgp:vartuple writeRequest repairRequest candidate pieceHeader streamProgress readRequest deleteRequest nodeReport diskReport
 
 const (
 	// methodWrite opens a stream. Its reply is a diskReport, sent when the fragment is durable.
@@ -23,8 +25,9 @@ const (
 	methodAbort // Carries a pieceHeader.
 	methodRead  // Its reply is the range, and then serviceTimeSize bytes.
 	methodDelete
-	methodReport // Its reply is a nodeReport.
-	methodRepair // Its reply is a pack.Layout.
+	methodReport   // Its reply is a nodeReport.
+	methodRepair   // Its reply is a pack.Layout.
+	methodProgress // Carries a pieceHeader. Its reply is a streamProgress.
 )
 
 // serviceTimeSize is the size of the little-endian nanoseconds that a read has spent at its disk.
@@ -68,6 +71,11 @@ type candidate struct {
 type pieceHeader struct {
 	Stream uint64
 	Offset int64
+}
+
+type streamProgress struct {
+	BufferedBytes    int           // Received, and not yet taken by the disk.
+	RemainingTimeout time.Duration // Until the disk has taken no piece for streamTimeout.
 }
 
 type readRequest struct {

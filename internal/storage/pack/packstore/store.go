@@ -92,6 +92,7 @@ func New(options Options) *Store {
 	options.Transport.Handle(methodWrite, s.handleWrite)
 	options.Transport.Handle(methodAppend, s.handleAppend)
 	options.Transport.Handle(methodAbort, s.handleAbort)
+	options.Transport.Handle(methodProgress, s.handleProgress)
 	options.Transport.Handle(methodRead, s.handleRead)
 	options.Transport.Handle(methodDelete, s.handleDelete)
 	options.Transport.Handle(methodReport, s.handleReport)

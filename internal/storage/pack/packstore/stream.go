@@ -53,6 +53,12 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 	}, codec.Encode(&write))
 
 	for offset := 0; offset < len(cell) && ctx.Err() == nil; offset += disk.PieceSize {
+		if offset > 0 && offset%streamWindowBytes < disk.PieceSize {
+			if err := s.waitForWindow(ctx, target.node, &write); err != nil {
+				cancel(err)
+				break
+			}
+		}
 		piece := cell[offset:min(offset+disk.PieceSize, len(cell))]
 		credit, err := s.acquireCredit(ctx, target.node, len(piece))
 		if err != nil {
@@ -64,14 +70,18 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			}
 		}, codec.Encode(&pieceHeader{Stream: write.Stream, Offset: int64(offset)}), piece)
 	}
-	select {
-	case reply := <-replies:
-		var report diskReport
-		_, err := report.UnmarshalMsg(reply)
-		return report.ID, err
-	case <-time.After(streamTimeout):
-		cancel(errStreamTimeout)
-	case <-ctx.Done():
+	for timeout := streamTimeout; ctx.Err() == nil; {
+		select {
+		case reply := <-replies:
+			var report diskReport
+			_, err := report.UnmarshalMsg(reply)
+			return report.ID, err
+		case <-time.After(timeout):
+			if timeout = s.fetchProgress(ctx, target.node, &write).RemainingTimeout; timeout <= 0 && len(replies) == 0 {
+				cancel(errStreamTimeout)
+			}
+		case <-ctx.Done():
+		}
 	}
 	s.options.Transport.Send(target.node, lane, methodAbort, codec.Encode(&pieceHeader{Stream: write.Stream}))
 	return 0, context.Cause(ctx)
@@ -98,6 +108,7 @@ type incomingStream struct {
 	hasPiece   chan struct{}
 	pieces     []receivedPiece
 	nextOffset int64
+	progressAt time.Time          // When the stream began, or the disk last took a piece.
 	taken      *transport.Request // Holds the piece that the disk is writing.
 }
 
@@ -113,7 +124,7 @@ func (s *Store) handleWrite(request *transport.Request) {
 		return
 	}
 	ctx, cancel := context.WithCancelCause(s.newContext(write.Class))
-	stream := &incomingStream{cancel: cancel, hasPiece: make(chan struct{}, 1)}
+	stream := &incomingStream{cancel: cancel, hasPiece: make(chan struct{}, 1), progressAt: time.Now()}
 	s.incoming.mutex.Lock()
 	s.incoming.streams[write.Stream] = stream
 	s.incoming.mutex.Unlock()
@@ -208,7 +219,7 @@ func (t *incomingTable) takePiece(stream *incomingStream) (piece []byte, found b
 		return nil, false
 	}
 	piece, stream.taken, stream.pieces[0] = stream.pieces[0].data, stream.pieces[0].request, receivedPiece{}
-	stream.pieces = stream.pieces[1:]
+	stream.pieces, stream.progressAt = stream.pieces[1:], time.Now()
 	t.bufferedBytes -= len(piece)
 	return piece, true
 }
@@ -220,9 +231,7 @@ func (t *incomingTable) endStream(id uint64, cause error) {
 	if stream := t.streams[id]; stream != nil {
 		delete(t.streams, id)
 		stream.cancel(cause)
-		for _, piece := range stream.pieces {
-			t.bufferedBytes -= len(piece.data)
-		}
+		t.bufferedBytes -= stream.countBufferedBytes()
 		stream.pieces = nil
 	}
 }

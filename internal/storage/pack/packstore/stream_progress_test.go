@@ -1,0 +1,30 @@
+package packstore
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/scheduler"
+	"github.com/epochstore/epochstore/internal/storage/disk"
+	"github.com/epochstore/epochstore/internal/storage/pack"
+)
+
+func TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses(t *testing.T) {
+	const pieceCount = 2*streamWindowBytes/disk.PieceSize + 2
+	for pieceDelay, expectedError := range map[time.Duration]error{2 * streamTimeout / (pieceCount / 2): nil, 2 * streamTimeout: ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 3, 3)
+			for _, n := range c.nodes {
+				n.writeDelay.Store(int64(pieceDelay))
+				defer n.writeDelay.Store(0)
+			}
+			start := time.Now()
+			_, err := c.nodes[0].Write(scheduler.WithClass(t.Context(), scheduler.ClassIngest), c.reserveID(), make([]byte, pieceCount*disk.PieceSize), pack.FullStrength)
+			if elapsed := time.Since(start); !errors.Is(err, expectedError) || elapsed < streamTimeout || err != nil && elapsed >= pieceDelay {
+				t.Errorf("pieceDelay=%v: Write returned %v after %v, expected %v after at least %v", pieceDelay, err, elapsed, expectedError, streamTimeout)
+			}
+		})
+	}
+}

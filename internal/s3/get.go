@@ -180,8 +180,16 @@ func (r *request) addLastModifiedHeader(modifiedAt int64) {
 
 func (r *request) addStoredHeaders(stored []object.Pair) {
 	r.http.SetContentType(defaultContentType)
+	omittedCount := 0
 	for _, header := range stored {
+		if len(header.Name) > maxRelayedNameLength && r.hasLoadBalancerHeader(headerLimitsNames) {
+			omittedCount++
+			continue
+		}
 		r.addHeader(cmp.Or(getStandardHeaderName(header.Name), header.Name), header.Value)
+	}
+	if omittedCount > 0 {
+		r.addHeader("x-amz-missing-meta", strconv.Itoa(omittedCount))
 	}
 	for _, parameter := range r.Query {
 		if name, found := strings.CutPrefix(parameter.Name, overridePrefix); found && getStandardHeaderName(name) != "" {

@@ -19,7 +19,12 @@ const (
 	headerHeld = "x-epochstore-held"
 	// headerRepeats503 says that the load balancer repeats a request on every node after a 503, and relays a 429 as a 503.
 	headerRepeats503 = "x-epochstore-repeats-503"
+	// headerLimitsNames says that the load balancer refuses a response with a header name beyond maxRelayedNameLength.
+	headerLimitsNames = "x-epochstore-limits-names"
 )
+
+// maxRelayedNameLength is HAProxy's fixed limit on a header name, in bytes.
+const maxRelayedNameLength = 255
 
 // notPrimaryDelay is how long the health checks of the generated HAProxy configuration take to mark a node down.
 // HAProxy does not pause between retries, so immediate refusals would exhaust them on the nodes of the former primary.

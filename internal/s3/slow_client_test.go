@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // fullSocket has a full send buffer. Like Linux, it accepts what fits when a write
@@ -40,4 +42,33 @@ func TestWriteTimesOutOnlyIfTheClientMakesNoProgress(t *testing.T) {
 			}
 		})
 	}
+}
+
+// proxySocket leads to a proxy that reads nothing until its client has taken a third of a send buffer of 4 MiB.
+type proxySocket struct {
+	fullSocket
+}
+
+func (s *proxySocket) Write(data []byte) (int, error) {
+	if readAt := s.filledAt.Add(time.Duration((4<<20)/3/s.bytesPerSecond) * time.Second); readAt.Before(s.expiry) {
+		time.Sleep(time.Until(readAt))
+		s.filledAt = time.Now()
+		return len(data), nil
+	}
+	time.Sleep(time.Until(s.expiry))
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestSlowDownloadThroughAProxyContinues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		write := func(bytesPerSecond int) error {
+			socket := &proxySocket{fullSocket{bytesPerSecond: bytesPerSecond, filledAt: time.Now()}}
+			_, err := (&clientConnection{Conn: socket, set: new(connectionSet), timeout: defaultClientTimeout}).Write(make([]byte, 1<<20))
+			return err
+		}
+		if err := write(64 << 10); err != nil {
+			t.Fatalf("Write at 64 KiB/s = %v, expected no error", err)
+		}
+		knownbug.ExpectFailure(t, "client3-02", write(16<<10))
+	})
 }

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,22 @@ func TestUnavailableShardAsksForNoRepetition(t *testing.T) {
 		time.Sleep(2 * time.Second) // The read lease expires.
 		request := s3client.Request{Method: http.MethodGet, Key: "key", Headers: []s3client.Header{{Name: "x-epochstore-repeats-503", Value: "true"}}}
 		f.requireStatus(topology.ClusterA, request, http.StatusTooManyRequests, "a read of a shard without a quorum")
+	})
+}
+
+func TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		longestName := "x-amz-meta-" + strings.Repeat("n", 244)
+		metadata := []s3client.Header{{Name: longestName, Value: "relayed"}, {Name: longestName + "n", Value: "long"}}
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Key: "key", Headers: metadata}, http.StatusOK, "the upload")
+		requireMetadata := func(headers []s3client.Header, expected ...string) {
+			response := f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodGet, Key: "key", Headers: headers}, http.StatusOK, "the read")
+			actual := []string{string(response.Header.Peek(longestName)), string(response.Header.Peek(longestName + "n")), string(response.Header.Peek("x-amz-missing-meta"))}
+			if !slices.Equal(actual, expected) {
+				f.t.Errorf("with the headers %v, the two values and the omitted count are %q, expected %q", headers, actual, expected)
+			}
+		}
+		requireMetadata(nil, "relayed", "long", "")
+		requireMetadata([]s3client.Header{{Name: "x-epochstore-limits-names", Value: "true"}}, "relayed", "", "1")
 	})
 }

@@ -113,23 +113,18 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
-| [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | open | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard) |
-| [units-10](bug-units-10.md) | SECURITY | open | `TestRevocationCancelsEditThatReliedOnInheritedGrant` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats` (internal/shard) |
-| [record-14-stop](bug-record-14-stop.md) | CRASH | open | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
-| [fix9-01](bug-fix9-01.md) | HANG | open | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |
-| [overload-log](bug-overload-log.md) | HANG | open | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
+| [client3-02](bug-client3-02.md) | PROMISE | open | `TestSlowDownloadThroughAProxyContinues` (internal/s3) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
-| [fix9-03](bug-fix9-03.md) | PROMISE | open | `TestRegrantCancelsGranteeEditOfSelfCopy` (internal/tools/keysearch) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
@@ -208,8 +203,11 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
+| [fix10-01](bug-fix10-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-conditions` (internal/tools/keysearch) |
+| [fix10-02](bug-fix10-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-tags` (internal/tools/keysearch) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
+| [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
 | [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
 | [guards-01](bug-guards-01.md) | SECURITY | fixed | `TestProtocol/RevokedKeyChangesNoSetting` (test/protocol) |
 | [guards-03](bug-guards-03.md) | SECURITY | fixed | `TestHeaderCannotOverridePresignedDigest` (internal/s3/auth) |
@@ -223,6 +221,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
 | [hist-09](bug-hist-09.md) | SECURITY | fixed | `TestGrantSparesAVersionBeneathAnUnreadTarget`, `TestPullGrantsNothingBeneathAnUnreadTarget`, `TestGrantWaitsForAnUnreadRemoval` (internal/replication) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
+| [leads2-01](bug-leads2-01.md) | SECURITY | fixed | `TestRenamedBucketBlocksPublicAccessAtClusterVersion2` (internal/control) |
 | [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
 | [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
 | [ops-07](bug-ops-07.md) | SECURITY | fixed | `TestIntactNodesNeverJoinASecondHistory` (internal/tools/simulation) |
@@ -239,6 +238,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-02](bug-units-02.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAStableRevocation` (internal/shard) |
 | [units-08](bug-units-08.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [units-09](bug-units-09.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [units-10](bug-units-10.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [units-11](bug-units-11.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [22.1](bug-22.1.md) | WRONG | fixed | `TestPullShowsNoRemovedVersion` (internal/replication) |
 | [22.11](bug-22.11.md) | WRONG | fixed | `TestUploadCreationChecksTheCurrentVersion` (internal/tools/simulation) |
@@ -306,6 +306,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
 | [ops-02](bug-ops-02.md) | CRASH | fixed | `TestServerCommandConvertsADirectoryOfTheFirstRelease` (test/upgrade) |
+| [record-14-stop](bug-record-14-stop.md) | CRASH | fixed | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [recovery-09](bug-recovery-09.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
 | [renewal-01](bug-renewal-01.md) | CRASH | fixed | `TestRenewalDuringAnAdoptionGrantsNoLease` (internal/control/controlrpc) |
 | [storage-05](bug-storage-05.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
@@ -314,6 +315,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation) |
 | [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation) |
 | [admin2-04](bug-admin2-04.md) | HANG | fixed | `TestNodeFetchesTheCatalogFromANodeThatItDoesNotKnow` (internal/control/coordinator) |
+| [admin3-02](bug-admin3-02.md) | HANG | fixed | `TestMoveToARemovedNodeIsRedirectedOnceThatNodeIsDown` (internal/control/coordinator) |
+| [admin3-03](bug-admin3-03.md) | HANG | fixed | `TestBitFlipNeverChangesAStoredConfiguration` (internal/control) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
@@ -333,6 +336,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
 | [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
 | [fix8-02](bug-fix8-02.md) | HANG | fixed | `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard) |
+| [fix9-01](bug-fix9-01.md) | HANG | fixed | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |
 | [haproxy](bug-haproxy.md) | HANG | fixed | `TestIdleClientsDoNotBlockOthers` (internal/deploy) |
 | [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
@@ -340,6 +344,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
 | [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
+| [overload-log](bug-overload-log.md) | HANG | fixed | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore) |
 | [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
 | [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
@@ -361,6 +366,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
 | [ci-5](bug-ci-5.md) | PROMISE | fixed | `TestOutageNeitherLosesNorPublishesObjects` (test/interop) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
+| [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
 | [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |
 | [clients-06](bug-clients-06.md) | PROMISE | fixed | `TestLongCopyOutlastsTheReadTimeoutOfItsClient`, `TestAbandonedCopyIsNotCommitted` (internal/s3), `TestEndpointForwardsInterimResponsesOfACopy` (internal/tools/devcluster) |
@@ -373,6 +379,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (internal/tools/simulation) |
+| [fix9-03](bug-fix9-03.md) | PROMISE | fixed | `TestReplay` and `TestSearch/copy-grantees` (internal/tools/keysearch) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
 | [headers](bug-headers.md) | PROMISE | fixed | `TestForwardedWritesReportTheirLeaseAndVersion` (internal/tools/simulation) |
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |

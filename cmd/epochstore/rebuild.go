@@ -32,8 +32,11 @@ func newRebuildCommand() *cobra.Command {
 		if errors.Is(err, control.ErrUndrained) {
 			return fmt.Errorf("%w; start it on its disks to drain them, or give them up with --write-off", err)
 		}
-		if err != nil || *noWait {
+		if err != nil {
 			return err
+		}
+		if printBodyWriteOffs(command, client.GetConfiguration(), cluster); *noWait {
+			return nil
 		}
 		command.PrintErrln("Copying. This continues if the command is interrupted; see: epochstore status --watch")
 		configuration, err := client.WaitUntil(command.Context(), func(c *control.Configuration) bool { return !c.Clusters[cluster].Rebuilding })
@@ -43,4 +46,10 @@ func newRebuildCommand() *cobra.Command {
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Cluster %s has a complete copy. Abandoned epochs: %v.\n", cluster, configuration.ListEpochs(control.EpochAbandoned))
 		return err
 	})
+}
+
+func printBodyWriteOffs(command *cobra.Command, configuration *control.Configuration, cluster topology.Site) {
+	if shards := configuration.Clusters[cluster].BodyWriteOffs; len(shards) > 0 {
+		command.PrintErrf("Shards %v are copied without the bodies that cluster %s cannot read. Afterwards, \"epochstore verify --bodies\" names those objects.\n", shards, cluster.GetPeer())
+	}
 }

@@ -68,6 +68,7 @@ var commandTypes = map[string]reflect.Type{
 	"finish_rebuild":      reflect.TypeFor[FinishRebuild](),
 	"restore_shards":      reflect.TypeFor[RestoreShards](),
 	"finish_restore":      reflect.TypeFor[FinishRestore](),
+	"write_off_bodies":    reflect.TypeFor[WriteOffBodies](),
 	"record_health":       reflect.TypeFor[RecordHealth](),
 	"change_settings":     reflect.TypeFor[ChangeSettings](),
 }

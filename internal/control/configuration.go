@@ -127,6 +127,8 @@ type Cluster struct {
 	// Restores holds the latest restore of each shard that had one in this Incarnation.
 	Restores map[topology.ShardID]ShardRestore `json:"restores,omitempty"`
 	Health   Health                            `json:"health,omitzero"`
+	// BodyWriteOffs lists the shards whose restore or rebuild does not wait for bodies that the peer cannot read.
+	BodyWriteOffs []topology.ShardID `json:"body_write_offs,omitempty"`
 	// UnfencedDeletions covers the deleted buckets whose fence may be missing from
 	// some shard, because the cluster was an unreachable standby.
 	UnfencedDeletions DeletionRange `json:"unfenced_deletions,omitzero"`

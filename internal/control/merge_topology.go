@@ -20,6 +20,7 @@ func (c *Configuration) mergeCluster(replaced *Configuration, site topology.Site
 			cluster.mergeShard(other, shard, c.takeRegister(replaced, makeShardRegister(site, shard)))
 		}
 		cluster.mergeDrainResults(other)
+		cluster.removeFinishedWriteOffs()
 	case !c.hasBeenPromotedSince(replaced, site) && c.takeRegister(replaced, register): // The replaced group rebuilt the cluster.
 		c.Clusters[site] = other
 		for shard := range topology.ShardID(c.ShardCount) {

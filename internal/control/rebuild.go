@@ -64,6 +64,7 @@ type FinishRebuild struct {
 func (f FinishRebuild) apply(c *Configuration, _ time.Time) error {
 	if cluster := c.Clusters[f.Cluster]; cluster.Incarnation == f.Incarnation {
 		cluster.Rebuilding = false
+		cluster.removeFinishedWriteOffs()
 	}
 	return nil
 }

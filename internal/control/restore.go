@@ -136,6 +136,7 @@ type FinishRestore struct {
 func (f FinishRestore) apply(c *Configuration, _ time.Time) error {
 	if cluster := c.Clusters[f.Cluster]; cluster != nil && cluster.IsRestoring(f.Shard) && cluster.Restores[f.Shard].Incarnation == f.Incarnation {
 		cluster.Restores[f.Shard] = ShardRestore{Incarnation: f.Incarnation}
+		cluster.removeFinishedWriteOffs()
 	}
 	return nil
 }

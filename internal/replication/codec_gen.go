@@ -154,8 +154,8 @@ func (z *chunkRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.SenderIncarnation)
 	o = msgp.AppendUint32(o, z.ReceiverIncarnation)
 	o, err = z.Shipped.MarshalMsg(o)
@@ -167,6 +167,7 @@ func (z *header) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.UsesPacks)
 	o = msgp.AppendUint32(o, uint32(z.ReadEpoch))
 	o = msgp.AppendUint32(o, z.Generation)
+	o = msgp.AppendBool(o, z.HasPlaceholder)
 	return
 }
 
@@ -243,6 +244,14 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasPlaceholder, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasPlaceholder")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +266,7 @@ func (z *header) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *header) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + z.Shipped.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -149,6 +149,7 @@ func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Recor
 // when it is called and during each attempt, but not between attempts or afterwards.
 func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
+		s.allowsPlaceholders = backoff == maxShipmentBackoff && w.areUnreadableBodiesWrittenOff()
 		record, outcome, err := w.attemptShipment(ctx, s)
 		if err == nil {
 			<-slots

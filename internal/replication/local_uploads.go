@@ -44,7 +44,7 @@ func (w *worker) shipLocalUpload(ctx context.Context, upload *shard.Upload) erro
 		if err != nil {
 			return err
 		}
-		err = w.shipChunk(ctx, request{lane: transport.LaneBackground, transfer: transfer}, chunk.StageChunk)
+		err = w.shipChunk(ctx, request{lane: transport.LaneBackground, transfer: transfer}, new(shipment), chunk)
 		if transfer.Close(); err != nil {
 			return err
 		}

@@ -33,14 +33,16 @@ type request struct {
 	readEpoch object.Epoch   // See header.ReadEpoch.
 	lane      transport.Lane // Zero selects the connection of the offer pipeline.
 	// transfer, if not nil, holds the request's credits of the link. callPeer closes it.
-	transfer *scheduler.Transfer
+	transfer       *scheduler.Transfer
+	hasPlaceholder bool // See header.HasPlaceholder.
 }
 
 // callPeer sends r in the class of ctx, and returns the reply.
 func (w *worker) callPeer(ctx context.Context, r request) (reply []byte, err error) {
 	sent := w.identity
 	sent.Shipped, sent.Class, sent.UsesPacks = r.shipped, scheduler.GetClass(ctx), w.Shard.GetBacklogBytes() >= minPackedBacklogBytes
-	sent.ReadEpoch = r.readEpoch
+	sent.ReadEpoch, sent.HasPlaceholder = r.readEpoch, r.hasPlaceholder
+	sent.UsesPacks = sent.UsesPacks && !r.hasPlaceholder // A pack would give the zeros a valid checksum.
 	lane, sentAt := cmp.Or(r.lane, transport.LaneReplication), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -51,6 +51,9 @@ type header struct {
 	ReadEpoch object.Epoch
 	// Generation is that of the control group whose configuration the sender has adopted.
 	Generation uint32
+	// HasPlaceholder says that zeros stand for the request's only body, which the sender cannot read. The receiver
+	// logs them under the checksum of the real bytes, so it has a lost body, which it repairs if a copy returns.
+	HasPlaceholder bool
 }
 
 // pullRequest asks for the receiver's changes of the epochs below Epoch.
@@ -86,15 +89,15 @@ func decodeCommand[T shard.Command](payload []byte) (T, []byte, error) {
 	return typed, bodies, err
 }
 
-// splitBodies returns the body of each offer that has one, after verifying it.
-func splitBodies(offers []shard.Offer, data []byte) ([][]byte, error) {
+// splitBodies returns the body of each offer that has one, after verifying it unless hasPlaceholder is set.
+func splitBodies(offers []shard.Offer, data []byte, hasPlaceholder bool) ([][]byte, error) {
 	bodies := make([][]byte, len(offers))
 	for index := range offers {
 		if !offers[index].HasBody {
 			continue
 		}
 		content := &offers[index].Record.Content
-		if content.Size < 0 || content.Size > int64(len(data)) || object.ComputeCRC(data[:content.Size]) != content.InlineCRC {
+		if content.Size < 0 || content.Size > int64(len(data)) || !hasPlaceholder && object.ComputeCRC(data[:content.Size]) != content.InlineCRC {
 			return nil, fmt.Errorf("body of offer %d (%d bytes) does not match its checksum", index, content.Size)
 		}
 		bodies[index], data = data[:content.Size], data[content.Size:]

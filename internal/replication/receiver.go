@@ -97,7 +97,7 @@ func (w *worker) stageChunk(ctx context.Context, received *header, payload []byt
 	switch {
 	case err != nil:
 		return nil, err
-	case object.ComputeCRC(data) != chunk.CRC:
+	case !received.HasPlaceholder && object.ComputeCRC(data) != chunk.CRC:
 		return nil, fmt.Errorf("chunk %d of blob %x does not match its checksum", chunk.Index, chunk.Blob)
 	case w.Group.GetShortage() != segmentlog.ShortageNone:
 		return nil, errDiskFull

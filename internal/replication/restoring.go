@@ -22,6 +22,15 @@ func (w *worker) waitUntilReconciled(ctx context.Context) error {
 	return nil
 }
 
+// areUnreadableBodiesWrittenOff reports whether a complete copy to the peer is under way that must not wait for an unreadable body.
+func (w *worker) areUnreadableBodiesWrittenOff() bool {
+	if !w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].HasBodyWriteOff(w.ID) {
+		return false
+	}
+	status, err := w.Shard.GetStatus()
+	return err == nil && status.IsCopying
+}
+
 func (w *worker) isReconciled() bool {
 	return w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation())
 }

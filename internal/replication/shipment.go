@@ -43,6 +43,8 @@ type shipment struct {
 	watch           *shard.ContentWatch  // Nil unless the content has chunks or is pinned.
 	isPinned        bool                 // See pinnedVersions.
 	pinnedBody      []byte               // See loadPinnedBody.
+
+	allowsPlaceholders bool // See header.HasPlaceholder.
 }
 
 // shipObject makes the peer merge the current record of an object. It returns
@@ -189,6 +191,9 @@ func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *objec
 	}
 	defer end()
 	record, body, err := w.readInlineObject(ctx, s, offered)
+	if record != nil && record.Content.Version == offered.Content.Version && w.needsPlaceholder(ctx, s, err) {
+		r.hasPlaceholder, body, err = true, make([]byte, record.Content.Size), nil
+	}
 	if err != nil || record == nil {
 		return nil, 0, err
 	}
@@ -206,6 +211,15 @@ func (w *worker) readInlineObject(ctx context.Context, s *shipment, offered *obj
 		return record, nil, err
 	}
 	return record, s.pinnedBody, nil
+}
+
+// needsPlaceholder reports whether s continues without a body whose read has returned readError, and logs that.
+func (w *worker) needsPlaceholder(ctx context.Context, s *shipment, readError error) bool {
+	if readError == nil || !s.allowsPlaceholders || ctx.Err() != nil {
+		return false
+	}
+	w.Logger.Error("copying an object without its unreadable body, which is written off", "bucket", s.key.Bucket, "key", s.key.Name, "error", readError)
+	return true
 }
 
 // offerLatestMetadata publishes the staged content of shipped. An edit that was
@@ -268,7 +282,7 @@ func (w *worker) shipChunks(ctx context.Context, s *shipment, record *object.Rec
 		}
 		transfers.Go(func() error {
 			defer end()
-			err := w.shipChunk(ctx, r, chunk.StageChunk)
+			err := w.shipChunk(ctx, r, s, chunk)
 			if err == nil {
 				w.progress.addStagedBytes(s.deferred, chunk.size)
 			}
@@ -312,15 +326,19 @@ func (w *worker) findMissingChunks(ctx context.Context, parts []object.Part) ([]
 	return missing, nil
 }
 
-func (w *worker) shipChunk(ctx context.Context, r request, chunk shard.StageChunk) error {
+func (w *worker) shipChunk(ctx context.Context, r request, s *shipment, chunk missingChunk) error {
 	buffer := chunkBuffers.GetOrNew()
 	defer chunkBuffers.Put(buffer)
 	data, crc, err := w.Shard.ReadChunk(ctx, chunk.Anchor, chunk.Blob, chunk.Index, buffer[:])
+	if !errors.Is(err, shard.ErrChunkDropped) && w.needsPlaceholder(ctx, s, err) {
+		r.hasPlaceholder, data = true, make([]byte, chunk.size)
+		crc, err = w.Shard.GetChunkCRC(chunk.Blob, chunk.Index)
+	}
 	if err != nil {
 		return err
 	}
 	chunk.CRC = crc
-	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk), data}
+	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk.StageChunk), data}
 	if _, err := w.callPeer(ctx, r); err != nil {
 		return err
 	}

@@ -114,6 +114,15 @@ func (s *Shard) ReadChunk(ctx context.Context, anchor, blob object.BlobID, index
 	return chunk, object.ComputeCRC(chunk), err
 }
 
+// GetChunkCRC returns the checksum of a chunk without reading its bytes.
+func (s *Shard) GetChunkCRC(blob object.BlobID, index uint32) (uint32, error) {
+	row, found, err := s.table.Load().Get(makeChunkKey(blob, index))
+	if err == nil && !found {
+		err = fmt.Errorf("blob %x, index %d: %w", blob, index, ErrChunkDropped)
+	}
+	return row.Body.CRC, err
+}
+
 // HasChunk reports whether the shard stores a chunk.
 func (s *Shard) HasChunk(blob object.BlobID, index uint32) (bool, error) {
 	_, found, err := s.table.Load().Get(makeChunkKey(blob, index))

@@ -98,6 +98,13 @@ func (o *Operator) WaitUntilSettled(ctx context.Context) (*control.Configuration
 // Rebuild replaces the lost cluster with running, empty nodes and starts the
 // copy from the primary. writeOff permits the loss of what the primary lacks.
 func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
+	if err := o.startRebuild(ctx, cluster, nodes, writeOff); err != nil || !writeOff {
+		return err
+	}
+	return o.writeOffBodies(ctx, cluster, nil)
+}
+
+func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
 		return err
 	}

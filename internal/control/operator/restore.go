@@ -31,6 +31,14 @@ type clusterInventory map[topology.NodeID]multiraft.Inventory
 // RestoreShards starts a new incarnation of those of candidates that have lost their quorum in cluster,
 // and returns them. Nil selects every shard. writeOff permits the loss of what the other cluster lacks.
 func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
+	restored, err := o.startRestores(ctx, cluster, candidates, writeOff)
+	if err == nil && writeOff { // This includes the restores that an earlier run has started.
+		err = o.writeOffBodies(ctx, cluster, candidates)
+	}
+	return restored, err
+}
+
+func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, candidates []topology.ShardID, writeOff bool) ([]topology.ShardID, error) {
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
 		return nil, err
@@ -87,7 +95,7 @@ func (o *Operator) RestoreShards(ctx context.Context, cluster topology.Site, can
 	}
 	if _, err = o.Submit(ctx, command); errors.Is(err, control.ErrConflict) && o.hasEpochBegunSince(ctx, configuration) {
 		// The loss of these shards starts an automatic failover at about the same time.
-		return o.RestoreShards(ctx, cluster, lost, writeOff)
+		return o.startRestores(ctx, cluster, lost, writeOff)
 	}
 	return lost, err
 }

@@ -29,7 +29,8 @@ func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeI
 	if err != nil {
 		return nil, err
 	}
-	voters := slices.Concat(SubtractNodes(c.Voters, stopped), SubtractNodes(next.Voters, c.Voters))
+	// A rebuild retires nodes before their votes have moved.
+	voters := slices.Concat(SubtractNodes(c.Voters, slices.Concat(stopped, c.Retired)), SubtractNodes(next.Voters, c.Voters))
 	if len(voters) < placement.MinVoterCount {
 		return nil, newInvalidError("only the nodes %v can vote, expected at least %d", voters, placement.MinVoterCount)
 	}

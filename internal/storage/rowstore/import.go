@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/storage/bodystore"
+	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
@@ -98,11 +99,12 @@ func (i *Import) replaceStagedRows(batch *Batch, rows []snapshot.Row, startKey, 
 	return missing, errors.Join(err, active.Close())
 }
 
-// mayUseReserve reports whether the import may continue on a full disk. One that replaces rows
-// may, because the bodies of the deleted ones are freed only when it is complete.
+// mayUseReserve reports whether the import may continue on a full disk. Any may use the part of the reserve that uploads
+// may have filled on its source. One that replaces rows may use more, because the bodies of the deleted ones are freed only when it is complete.
 func (i *Import) mayUseReserve() bool {
 	hasActiveRows, err := hasRows(i.table.active.Load())
-	return err == nil && hasActiveRows && i.table.store.log.GetSpace().HasRoomToCatchUp(snapshot.MaxBytesInFlight)
+	space := i.table.store.log.GetSpace()
+	return err == nil && (hasActiveRows || space.GetShortage() < segmentlog.ShortageNoUploads) && space.HasRoomToCatchUp(snapshot.MaxBytesInFlight)
 }
 
 func hasRows(tree *writeback.Tree) (found bool, err error) {

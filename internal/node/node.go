@@ -85,10 +85,10 @@ func startComponents(options Options, self config.Node) (*Node, error) {
 	n := &Node{options: options, self: self, scheduler: scheduler.New(), directory: options.Config.GetDataDirectory(options.ID)}
 	n.corruption = &corruptionMonitor{fileSystem: options.FS, path: options.FS.PathJoin(n.directory, corruptionFile), onFatal: options.OnFatal}
 	n.options.OnFatal = n.corruption.handleFatalError
-	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startPackStore, n.startPacking, n.startDataPath, n.startErasure,
+	steps := []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startPackStore, n.startPacking, n.startDataPath, n.startErasure,
 		n.joinPeers, n.startRevivedBucketDeletion, n.serveS3, n.serveAdmin}
 	if options.ID.GetSite() == topology.Witness {
-		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startErasure, n.joinPeers, n.serveAdmin}
+		steps = []func() error{n.loadCertificates, n.checkFirstReleaseHasStopped, n.openStorage, n.openRaftHost, n.startDiskMonitor, n.startErasure, n.joinPeers, n.serveAdmin}
 	}
 	for _, step := range append(steps, n.startQuarantineRemoval, n.corruption.finishStart) {
 		if err := step(); err != nil {

@@ -133,7 +133,7 @@ func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedO
 func TestSimulationCatchesMissingFsync(t *testing.T) {
 	t.Parallel()
 	const batchSize, lastSeed = 12, 72
-	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.file.SyncData();", "err := error(nil);"}
+	defect := patch{"internal/storage/segmentlog/writer.go", "err := w.syncFile();", "err := error(nil);"}
 	var output []byte
 	for seed := 1; seed <= lastSeed; seed += batchSize {
 		output, _ = defect.runGo(t, "test", "-vet=off", "-run", "^TestSeededFaults$", "./internal/tools/simulation",

@@ -18,6 +18,7 @@ var (
 	ErrClosed = errors.New("transport is closed")
 
 	errPeerSilent = errors.New("peer stopped responding")
+	errSuspended  = errors.New("transport is suspended")
 )
 
 // Error is a handler's error as the caller receives it. An error keeps its

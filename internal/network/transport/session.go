@@ -120,15 +120,15 @@ func (t *Transport) acceptConnections(listener net.Listener) {
 			continue
 		}
 		c := newConnection(t, nil)
-		if !t.startConnection(c, func() error { return t.serveAccepted(c, raw) }) {
+		s := &session{socket: newSocket(c, raw)}
+		if !t.startConnection(c, func() error { return t.serveAccepted(c, s) }) {
 			_ = raw.Close()
 			return
 		}
 	}
 }
 
-func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
-	s := &session{socket: newSocket(c, raw)}
+func (t *Transport) serveAccepted(c *connection, s *session) error {
 	var historyID string
 	config := t.newTLSConfig()
 	captureHistory(config, &historyID)
@@ -136,7 +136,7 @@ func (t *Transport) serveAccepted(c *connection, raw net.Conn) error {
 	timeout := time.AfterFunc(acceptHandshakeTimeout, c.cancel)
 	defer timeout.Stop()
 	if err := s.handshake(c.context); err != nil {
-		t.options.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr(), "error", err)
+		t.options.Logger.Debug("peer handshake failed", "address", s.socket.RemoteAddr(), "error", err)
 		return err
 	}
 	c.dialer.Store(&dialerHistory{node: s.peer, historyID: historyID})

@@ -107,6 +107,7 @@ type Transport struct {
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
+	isSuspended bool
 	goroutines  sync.WaitGroup
 }
 
@@ -190,6 +191,18 @@ func (t *Transport) SetRetiredNodes(ids []topology.NodeID) {
 	t.retiredNodes.Store(&retired)
 }
 
+// SetSuspended closes all connections if isSuspended is true, and fails every dial and accepted connection until
+// SetSuspended(false). Calls to Options.Self continue. It never blocks.
+func (t *Transport) SetSuspended(isSuspended bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isSuspended = isSuspended; isSuspended {
+		for c := range t.connections {
+			c.cancel() // Closes the socket. The connection's goroutines then fail its calls.
+		}
+	}
+}
+
 // Close fails every call in progress, closes the listener and all connections,
 // and waits for the transport's goroutines, JSON handlers included.
 func (t *Transport) Close() error {
@@ -225,6 +238,9 @@ func (t *Transport) startConnection(c *connection, serve func() error) bool {
 	defer t.mutex.Unlock()
 	if t.context.Err() != nil {
 		return false
+	}
+	if t.isSuspended {
+		serve = func() error { return errSuspended }
 	}
 	t.connections[c] = struct{}{}
 	t.goroutines.Go(func() {

@@ -35,6 +35,11 @@ type writer struct {
 // SetCommitInterval sets the shortest time between the starts of two group commits, which is zero at first.
 func (l *Log) SetCommitInterval(interval time.Duration) { l.commitInterval.Store(int64(interval)) }
 
+// GetSyncState returns the number of completed group commits, and whether an fsync is in progress. It never blocks.
+func (l *Log) GetSyncState() (syncCount uint64, isSyncing bool) {
+	return l.syncCount.Load(), l.isSyncing.Load()
+}
+
 func (w *writer) run() {
 	err := errors.Join(w.commitUntilClosed(), w.closeFile())
 	w.log.writerError = err
@@ -130,13 +135,19 @@ func (w *writer) writeExtents() error {
 		}
 		l.segments.setSize(segment, offset+uint32(len(extent.data)))
 	}
-	if err := w.file.SyncData(); err != nil {
+	if err := w.syncFile(); err != nil {
 		return err
 	}
 	l.durablePosition.Store(w.extents[len(w.extents)-1].getEndPosition())
 	l.pendingBytes.Add(-int64(length))
 	l.writtenBytes.Add(uint64(length))
 	return nil
+}
+
+func (w *writer) syncFile() error {
+	w.log.isSyncing.Store(true)
+	defer w.log.isSyncing.Store(false)
+	return w.file.SyncData()
 }
 
 func (w *writer) preallocateSpace(size int64) {
@@ -157,7 +168,7 @@ func (w *writer) preallocateSpace(size int64) {
 // only the newest segment can have a torn tail.
 func (w *writer) startSegment(segment uint32, header []byte) error {
 	if w.file != nil {
-		if err := errors.Join(w.file.SyncData(), w.closeFile()); err != nil {
+		if err := errors.Join(w.syncFile(), w.closeFile()); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/epochstore/epochstore/internal/scheduler/wait"
+)
+
+const (
+	// probeFile is written while the log completes no sync. Its content is never read.
+	probeFile     = replicaDirectory + "/probe"
+	probeInterval = 5 * time.Second
+	// stallTimeout equals the timeout of a pack disk.
+	stallTimeout = time.Minute
+	// The monitor counts checks instead of time, so that a pause of the process counts as one stallCheckInterval.
+	stallCheckInterval = time.Second
+	maxStallCheckCount = int(stallTimeout / stallCheckInterval)
+)
+
+// diskMonitor suspends the node's transport while its data disk is blocked, so that peers and operators handle
+// it as a node that is down. The process does not exit: it could not restart, and it resumes when the disk does.
+type diskMonitor struct {
+	fileSystem   vfs.FS
+	path         string // Of probeFile.
+	getSyncState func() (syncCount uint64, isSyncing bool)
+	setSuspended func(bool)
+	logger       *slog.Logger
+
+	isProbing      atomic.Bool
+	operationCount atomic.Uint64 // The file operations of probes that have returned.
+}
+
+func (n *Node) startDiskMonitor() error {
+	monitor := &diskMonitor{
+		fileSystem: n.options.FS, path: n.options.FS.PathJoin(n.directory, probeFile),
+		getSyncState: n.log.GetSyncState, setSuspended: n.transport.SetSuspended, logger: n.options.Logger,
+	}
+	n.stopLater(monitor.start())
+	return nil
+}
+
+func (m *diskMonitor) start() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { m.runProbes(ctx) })
+	running.Go(func() { m.runChecks(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (m *diskMonitor) runProbes(ctx context.Context) {
+	var previousSyncCount uint64
+	for wait.Sleep(ctx, probeInterval) == nil {
+		syncCount, _ := m.getSyncState()
+		if syncCount == previousSyncCount {
+			_ = m.writeProbe() // A disk that returns an error, such as ENOSPC, is not blocked.
+		}
+		previousSyncCount = syncCount
+	}
+}
+
+func (m *diskMonitor) writeProbe() error {
+	m.isProbing.Store(true)
+	defer m.isProbing.Store(false)
+	countOperation := func(err error) error {
+		m.operationCount.Add(1)
+		return err
+	}
+	file, err := m.fileSystem.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)
+	if countOperation(err) != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{0}, 0)
+	return errors.Join(countOperation(err), countOperation(file.Sync()), countOperation(file.Close()))
+}
+
+// runChecks performs no file operation. It logs after setSuspended, because the logger may write to the blocked disk.
+func (m *diskMonitor) runChecks(ctx context.Context) {
+	var previousSyncCount, previousOperationCount uint64
+	for stallCheckCount := 0; wait.Sleep(ctx, stallCheckInterval) == nil; {
+		syncCount, isSyncing := m.getSyncState()
+		operationCount := m.operationCount.Load()
+		isProbeStalled := m.isProbing.Load() && operationCount == previousOperationCount
+		if syncCount == previousSyncCount && (isSyncing || isProbeStalled) {
+			if stallCheckCount++; stallCheckCount == maxStallCheckCount {
+				m.setSuspended(true)
+				m.logger.Error("the data disk is blocked; closing peer connections until it responds", "timeout", stallTimeout)
+			}
+		} else {
+			if stallCheckCount >= maxStallCheckCount {
+				m.setSuspended(false)
+				m.logger.Info("the data disk responds; accepting peer connections")
+			}
+			stallCheckCount = 0
+		}
+		previousSyncCount, previousOperationCount = syncCount, operationCount
+	}
+}

@@ -812,8 +812,8 @@ func (z *Date) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(RegisterCount))
 	for za0001 := range z.Authority {
 		// array header, size 2
@@ -852,6 +852,11 @@ func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, string(z.FoundGrants[za0003].Grantee))
 		o = msgp.AppendUint8(o, uint8(z.FoundGrants[za0003].Permission))
+	}
+	o, err = z.UnboundBase.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnboundBase")
+		return
 	}
 	return
 }
@@ -1163,6 +1168,14 @@ func (z *Delegation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnboundBase.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnboundBase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1185,6 +1198,7 @@ func (z *Delegation) Msgsize() (s int) {
 	for za0003 := range z.FoundGrants {
 		s += 1 + msgp.StringPrefixSize + len(string(z.FoundGrants[za0003].Grantee)) + msgp.Uint8Size
 	}
+	s += z.UnboundBase.Msgsize()
 	return
 }
 

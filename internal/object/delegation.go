@@ -21,6 +21,9 @@ type Delegation struct {
 	// If a self-copy had inherited the ACL at Found, these are its Origin and Grants. Version does not identify such an ACL.
 	FoundOrigin Version
 	FoundGrants Grants
+	// UnboundBase replaces Base when newer content arrives: it is Base as if no bound edit had been made.
+	// It is zero if Base holds no bound edit at any depth, and in a nested Delegation.
+	UnboundBase ACL
 }
 
 // aclIndex is the index of the ACL in Versions.
@@ -83,7 +86,12 @@ func (r *Record) FindCancelledRegisters(merged *Record) Registers {
 
 // HasSameDelegations reports whether r and other agree on every Delegation. A merge can change one without raising a version.
 func (r *Record) HasSameDelegations(other *Record) bool {
-	return r.ACL.Delegation.isEqual(other.ACL.Delegation) && r.getUnboundACL().Delegation.isEqual(other.getUnboundACL().Delegation)
+	return r.ACL.Delegation.hasSameBases(other.ACL.Delegation) && r.getUnboundACL().Delegation.hasSameBases(other.getUnboundACL().Delegation)
+}
+
+// hasSameBases is isEqual, and also compares UnboundBase.
+func (d *Delegation) hasSameBases(other *Delegation) bool {
+	return d.isEqual(other) && (d == nil || d.UnboundBase.Version == other.UnboundBase.Version && d.UnboundBase.Delegation.isEqual(other.UnboundBase.Delegation))
 }
 
 func (d *Delegation) isEqual(other *Delegation) bool {
@@ -110,15 +118,67 @@ func (r *Record) getBoundACLContent() Version {
 
 // reviewDelegations updates the delegations of r, the merge of sources, with the writes that it has overwritten.
 func (r *Record) reviewDelegations(sources ...*Record) {
-	review := func(acl ACL) ACL {
-		for _, source := range sources {
-			acl = acl.raiseBase(source.ACL, source.getBoundACLContent()).raiseBase(*source.getUnboundACL(), Version{})
+	if r.ACL = r.ACL.reviewDelegation(r.Content.Version, sources); r.Unbound != nil {
+		r.Unbound = &Fields{Headers: r.Unbound.Headers, Tags: r.Unbound.Tags, ACL: r.Unbound.ACL.reviewDelegation(r.Content.Version, sources)}
+	}
+}
+
+// reviewDelegation returns a with the writes of sources merged beneath it, except the edits that are bound to a lower version than content.
+func (a ACL) reviewDelegation(content Version, sources []*Record) ACL {
+	if a.Delegation == nil {
+		return a
+	}
+	if content.After(a.Version) { // a is in the record of a key edit, and applies to the content of another record.
+		content = Version{}
+	}
+	isReplaced := func(boundContent Version) bool { return boundContent != Version{} && content.After(boundContent) }
+	selectBase := func(acl ACL) ACL {
+		if isReplaced(acl.findBaseContent()) {
+			return acl.revertToUnboundBase()
 		}
-		return acl.cancelIfStale(r.Content.Version, sources)
+		return acl
 	}
-	if r.ACL = review(r.ACL); r.Unbound != nil {
-		r.Unbound = &Fields{Headers: r.Unbound.Headers, Tags: r.Unbound.Tags, ACL: review(r.Unbound.ACL)}
+	reviewed := selectBase(a)
+	for _, source := range sources {
+		if boundContent := source.getBoundACLContent(); !isReplaced(boundContent) {
+			reviewed = reviewed.raiseBase(selectBase(source.ACL), boundContent)
+		}
+		reviewed = reviewed.raiseBase(selectBase(*source.getUnboundACL()), Version{})
 	}
+	if reviewed = reviewed.cancelIfStale(sources); reviewed.findBaseContent() != (Version{}) {
+		unbound := a.revertToUnboundBase()
+		for _, source := range sources {
+			unbound = unbound.raiseBase(source.getUnboundACL().revertToUnboundBase(), Version{})
+		}
+		reviewed.Delegation.UnboundBase = unbound.cancelIfStale(nil).Delegation.Base
+	}
+	return reviewed
+}
+
+// findBaseContent returns the content version of the bound edits beneath a, or zero if there is none.
+func (a ACL) findBaseContent() Version {
+	for d := a.Delegation; d != nil; d = d.Base.Delegation {
+		if d.BaseContent != (Version{}) {
+			return d.BaseContent
+		}
+	}
+	return Version{}
+}
+
+// revertToUnboundBase returns a as it is once the content has been replaced: cancelled at every depth, and above no bound edit.
+// The caller must derive its grants with cancelIfStale.
+func (a ACL) revertToUnboundBase() ACL {
+	if a.Delegation == nil {
+		return a
+	}
+	delegation := *a.Delegation
+	if a.findBaseContent() != (Version{}) {
+		delegation.Base = delegation.UnboundBase
+	}
+	delegation.Base, delegation.BaseContent, delegation.UnboundBase = delegation.Base.revertToUnboundBase(), Version{}, ACL{}
+	delegation.IsCancelled = true
+	a.Delegation = &delegation
+	return a
 }
 
 // raiseBase returns a with the write other merged into its base. boundContent is as Delegation.BaseContent.
@@ -159,13 +219,13 @@ func (d *Delegation) followInheritedBase() {
 	}
 }
 
-// cancelIfStale returns a as it applies to content. It is cancelled if a source shows that an older epoch has replaced its authority.
-func (a ACL) cancelIfStale(content Version, sources []*Record) ACL {
+// cancelIfStale returns a copy of a without UnboundBase. It is cancelled if one of sources shows that an older epoch has replaced its authority.
+func (a ACL) cancelIfStale(sources []*Record) ACL {
 	if a.Delegation == nil {
 		return a
 	}
 	delegation := *a.Delegation
-	delegation.Base = delegation.Base.cancelIfStale(content, sources)
+	delegation.Base, delegation.UnboundBase = delegation.Base.cancelIfStale(sources), ACL{}
 	delegation.followCancelledBase(a.Delegation.Base)
 	delegation.followInheritedBase()
 	for _, source := range sources {
@@ -178,10 +238,7 @@ func (a ACL) cancelIfStale(content Version, sources []*Record) ACL {
 		}
 	}
 	if a.Delegation = &delegation; delegation.IsCancelled {
-		a.Grants = nil
-		if delegation.BaseContent == (Version{}) || delegation.BaseContent == content {
-			a.Grants = IntersectGrants(delegation.Kept, delegation.Base.Grants)
-		}
+		a.Grants = IntersectGrants(delegation.Kept, delegation.Base.Grants)
 	}
 	return a
 }

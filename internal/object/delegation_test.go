@@ -70,6 +70,39 @@ func TestOlderEpochCancelsEditOfGrantee(t *testing.T) {
 	}
 }
 
+func TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee(t *testing.T) {
+	both := Grants{guestGrant, publicGrant}
+	upload := aclWrite{registers: AllRegisters, grants: both}
+	setBound := aclWrite{registers: ACLRegister, isBound: true, grants: Grants{guestGrant}}
+	setAsGrantee := aclWrite{registers: ACLRegister, authority: ContentRegister | ACLRegister, grants: Grants{guestGrant, publicGrant, granteeGrant}}
+	revoke := aclWrite{registers: ACLRegister}
+	restrictAsGrantee, setBoundAsGrantee := setAsGrantee, setAsGrantee
+	restrictAsGrantee.grants, setBoundAsGrantee.isBound = Grants{guestGrant}, true
+	shipped := upload.applyTo(Record{}, Version{1, 1})
+	replaced := applyWrites(shipped, 1, upload)
+	for name, test := range map[string]struct {
+		records  [3]Record
+		expected Grants
+	}{
+		"edit of the new content":      {[3]Record{replaced, applyWrites(shipped, 2, setBound), applyWrites(replaced, 3, setAsGrantee)}, setAsGrantee.grants},
+		"edit of the old content":      {[3]Record{replaced, shipped, applyWrites(shipped, 2, setBound, setAsGrantee)}, both},
+		"bound edit of another epoch":  {[3]Record{replaced, applyWrites(shipped, 2, setBound), applyWrites(shipped, 3, setAsGrantee)}, both},
+		"content that is not replaced": {[3]Record{shipped, applyWrites(shipped, 2, setBound), applyWrites(shipped, 3, setAsGrantee)}, setBound.grants},
+		"revocation beneath it":        {[3]Record{replaced, shipped, applyWrites(shipped, 2, revoke, setBound, setAsGrantee)}, nil},
+		"revocation of another epoch":  {[3]Record{replaced, applyWrites(shipped, 2, revoke), applyWrites(shipped, 3, setBound, setAsGrantee)}, nil},
+		"removal in a bound chain":     {[3]Record{replaced, shipped, applyWrites(applyWrites(shipped, 2, restrictAsGrantee, setBoundAsGrantee), 3, setAsGrantee)}, Grants{guestGrant}},
+		"two chains above it":          {[3]Record{replaced, shipped, applyWrites(applyWrites(shipped, 2, setBound, setAsGrantee), 3, setAsGrantee)}, both},
+		"two chains and a revocation":  {[3]Record{replaced, shipped, applyWrites(applyWrites(shipped, 2, revoke, setBound, setAsGrantee), 3, setAsGrantee)}, nil},
+	} {
+		for last := range test.records {
+			merged := Merge(Merge(test.records[(last+1)%3], test.records[(last+2)%3]), test.records[last])
+			if !slices.Equal(merged.ACL.Grants, test.expected) {
+				t.Errorf("%s, record %d merged last: the grants are %v, expected %v", name, last, merged.ACL.Grants, test.expected)
+			}
+		}
+	}
+}
+
 // drawDelegatedStates returns every record that two clusters hold during random writes, merges and failovers.
 func drawDelegatedStates(t *rapid.T) []Record {
 	version := Version{1, 1}

@@ -13,8 +13,11 @@ import (
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// fillRandomly prefers small values, so that commands meet each other's keys and positions.
-func fillRandomly(random *rand.Rand, value reflect.Value) {
+// maxPointerDepth bounds the recursion of fillRandomly in object.Delegation, which holds two ACLs that can each point to another.
+const maxPointerDepth = 8
+
+// fillRandomly prefers small values, so that commands meet each other's keys and positions. pointerDepth counts the pointers above value.
+func fillRandomly(random *rand.Rand, value reflect.Value, pointerDepth int) {
 	number := random.Uint64N(4)
 	if value.Kind() == reflect.Uint8 {
 		number = random.Uint64N(20)
@@ -31,19 +34,19 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		value.SetBool(number == 0)
 	case value.Kind() == reflect.String:
 		value.SetString("a/b"[:number])
-	case value.Kind() == reflect.Pointer && number > 0:
+	case value.Kind() == reflect.Pointer && number > 0 && pointerDepth < maxPointerDepth:
 		value.Set(reflect.New(value.Type().Elem()))
-		fillRandomly(random, value.Elem())
+		fillRandomly(random, value.Elem(), pointerDepth+1)
 	case value.Kind() == reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), int(number), int(number)))
 		for _, element := range value.Seq2() {
-			fillRandomly(random, element)
+			fillRandomly(random, element, pointerDepth)
 		}
 	case value.Kind() == reflect.Array && number == 0:
-		fillRandomly(random, value.Index(0))
+		fillRandomly(random, value.Index(0), pointerDepth)
 	case value.Kind() == reflect.Struct:
 		for _, field := range value.Fields() {
-			fillRandomly(random, field)
+			fillRandomly(random, field, pointerDepth)
 		}
 	}
 }
@@ -55,7 +58,7 @@ func TestEveryValidatedCommandApplies(t *testing.T) {
 		for range 2000 {
 			kind := max(1, random.IntN(len(commandConstructors)+8)-8) // A third are Writes.
 			command := commandConstructors[kind]()
-			fillRandomly(random, reflect.ValueOf(command).Elem())
+			fillRandomly(random, reflect.ValueOf(command).Elem(), 0)
 			data := EncodeCommand(command, make([]byte, random.IntN(4)))
 			if ValidateCommand(data, release.MaxClusterVersion) != nil {
 				refusalCount++

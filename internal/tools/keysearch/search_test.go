@@ -59,6 +59,7 @@ var spaces = []space{
 	{"sibling-conditions", []string{"enable put-public"}, "copy-private copy-public dated-set-public bound-set-private", bounds{3, 2, 2}},
 	{"sibling-tags", []string{"enable put-guest"}, "copy-guest bound-tag dated-tag guest-tag", bounds{3, 2, 2}},
 	{"copy-grantees", []string{"enable put-guest"}, "set-guest copy-guest guest-set-public+guest", bounds{3, 2, 2}},
+	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 

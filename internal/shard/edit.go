@@ -48,7 +48,9 @@ func (w *Write) editRecord(tx *transaction, row *recordRow, result *WriteResult)
 		return StatusApplied, err
 	}
 	// The edit has removed the derived ones.
-	err := errors.Join(tx.settleKey(row.key.GetObjectKey()), row.load(tx.getView(), row.key))
+	var changes keyChanges
+	changes.recordChange(row, &row.Record)
+	err := errors.Join(tx.settleChanges(row.key.GetObjectKey(), changes), row.load(tx.getView(), row.key))
 	result.Versions = new(row.Record.GetVersions())
 	return StatusApplied, err
 }

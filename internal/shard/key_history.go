@@ -26,6 +26,18 @@ func isRemoval(key object.Key, record *object.Record) bool {
 	return record.Content.Deleted && key.IsVersion() && !key.GetVersion().After(record.Content.Version)
 }
 
+// newPastVersion returns the named version in a row, after removals and the prefix tombstone at purge.
+func newPastVersion(rowKey []byte, stored *storedRecord, removals map[object.Key]object.Version, purge object.Version) *pastVersion {
+	past := &pastVersion{key: decodeRecordKey(rowKey), record: stored.Record}
+	past.position = past.key.GetVersionID()
+	past.applyRemoval(removals[past.key])
+	applyCoveringVersion(&past.record, purge)
+	return past
+}
+
+// hasExisted reports false if the row holds only edits of a version that has yet to arrive.
+func (p *pastVersion) hasExisted() bool { return p.record.IsVisible() || isRemoval(p.key, &p.record) }
+
 func (p *pastVersion) existedAt(version object.Version) bool {
 	return version.After(p.position.Version) && (p.record.IsVisible() || p.record.Content.Version.After(version))
 }
@@ -67,10 +79,8 @@ func (v view) loadHistory(key object.Key, edits keyEdits, removals map[object.Ke
 	versions := []*pastVersion{nullRow}
 	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
 	err = scanValues(v.rows, makeRecordKey(first), makeRecordKey(end), func(rowKey []byte, stored *storedRecord) bool {
-		past := &pastVersion{key: decodeRecordKey(rowKey), record: stored.Record}
-		past.position = past.key.GetVersionID()
-		past.applyRemoval(removals[past.key])
-		if applyCoveringVersion(&past.record, purge); past.record.IsVisible() || isRemoval(past.key, &past.record) {
+		past := newPastVersion(rowKey, stored, removals, purge)
+		if past.hasExisted() {
 			versions = append(versions, past)
 		}
 		return !past.record.IsVisible() || past.position.Version.After(v.state.Stable) ||
@@ -173,20 +183,18 @@ func (tx *transaction) recordNullRemoval(key object.Key, removed *object.Content
 	return tx.replaceRecord(&row, &tombstone, rowstore.Body{})
 }
 
-// orderNullVersions ends each past null version no later than the next one began.
-func (tx *transaction) orderNullVersions(history keyHistory) error {
+// orderNullVersions ends each past null version no later than the next one began. It returns those that it has changed.
+func (h keyHistory) orderNullVersions() (changed []*pastVersion) {
 	next := object.HighestVersion
-	for _, past := range history.versions {
+	for _, past := range h.versions {
 		if !past.isNull() || past.position.Version == next { // A tombstone can arrive before the write that replaces its null version.
 			continue
 		}
 		if past.record.Content.Version.After(next) {
 			past.record.SetVersions(object.AllRegisters, next)
-			if err := tx.storeMetadata(past.key, &past.record); err != nil {
-				return err
-			}
+			changed = append(changed, past)
 		}
 		next = past.position.Version
 	}
-	return nil
+	return changed
 }

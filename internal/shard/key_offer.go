@@ -94,20 +94,21 @@ func (v view) listSelfCopies(key object.Key) (keyEdits, error) {
 // If the object has key edits, it also returns merged with the versions that they will give it, unless a higher version arrives.
 func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object.Record) (isChanged bool, shown *object.Record, err error) {
 	_, isChanged = findReplacedNullVersion(v.state.Stable, local, offer)
-	if isUnsettled, err := v.isUnsettled(offer.Key); err != nil || !isUnsettled {
+	if isUnsettled, err := v.isUnsettled(offer.Key); err != nil || !isUnsettled || !offer.Key.IsObjectOrVersion() {
 		return isChanged, nil, err
 	}
-	copies, err := v.listSelfCopies(offer.Key)
+	cache := v.getEditCache(offer.Key.GetObjectKey())
+	edits, err := cache.listReportedEdits(v)
+	var copies keyEdits
+	if err == nil && cache.mayHaveSelfCopies() {
+		copies, err = v.listSelfCopies(offer.Key)
+	}
 	isChanged = isChanged || slices.ContainsFunc(copies, func(edit *keyEdit) bool { return edit.inheritRegisters(offer.Key, &offer.Record) })
-	if err != nil || !merged.HasContent() || !offer.Key.IsObjectOrVersion() {
+	if err != nil || !merged.HasContent() || len(edits) == 0 {
 		return isChanged, nil, err
 	}
-	key, position := offer.Key.GetObjectKey(), merged.GetPosition()
-	edits, err := v.scanKeyEdits(key.MakeKeyEditPrefix(), maxReportedKeyEdits)
-	if err != nil || len(edits) == 0 {
-		return isChanged, nil, err
-	}
-	hiddenSince, err := v.findEarliestAbove(key, position, edits[0].Version, edits[len(edits)-1].Version)
+	position := merged.GetPosition()
+	hiddenSince, err := cache.findHiddenSince(v, position)
 	shown = new(*merged)
 	for _, edit := range edits {
 		if position != edit.Found && hiddenSince.After(edit.Version) && edit.matchesContent(&merged.Content, position) {

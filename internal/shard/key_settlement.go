@@ -91,6 +91,11 @@ func (tx *transaction) storeIfChanged(key object.Key, stored, record *object.Rec
 
 // settleKey derives the effect of an object's key edits and implicit delete marker. It merges the stable edits into the versions, and removes them.
 func (tx *transaction) settleKey(key object.Key) error {
+	return tx.settleChanges(key, keyChanges{needsFullHistory: true})
+}
+
+// settleChanges is settleKey for an object that has had only the given changes. It skips the versions that they cannot affect.
+func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
 	source := tx.getView()
 	if isUnsettled, err := source.isUnsettled(key); err != nil || !isUnsettled {
 		return err
@@ -102,12 +107,16 @@ func (tx *transaction) settleKey(key object.Key) error {
 	if err != nil {
 		return err
 	}
-	history, err := source.loadHistory(key, edits, nil)
+	stableCount, _ := slices.BinarySearchFunc(edits, tx.state.Stable, func(edit *keyEdit, stable object.Version) int { return edit.Version.GetPrevious().Compare(stable) })
+	changes.needsFullHistory = changes.needsFullHistory || stableCount > 0
+	history, err := source.loadAffectedHistory(key, edits, changes)
 	if err != nil {
 		return err
 	}
-	if err := tx.orderNullVersions(history); err != nil {
-		return err
+	for _, past := range history.orderNullVersions() {
+		if err := tx.storeMetadata(past.key, &past.record); err != nil {
+			return err
+		}
 	}
 	if err := tx.settlePastMarkers(history); err != nil {
 		return err
@@ -115,7 +124,6 @@ func (tx *transaction) settleKey(key object.Key) error {
 	if err := tx.settleImplicitMarker(history); err != nil {
 		return err
 	}
-	stableCount, _ := slices.BinarySearchFunc(edits, tx.state.Stable, func(edit *keyEdit, stable object.Version) int { return edit.Version.GetPrevious().Compare(stable) })
 	history.assignTargets(edits, tx.state.Stable)
 	tree, snapshotIndexes := buildEditTree(edits), edits.listSnapshotIndexes()
 	for index, edit := range edits {

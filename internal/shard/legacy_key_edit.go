@@ -59,16 +59,21 @@ func (v view) applyLegacyKeyEdits(key object.Key, version *object.Record) error 
 		return nil
 	}
 	key = key.GetObjectKey()
+	cache := v.getEditCache(key)
+	if cache.lacksLegacyEdits {
+		return nil
+	}
 	sentinel := makeRecordKey(makeKeyEditSentinel(key))
 	if _, found, err := v.rows.Get(sentinel); err != nil || !found {
 		return err
 	}
-	edited := *version
+	edited, rowCount := *version, 0
 	err := scanValues(v.rows, sentinel, makeRecordKey(makeFollowingKey(key.MakeKeyEditKey(object.Version{}))), func(rowKey []byte, edit *storedRecord) bool {
 		edited = applyLegacyKeyEdit(edited, decodeRecordKey(rowKey).GetVersion(), edit.Record)
+		rowCount++
 		return true
 	})
-	*version = edited
+	*version, cache.lacksLegacyEdits = edited, err == nil && rowCount == 1 // The first row is the sentinel.
 	return err
 }
 

@@ -176,6 +176,8 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 	tx.state.observeEpochAndRevision(m.Epoch, m.Revision)
 	outcomes := make([]Outcome, len(m.Offers))
 	for index, units := 0, m.Units; index < len(m.Offers); {
+		tx.buffers.keyChanges.reset()
+		tx.buffers.editCache = keyEditCache{}
 		if len(units) > 0 && units[0].Start == index {
 			unit := units[0]
 			if units = units[1:]; m.needsPlan(&tx.state, unit) {
@@ -191,7 +193,7 @@ func (m *Merge) apply(tx *transaction) (any, error) {
 			outcomes[index], err = m.mergeOffer(tx, &m.Offers[index], body)
 		}
 		if err == nil {
-			err = tx.settleKey(m.Offers[index].Key.GetObjectKey())
+			err = tx.settleChanges(m.Offers[index].Key.GetObjectKey(), tx.buffers.keyChanges)
 		}
 		if index++; err != nil {
 			return nil, err
@@ -220,11 +222,13 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 	tx.state.observeEpochAndRevision(offer.Record.GetLatestVersion().Epoch, 0)
 
 	content := &offer.Record.Content
-	row := &tx.buffers.row
-	effect, merged, err := m.evaluateOffer(tx.getView(), tx.holdsEpoch(), row, offer)
+	row, source := &tx.buffers.row, tx.getView()
+	source.editCache = &tx.buffers.editCache
+	effect, merged, err := m.evaluateOffer(source, tx.holdsEpoch(), row, offer)
 	if err != nil || effect.Changed == 0 {
 		return effect.Outcome, err
 	}
+	tx.buffers.editCache = keyEditCache{}
 	if !m.IsLegacy && merged.Content.Deleted {
 		if wouldRegress, err := tx.wouldRegress(row, offer); wouldRegress || err != nil {
 			return OutcomeNeedContent, err
@@ -256,6 +260,7 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 			return 0, err
 		}
 	}
+	tx.buffers.keyChanges.recordChange(row, &merged)
 	if err := tx.replaceRecord(row, &merged, body); err != nil {
 		return 0, err
 	}

@@ -82,12 +82,15 @@ func (m *Merge) storePending(tx *transaction, unit Unit, effects []OfferEffect) 
 	}
 	if !pending.isStored {
 		tx.state.PendingCount++
+	} else if pending.SenderIncarnation < tx.state.Copy.PeerIncarnation { // The discarded offers may include a revocation.
+		tx.buffers.keyChanges.needsFullHistory = true
 	}
 	key := pending.Offers[0].Key.GetObjectKey()
 	pending.SenderIncarnation = m.SenderIncarnation
 	tx.setValue(makePendingKey(key), pending)
 	for index := range pending.Offers {
 		if offer := &pending.Offers[index]; !offer.Key.IsObjectOrVersion() {
+			tx.buffers.keyChanges.needsFullHistory = true
 			if err := tx.markUnsettled(offer.Key, &offer.Record); err != nil {
 				return err
 			}

@@ -23,6 +23,7 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	if err != nil {
 		return err
 	}
+	history.orderNullVersions() // settleChanges may not have read them.
 	history.assignTargets(edits, source.state.Stable)
 	tree := buildEditTree(edits)
 	if last := edits.countThrough(position.Version); last < len(edits) && edits[last].isSelfCopy() {

@@ -33,6 +33,8 @@ type buffers struct {
 	replacement storedRecord
 	comparison  []byte
 	usage       usageChanges
+	keyChanges  keyChanges   // Of the unit that is being merged.
+	editCache   keyEditCache // Of that unit.
 	// The last pages of the queues.
 	dirtyPage, tombstonePage queuePage
 }
@@ -45,8 +47,9 @@ type rowReader interface {
 
 // view is a shard's rows, with a state that is not newer than they are.
 type view struct {
-	rows  rowReader
-	state *state
+	rows      rowReader
+	state     *state
+	editCache *keyEditCache // May be nil.
 }
 
 func (s *Shard) getView() view { return view{rows: s.table.Load(), state: s.published.Load()} }

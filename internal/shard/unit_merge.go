@@ -26,6 +26,7 @@ type unitPlan struct {
 // evaluateOffers returns a plan in which each offer has the effect that it would have alone.
 func (m *Merge) evaluateOffers(s *Shard, source view, offers []Offer) (plan *unitPlan, err error) {
 	plan = &unitPlan{offers: offers, effects: make([]OfferEffect, len(offers)), merged: make([]object.Record, len(offers))}
+	source.editCache = new(keyEditCache)
 	for index := 0; index < len(offers) && err == nil; index++ {
 		plan.effects[index], plan.merged[index], err = m.evaluateOffer(source, s.ownsEpoch(source.state.Version.Epoch), new(recordRow), &offers[index])
 	}
@@ -293,7 +294,7 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 	if err := m.storePending(tx, unit, effects); err != nil {
 		return err
 	}
-	return tx.settleKey(offers[0].Key.GetObjectKey())
+	return tx.settleChanges(offers[0].Key.GetObjectKey(), tx.buffers.keyChanges)
 }
 
 // mergeInheritedRegisters merges a deferred offer without its edited registers, if it is the key edit of a self-copy. The rest of

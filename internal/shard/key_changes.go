@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+//msgp:ignore keyChanges historyRange
+
+// What settleVersion derives for a version depends on its own row, the key edits, whether it is the target of each, and
+// for a self-copy its sources. So a change of named versions alone affects only those versions, the self-copies, and each
+// edit's previous and new target. Neither target is beneath the highest unchanged version that existed at the edit.
+
+// keyChanges describes the changed rows of one object.
+type keyChanges struct {
+	positions        []object.VersionID // Of named versions.
+	needsFullHistory bool               // Any version may be affected.
+}
+
+func (c *keyChanges) reset() { *c = keyChanges{positions: c.positions[:0]} }
+
+// recordChange adds to c the replacement of row by record.
+func (c *keyChanges) recordChange(row *recordRow, record *object.Record) {
+	switch namespace := row.key.GetNamespace(); {
+	case namespace == object.NamespaceUploads || namespace == object.NamespaceParts:
+	case row.key.IsVersion() && !(row.Record.Content.Flags | record.Content.Flags).MayCoverVersions():
+		c.positions = append(c.positions, row.key.GetVersionID())
+	default:
+		c.needsFullHistory = true
+	}
+}
+
+// historyRange selects the rows from start down to the first one that isLast accepts.
+type historyRange struct {
+	start  object.VersionID
+	isLast func(*pastVersion) bool
+}
+
+// listAffectedRanges returns, highest start first, the ranges that hold the versions that c can affect and those on which they depend.
+func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, stable object.Version) (ranges []historyRange) {
+	isChanged := make(map[object.VersionID]bool, len(c.positions))
+	addInterval := func(highest, lowest object.VersionID) {
+		ranges = append(ranges, historyRange{highest, func(past *pastVersion) bool { return past.position.Compare(lowest) <= 0 }})
+	}
+	addTargets := func(write object.Version) {
+		ranges = append(ranges, historyRange{object.VersionID{Version: write}, func(past *pastVersion) bool {
+			return !isChanged[past.position] && past.existedAt(write)
+		}})
+	}
+	for _, position := range c.positions {
+		isChanged[position] = true
+		addInterval(position, position)
+	}
+	for _, edit := range edits {
+		if addTargets(edit.Version); edit.isSelfCopy() {
+			addInterval(edit.getCopyPosition(), edit.Found)
+		}
+	}
+	if null.Flags&object.ContentIsImplicitMarker != 0 && null.Version.After(stable) {
+		addTargets(null.Version)
+	}
+	slices.SortFunc(ranges, func(x, y historyRange) int { return y.start.Compare(x.start) })
+	return ranges
+}
+
+// loadAffectedHistory is loadHistory without the versions that settleChanges does not need for changes.
+func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyChanges) (keyHistory, error) {
+	if v.state.PendingCount > 0 {
+		pending, err := v.loadPending(key)
+		if err != nil {
+			return keyHistory{}, err
+		}
+		// The discarded offers of a retired sender may include a revocation.
+		changes.needsFullHistory = changes.needsFullHistory || pending.isStored && len(pending.Offers) == 0
+	}
+	if changes.needsFullHistory {
+		return v.loadHistory(key, edits, nil)
+	}
+	var null recordRow
+	purge, err := v.findPrefixVersion(key)
+	if err := errors.Join(err, null.load(v, key)); err != nil {
+		return keyHistory{}, err
+	}
+	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable), purge)
+	if err != nil {
+		return keyHistory{}, err
+	}
+	if slices.ContainsFunc(named, (*pastVersion).isNull) { // Its end depends on rows outside of the ranges.
+		return v.loadHistory(key, edits, nil)
+	}
+	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
+	versions, err := v.addPendingVersions(key, slices.Insert(named, 0, nullRow), purge)
+	slices.SortStableFunc(versions, compareHighestFirst)
+	return keyHistory{versions: versions, nullRow: nullRow}, err
+}
+
+// scanHistoryRanges returns the past versions of key in ranges, which must be in descending order of start. It reads no row twice.
+func (v view) scanHistoryRanges(key object.Key, ranges []historyRange, purge object.Version) (versions []*pastVersion, err error) {
+	first, end := key.MakeVersionKey(object.VersionID{Version: object.HighestVersion}), key.MakeVersionKey(object.CurrentVersionID)
+	rows, err := v.rows.NewIterator(makeRecordKey(first), makeRecordKey(end))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	var past *pastVersion // The row of the iterator.
+	for _, selected := range ranges {
+		isBeforeStart := past == nil || past.position.Compare(selected.start) > 0
+		for ; isBeforeStart || !selected.isLast(past); isBeforeStart = false {
+			var isValid bool
+			if isBeforeStart {
+				isValid = rows.SeekGE(makeRecordKey(key.MakeVersionKey(selected.start)))
+			} else {
+				isValid = rows.Next()
+			}
+			if !isValid {
+				return versions, nil
+			}
+			var stored storedRecord
+			if err := decodeValue(rows.Key(), rows.Row(), &stored); err != nil {
+				return nil, err
+			}
+			if past = newPastVersion(rows.Key(), &stored, nil, purge); past.hasExisted() {
+				versions = append(versions, past)
+			}
+		}
+	}
+	return versions, nil
+}

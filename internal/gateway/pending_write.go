@@ -61,7 +61,7 @@ func (write *pendingWrite) setEditRules(lease Lease) error {
 		acl.Delegation = object.NewDelegation(write.found, edit.Authority, lease.Epoch, acl.Grants)
 	}
 	switch {
-	case !write.hasKeyUnits() || write.selfCopy != nil:
+	case !write.hasKeyUnits():
 	case edit.Authority != 0 || edit.Restricted != 0:
 		write.EditFlags |= shard.EditIsByGrantee
 	case edit.HasDateCondition && !write.hasVersionID:

@@ -84,3 +84,49 @@ func TestBoundRevocationReachesUnshippedSelfCopy(t *testing.T) {
 		t.Errorf("cluster a holds %v, expected a private current version", versions)
 	}
 }
+
+// putMultipartVersion adds a private version by a multipart upload in epoch 1, and returns its version.
+func (e *testEndpoint) putMultipartVersion() object.Version {
+	e.startUpload(OperationCreateUpload)
+	part := e.uploadPart(1, 1)
+	content := object.Content{Upload: &testUploadID, Size: part.Size, Parts: []object.Part{part}}
+	return e.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationPut, Versioning: VersioningEnabled, Record: &object.Record{Content: content}}).Version
+}
+
+// makeBoundGrant returns a bound edit in epoch that sets a public ACL and a tag.
+func makeBoundGrant(epoch object.Epoch) *Write {
+	record := makePublicRecord()
+	record.Tags.Values = []object.Pair{{Name: "access", Value: "shared"}}
+	return &Write{
+		ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationEdit, Versioning: VersioningEnabled,
+		Record: record, Registers: object.TagsRegister | object.ACLRegister, EditFlags: EditBound,
+	}
+}
+
+func (e *testEndpoint) checkCurrentVersionIsUnedited(t *testing.T, expected object.Version) {
+	record, _ := e.read(testKey.MakeVersionKey(object.CurrentVersionID))
+	if record.Content.Version != expected || len(record.ACL.Grants) != 0 || len(record.Tags.Values) != 0 {
+		t.Errorf("the current version %v has the grants %v and the tags %v, expected %v with none", record.Content.Version, record.ACL.Grants, record.Tags.Values, expected)
+	}
+}
+
+func TestBoundEditOfMultipartUploadGrantsNothingOnSelfCopy(t *testing.T) {
+	link := newTestLink(t)
+	source := link.a.putMultipartVersion()
+	link.finishMaintenance()
+	copied := link.b.write(&Write{
+		ClusterVersion: release.VersionKeyUnits, Epoch: 2, Operation: OperationPut, Versioning: VersioningEnabled,
+		Record: &object.Record{Content: object.Content{Source: &source}}, Registers: object.HeadersRegister | object.ACLRegister,
+	}).Target.Version
+	requireStatus(t, link.a.write(makeBoundGrant(3)), StatusApplied)
+	link.b.shipKeyUnit()
+	link.a.checkCurrentVersionIsUnedited(t, copied)
+}
+
+func TestBoundEditDoesNotReachMultipartUploadWithSameMD5(t *testing.T) {
+	link, _ := startSiblingTest(t)
+	uploaded := link.a.putMultipartVersion()
+	requireStatus(t, link.b.write(makeBoundGrant(2)), StatusApplied)
+	link.b.shipKeyUnit()
+	link.a.checkCurrentVersionIsUnedited(t, uploaded)
+}

@@ -25,6 +25,7 @@ const (
 	// EditIsByGrantee says that another version with the same bytes may not permit the edit. With EditBound, it only removes grants from one.
 	EditIsByGrantee
 	// EditHasDateCondition says that another version with the same bytes may fail the edit's condition. It too only removes grants from one.
+	// The shard adds it to a bound edit of a multipart upload, whose copies have another ETag.
 	EditHasDateCondition
 )
 

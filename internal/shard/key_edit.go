@@ -48,16 +48,14 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 	found := &row.Record
 	needsKeyEdit := w.mayBeStale(tx, found)
 	edit, registers := w.describeKeyEdit(found), w.selectRegisters(found)
+	write := *w
 	if w.EditFlags&EditBound != 0 {
-		if edit.Flags |= object.KeyEditIsBound; w.EditFlags&(EditIsByGrantee|EditHasDateCondition) != 0 {
-			edit.Flags |= object.KeyEditOnlyRestricts
-			edit.record.Headers.Values, edit.record.Tags.Values, registers = nil, nil, registers&object.ACLRegister
-		}
+		write.EditFlags = w.selectBoundFlags(found)
+		registers = edit.bindToContent(write.EditFlags, registers)
 		needsKeyEdit = needsKeyEdit && w.hasKeyUnits() && found.HasContent() && registers != 0
 	}
 	switch {
 	case found.HasContent():
-		write := *w
 		if needsKeyEdit && w.hasKeyUnits() && row.key.IsObject() {
 			write.EditFlags |= EditBound // Another null version that drains in need not be the target.
 		}
@@ -84,6 +82,27 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 		return StatusApplied, err
 	}
 	return StatusApplied, tx.settleKey(w.Key)
+}
+
+// selectBoundFlags returns the flags of w, which is bound to the content of found.
+func (w *Write) selectBoundFlags(found *object.Record) EditFlags {
+	if w.hasKeyUnits() && found.Content.Upload != nil {
+		return w.EditFlags | EditHasDateCondition
+	}
+	return w.EditFlags
+}
+
+// bindToContent makes e the key edit of a bound write with flags. It returns those of registers that e writes in other versions.
+func (e *keyEdit) bindToContent(flags EditFlags, registers object.Registers) object.Registers {
+	if e.Flags |= object.KeyEditIsBound; flags&(EditIsByGrantee|EditHasDateCondition) == 0 {
+		return registers
+	}
+	e.Flags |= object.KeyEditOnlyRestricts
+	if registers.Has(object.TagsRegister) { // Otherwise a self-copy inherits the values.
+		e.record.Tags.Values = nil
+	}
+	e.record.Headers.Values = nil
+	return registers & object.ACLRegister
 }
 
 // describeKeyEdit returns the key edit of w, without its version.
@@ -138,7 +157,11 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 		edit.Flags |= object.KeyEditOnlyRestricts
 	}
 	if w.EditFlags&EditBound != 0 {
-		propagated = 0
+		propagated &= edit.bindToContent(w.selectBoundFlags(&current), registers)
+	}
+	if edit.isBoundRestriction() && registers.Has(object.ACLRegister) { // The origin lets a merge cancel a grantee's edit of the copy.
+		w.Record.ACL.Origin = tx.state.Version
+		w.Record.ACL.Origin.Sequence++
 	}
 	if status, err := w.addVersion(tx, current, result); err != nil || status != StatusApplied {
 		return status, err
@@ -220,6 +243,11 @@ func (e *keyEdit) getEditedRegisters() (registers object.Registers) {
 // isRevocation reports whether e writes an ACL that adds no grant to its target.
 func (e *keyEdit) isRevocation() bool {
 	return e.record.ACL.Version == e.Version && (len(e.record.ACL.Grants) == 0 || e.Flags&object.KeyEditOnlyRestricts != 0)
+}
+
+// isBoundRestriction reports whether another version with the bytes that e found may fail its condition or its authorization.
+func (e *keyEdit) isBoundRestriction() bool {
+	return e.Flags&object.KeyEditIsBound != 0 && e.Flags&object.KeyEditOnlyRestricts != 0
 }
 
 // getInheritedRegisters returns the registers that a self-copy takes from its source.
@@ -308,12 +336,17 @@ func (e *keyEdit) findInheritedChange(version *object.Record, position object.Ve
 	for stored.ACL.Delegation != nil { // A grantee's edit of the copy depends on the ACL beneath it.
 		stored.ACL = stored.ACL.Delegation.Base
 	}
+	if change.Tags.Version == position.Version {
+		change.Tags = stored.Tags // See endInheritance.
+	}
+	if e.isBoundRestriction() && e.getEditedRegisters().Has(object.ACLRegister) {
+		// The condition of the copy may fail for a sibling, so the copy loses the stated grants that the sibling lacks. See deriveCopy.
+		change.ACL.Origin = position.Version
+		return change, findDifferentValues(&stored, &change) & (e.getInheritedRegisters() | object.ACLRegister)
+	}
 	change.ACL.Origin = change.ACL.GetOrigin()
 	if registers = findDifferentValues(&stored, &change); stored.ACL.Origin != change.ACL.Origin {
 		registers |= object.ACLRegister
-	}
-	if change.Tags.Version == position.Version {
-		registers &^= object.TagsRegister // See endInheritance.
 	}
 	return change, registers & e.getInheritedRegisters()
 }
@@ -329,7 +362,8 @@ func (e *keyEdit) matchesContent(content *object.Content, position object.Versio
 	if e.Flags&object.KeyEditIsBound == 0 || e.hasSameOrigin(position) {
 		return true // The copy of a multipart upload has another MD5.
 	}
-	return content.MD5 == e.record.Content.MD5 && (e.Flags&object.KeyEditFoundNull == 0 || content.Flags&object.ContentHasVersionID != 0)
+	hasSameETag := content.MD5 == e.record.Content.MD5 && (content.Upload == nil || e.Flags&object.KeyEditOnlyRestricts != 0) // See selectBoundFlags.
+	return hasSameETag && (e.Flags&object.KeyEditFoundNull == 0 || content.Flags&object.ContentHasVersionID != 0)
 }
 
 // findDifferentValues compares the tags and the grants of x and y.

@@ -14,7 +14,7 @@ import (
 )
 
 // maxPointerDepth bounds the recursion of fillRandomly in object.Delegation, which holds two ACLs that can each point to another.
-const maxPointerDepth = 8
+const maxPointerDepth = 6
 
 // fillRandomly prefers small values, so that commands meet each other's keys and positions. pointerDepth counts the pointers above value.
 func fillRandomly(random *rand.Rand, value reflect.Value, pointerDepth int) {

@@ -236,6 +236,9 @@ func (e *execution) runWrite(s *step) (isCommitted bool) {
 		if date := head.Header.Peek("last-modified"); s.isDated && head.CheckStatus() == nil {
 			condition = s3client.Header{Name: "if-unmodified-since", Value: string(date)}
 		}
+		if s.action == actionCopy {
+			condition.Name = "x-amz-copy-source-" + condition.Name
+		}
 		if e.observeCluster(w.site); s.isBound {
 			request.Headers = append(request.Headers, condition)
 		}

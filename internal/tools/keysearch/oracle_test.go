@@ -160,7 +160,7 @@ func (s *singleStore) removeVersion(id object.VersionID) {
 // above them and edits the key. A copy that would replace its source is only an edit.
 func (s *singleStore) applySelfCopy(w *committedWrite) {
 	sourceIndex := s.findVersion(w.found)
-	index := sourceIndex
+	index, allowedGrants := sourceIndex, aclPublic|aclGuest
 	if w.versioning == control.VersioningEnabled || w.found.id != w.addedID {
 		added := w.found
 		if index < len(s.versions) {
@@ -178,6 +178,9 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		}
 		if sibling := s.versions[index:sourceIndex].findIndex(object.CurrentVersionID); mayBeStale && sibling >= 0 {
 			added.inheritFromSibling(s.versions[index+sibling], s.versions[min(sourceIndex, len(s.versions)-1)])
+			if w.isDated { // Exception: the sibling has another date, so the copy adds no grant to it.
+				allowedGrants = s.versions[index+sibling].acl
+			}
 		}
 		if !mayBeStale {
 			added.origin, added.aclVersion = w.label, w.version
@@ -186,7 +189,9 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 		s.insertVersion(index, w.addedID, added)
 		s.restrictVersions(index+1, sourceIndex+1, w)
 	}
-	s.applyEdit(w, index)
+	if s.applyEdit(w, index); index < len(s.versions) && s.versions[index].acl&^allowedGrants != 0 {
+		s.versions[index].acl &= allowedGrants
+	}
 }
 
 // inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
@@ -223,6 +228,9 @@ func (s *singleStore) applyEdit(w *committedWrite, foundIndex int) {
 	// Exception: the target did not authorize the guest, and has another date. A bound edit grants nothing on another upload.
 	isOtherUpload := foundIndex < len(s.versions) && s.versions[targetIndex].origin != s.versions[foundIndex].origin
 	if w.isDated || w.isBound && w.setsACL() && isOtherUpload || w.user == guestName && (w.versioning != "" || w.isBound || w.action == actionSetTags) {
+		if target := &s.versions[targetIndex]; w.action == actionCopy && !w.isDated && w.matchesVersion(*target) {
+			target.headers = w.label
+		}
 		s.restrictVersions(targetIndex, targetIndex+1, w)
 	} else if w.matchesVersion(s.versions[targetIndex]) {
 		s.editVersion(targetIndex, w)

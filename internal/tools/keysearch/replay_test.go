@@ -1,11 +1,15 @@
 package keysearch
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // removedVersionSteps leaves enough tombstones to fill the first part of a unit.
@@ -104,6 +108,10 @@ var regressions = map[string]string{
 	"a cancelled edit above a bound one removes those of another grantee": "put-guest | bound-set-private failover put-deferred-guest guest-set-public+guest failover bound-set-private bound-set-public+guest to-primary@1 guest-set-public+guest",
 	"a cancelled edit above a bound one undoes the revocation beneath it": "put-guest | put-public+guest failover set-private bound-set-guest guest-set-public+guest",
 	"a self-copy misses a bound revocation beneath a cancelled edit":      "enable put-public+guest | bound-set-guest failover guest-set-public+guest copy-public+guest",
+	"a bound self-copy misses a self-copy from before the drain":          "enable put-public | copy-public failover bound-copy-private",
+	"a bound self-copy publishes a self-copy from before the drain":       "enable put-private | copy-private failover bound-copy-public",
+	"a self-copy with a date condition restores a grant of its sibling":   "enable put-public+guest | failover copy-private failover dated-copy-public",
+	"a grantee relies on a grant that a copy with a date condition loses": "enable put-public | failover copy-private failover dated-copy-guest guest-set-public+guest",
 	"a pending upload denies the copy of a self-copy":                     "enable put-public | failover copy-public copy-public put-chunked-private failover pull",
 	"a pending self-copy denies the copy of a self-copy":                  "enable put-public | failover copy-public pull tag failover pull copy-public failover set-private@1 delete@1 copy-public failover put-deferred-private pull",
 	"a snapshot counts as the authority of a grantee":                     "enable put-guest | failover put-guest failover set-guest pull guest-set-public+guest put-deferred-public",
@@ -125,4 +133,18 @@ func TestReplay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The oracle accepts this history, so the test reads the result itself.
+func TestEditWithDateConditionKeepsTagsOfSibling(t *testing.T) {
+	const siblingTagLabel = 3
+	var failure error
+	synctest.Test(t, func(t *testing.T) {
+		c, d := parseCandidate("enable put-public | failover copy-public tag failover dated-tag copy-public"), startDeployment(t)
+		d.runHistory(c.setup, c.steps, false)
+		if current := d.readVersions(topology.ClusterA)[0]; current.tags != siblingTagLabel {
+			failure = fmt.Errorf("the current version is %v, expected tags=%d", current, siblingTagLabel)
+		}
+	})
+	knownbug.ExpectFailure(t, "fix11-03", failure)
 }

@@ -60,6 +60,7 @@ var spaces = []space{
 	{"sibling-tags", []string{"enable put-guest"}, "copy-guest bound-tag dated-tag guest-tag", bounds{3, 2, 2}},
 	{"copy-grantees", []string{"enable put-guest"}, "set-guest copy-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
+	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
 }
 

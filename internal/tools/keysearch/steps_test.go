@@ -105,6 +105,8 @@ func defineSteps() history {
 		addStep(step{action: actionPut, acl: grants, baseSize: deferredBodySize}, "put-deferred-%s", grants)
 		addStep(step{action: actionPut, acl: grants, baseSize: chunkedBodySize}, "put-chunked-%s", grants)
 		addStep(step{action: actionCopy, acl: grants}, "copy-%s", grants)
+		addStep(step{action: actionCopy, acl: grants, isBound: true}, "bound-copy-%s", grants)
+		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true}, "dated-copy-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants}, "set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true}, "bound-set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true, isDated: true}, "dated-set-%s", grants)

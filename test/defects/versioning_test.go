@@ -17,6 +17,10 @@ var grantReachesNoncurrentVersions = patch{
 	"internal/shard/key_edit.go", "isTarget := position == e.target", "isTarget := position == e.target || len(e.record.ACL.Grants) > 0 && position.Compare(e.Found) > 0",
 }
 
+var keyEditOmitsACL = patch{
+	"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "w.writeKeyEdit(tx, edit, registers&^object.ACLRegister)",
+}
+
 func TestChaosCatchesReadThatIgnoresDeleteMarkers(t *testing.T) {
 	currentVersionIgnoresMarkers.requireChaosViolation(t, []string{"jump-clock"})
 }
@@ -40,9 +44,8 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "func(object.Registers) error { return nil }(registers)",
 		}, "has the tag"},
 		"a grant reaches the noncurrent versions that drain in": {grantReachesNoncurrentVersions, "has the ACL 1"},
-		"a revocation spares the versions that drain in": {patch{
-			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "w.writeKeyEdit(tx, edit, registers&^object.ACLRegister)",
-		}, "publishes the private version"},
+		// Whether a read sees a revoked version during the drain depends on scheduling, so TestUnitTestsCatchDefectsOfVersioning checks that.
+		"a revocation spares the versions that drain in": {keyEditOmitsACL, "has the ACL"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.requireTestFailure(t, "./internal/tools/simulation", "TestVersionsAcrossEpochs", test.expectedOutput)
@@ -61,6 +64,9 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 		}, "./internal/shard", "TestVersionsConvergeUnderDelayedAndRepeatedOffers", "ends with versions"},
 		"a grant reaches the noncurrent versions that drain in": {
 			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay/a_grant_reaches_a_noncurrent_version", "violates privacy",
+		},
+		"a revocation spares the versions that drain in": {
+			keyEditOmitsACL, "./internal/tools/keysearch", "TestReplay/a_self-copy_misses_an_edit_of_its_removed_null_source", "violates privacy",
 		},
 		"an edit misses a target beneath the version that it found": {patch{
 			"internal/shard/key_history.go", "!h.wasFoundRemoved(edit, stable)", "true",

@@ -172,14 +172,14 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 
 // writeSnapshot precedes a write to row at the last version issued. It keeps writes of an earlier epoch, which a self-copy in one of the
 // peer's epochs since then must inherit. That includes a stable edit, because the offer of the copy may have been read before that edit arrived.
-// It also includes a stable self-copy, which may be a sibling.
+// It also includes a stable self-copy, which may be a sibling, and what mayOverwriteKeyEdit reports.
 func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
 	record := row.Record
 	record.RemoveDerivedEdits()
 	versions, isUndrained := record.GetVersions(), tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
 	if !slices.ContainsFunc(versions[:], func(version object.Version) bool {
 		return version.Epoch+1 < w.Epoch && (version.After(tx.state.Stable) || isUndrained && record.HasContent() && version.After(record.Content.GetOrigin()))
-	}) {
+	}) && (!isUndrained || !w.mayOverwriteKeyEdit(&row.Record, tx.state.Stable)) {
 		return nil
 	}
 	snapshot := &keyEdit{
@@ -190,6 +190,16 @@ func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
 		snapshot.Flags |= object.KeyEditFoundNull
 	}
 	return w.writeKeyEdit(tx, snapshot, 0)
+}
+
+// mayOverwriteKeyEdit reports whether the tags or the ACL of record may be from a key edit of an earlier epoch than that of w.
+// A self-copy of that epoch does not carry the edit, which may be collected before the copy arrives.
+func (w *Write) mayOverwriteKeyEdit(record *object.Record, stable object.Version) bool {
+	origin := record.Content.GetOrigin()
+	isKeyEdit := func(version object.Version) bool {
+		return version.Epoch > origin.Epoch && version.Epoch < w.Epoch && (record.Underived != nil || !version.After(stable))
+	}
+	return record.HasContent() && (isKeyEdit(record.Tags.Version) || isKeyEdit(record.ACL.Version))
 }
 
 // listKeyEdits returns the key edits of an object.

@@ -18,6 +18,12 @@ type testKeyVersion struct {
 	object.VersionInfo
 	tag      string
 	isPublic bool
+
+	tagsEdit, aclEdit object.Version // The last edits. Only testSingleStore.editKey sets them.
+}
+
+func (v testKeyVersion) hasSameValues(other testKeyVersion) bool {
+	return v.VersionInfo == other.VersionInfo && v.tag == other.tag && v.isPublic == other.isPublic
 }
 
 func describeKeyVersion(record *object.Record) testKeyVersion {
@@ -57,21 +63,41 @@ func (s testSingleStore) editKey(w testKeyWrite, registers object.Registers) {
 		case v.Flags.IsDeleteMarker():
 		case isFound && w.Operation == OperationEdit, index == 0 && w.Versioning != VersioningExact:
 			if registers.Has(object.TagsRegister) {
-				v.tag = w.values.tag
+				v.tag, v.tagsEdit = w.values.tag, w.version
 			}
 			if registers.Has(object.ACLRegister) {
-				v.isPublic = w.values.isPublic
+				v.isPublic, v.aclEdit = w.values.isPublic, w.version
 			}
 		case w.Versioning != VersioningExact && registers.Has(object.ACLRegister) && v.GetPosition().Compare(w.found.GetPosition()) > 0:
-			v.isPublic = v.isPublic && w.values.isPublic
+			if v.isPublic && !w.values.isPublic {
+				v.isPublic, v.aclEdit = false, w.version
+			}
 		}
 	}
+}
+
+// findCopySource returns the values that a self-copy of s[foundIndex], whose upload is origin, inherits. They are those
+// of the highest sibling, if there is one, after the edits that a later epoch has made to the found version.
+func (s testSingleStore) findCopySource(foundIndex int, origin object.Version) testKeyVersion {
+	found := s[foundIndex]
+	index := slices.IndexFunc(s[:foundIndex], func(v testKeyVersion) bool { return v.Source == origin })
+	if index < 0 {
+		return found
+	}
+	sibling := s[index]
+	if found.tagsEdit.Epoch > sibling.Version.Epoch && found.tagsEdit.After(sibling.tagsEdit) {
+		sibling.tag = found.tag
+	}
+	if found.aclEdit.Epoch > sibling.Version.Epoch {
+		sibling.isPublic = sibling.isPublic && found.isPublic
+	}
+	return sibling
 }
 
 func (s testSingleStore) addSelfCopy(w testKeyWrite) testSingleStore {
 	added, source, registers := w.values, testKeyVersion{tag: w.found.tag}, w.Registers
 	if index := slices.IndexFunc(s, func(v testKeyVersion) bool { return v.VersionInfo == w.found.VersionInfo }); index >= 0 {
-		source = s[index]
+		source = s.findCopySource(index, added.Source)
 	}
 	if !registers.Has(object.TagsRegister) {
 		added.tag = source.tag
@@ -280,7 +306,7 @@ func TestKeyEditsConvergeToASingleStore(t *testing.T) {
 		}
 		requireExpected := func(moment string) {
 			for _, endpoint := range link.listEndpoints() {
-				if actual := endpoint.listKeyVersions(); !slices.Equal(actual, expected) {
+				if actual := endpoint.listKeyVersions(); !slices.EqualFunc(actual, expected, testKeyVersion.hasSameValues) {
 					t.Fatalf("after the %s, cluster %s holds %v, expected %v", moment, endpoint.cluster, actual, expected)
 				}
 			}

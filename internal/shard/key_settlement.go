@@ -138,6 +138,13 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
 			return err
 		}
 	}
+	for _, index := range snapshotIndexes {
+		if stableCount > 0 && index >= stableCount {
+			if err := tx.settleSnapshot(history, tree, edits[index], stableCount); err != nil {
+				return err
+			}
+		}
+	}
 	for index := range stableCount {
 		tx.batch.Delete(makeRecordKey(edits[index].MakeKey(key)))
 	}
@@ -219,6 +226,19 @@ func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snap
 		}
 	}
 	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
+}
+
+// settleSnapshot merges the first stableCount of tree.edits into snapshot, for a self-copy that arrives after their removal.
+func (tx *transaction) settleSnapshot(history keyHistory, tree *editTree, snapshot *keyEdit, stableCount int) error {
+	for _, past := range history.listVersionsAt(snapshot.Found) {
+		if past.record.HasContent() {
+			version, raised := object.Record{Content: past.record.Content, Tags: snapshot.record.Tags, ACL: snapshot.record.ACL}, *snapshot
+			if tree.applyEdits(&version, snapshot.Found, 0, stableCount); raised.raiseInheritedRegisters(&version) {
+				return tx.storeMetadata(snapshot.MakeKey(history.nullRow.key), &raised.record)
+			}
+		}
+	}
+	return nil
 }
 
 // deriveCopySource sets the source of edit, which is tree.edits[index] or one of its siblings.

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: a benchmark on separate machines
 - Test: `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore)
-- Cost: while packing is overdue, a shard admits 80% of its rate, so a sustained load that only the log could take now gets `SlowDown`. A background fragment needs a round trip per 16 MiB. The effect on peak throughput was not measured
+- Cost: while packing is overdue and the log exceeds its disk's free space, a shard admits 80% of the rate of packing. A background fragment needs a round trip per 16 MiB. The effect on peak throughput was not measured
 
 In the test, all 480 uploads were accepted while 162 were packed. In the second run of [record-23](bug-record-23.md), where log and packs shared one capped disk, pack writes timed out and the log kept growing.
 
@@ -20,4 +20,5 @@ On real processes, 2 x 3 nodes with two shards, `set-disk-rate 4MB` and `pack_ag
 | Before | 764 MiB, still growing | 155 MiB |
 | After | At most 398 MiB in samples 30 s apart, and 235 MiB at the end | 667 MiB |
 
+Those runs precede [overload-slow-disk](bug-overload-slow-disk.md), since which the limit waits until the log exceeds its disk's free space, and a fragment far behind the others times out.
 The limit does not apply to the other cluster's backlog, and a new leader measures the rate anew.

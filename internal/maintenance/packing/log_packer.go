@@ -72,6 +72,11 @@ func (p *logPacker) observeDrain() bool {
 	return p.options.GetConfiguration().HasUndrainedEpoch() && (p.options.Scheduler.IsDraining() || p.backlogBytes < previousBytes)
 }
 
+// isLogFillingDisk reports whether the log is larger than the free space of its disk.
+func (p *logPacker) isLogFillingDisk() bool {
+	return p.options.Log.GetSpace().GetFreeBytes() < p.options.Log.GetStatistics().SizeBytes
+}
+
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	p.ages.advanceAgedPosition(p.options.Log.GetEndPosition(), p.options.PackAge, p.observeDrain())
 	if !p.options.Packs.CanWriteFullStrength() {
@@ -79,8 +84,8 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
 	position, minCost := p.ages.agedPosition, p.getPackSize()/minPackDivisor
-	if log := p.options.Log; log.GetSpace().GetFreeBytes() < log.GetStatistics().SizeBytes {
-		position = log.GetEndPosition() // The log is filling its disk.
+	if p.isLogFillingDisk() {
+		position = p.options.Log.GetEndPosition()
 	}
 	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
 		minCost = 0
@@ -95,14 +100,22 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	return err
 }
 
-// packBodies packs the bodies up to a position of the log, except for a remainder below minCost. It reports its rate to limiter.
+// packBodies packs the bodies up to a position of the log, except for a remainder below minCost.
+// While the log is filling its disk, it reports its rate to limiter.
 func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int64, limiter *uploadLimiter) (hasMoved, hasRemainder bool, err error) {
 	if err := p.lock.Acquire(ctx, 1); err != nil {
 		return false, false, err
 	}
 	defer p.lock.Release(1)
 	limiter.beginRound()
-	target, bodyCount := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, movedBytes: &p.packedBytes, observePack: limiter.observePack}, 0
+	observePack := func(cost int64) {
+		if p.isLogFillingDisk() {
+			limiter.observePack(cost)
+		} else {
+			p.limiter.removeLimit() // The log can buffer the uploads, whatever delays packing.
+		}
+	}
+	target, bodyCount := relocator{worker: p.worker, slots: p.logPacks, writer: p.writer, movedBytes: &p.packedBytes, observePack: observePack}, 0
 	walkError := p.Shard.WalkLogBodies(ctx, func(body shard.StoredBody) bool {
 		if body.Body.Location.GetEndPosition() > position {
 			return false

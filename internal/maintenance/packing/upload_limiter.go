@@ -18,7 +18,8 @@ func (s *Service) AdmitUpload(id topology.ShardID, byteCount int) bool {
 }
 
 // uploadLimiter keeps a shard's uploads below the rate of packing, from an overdue round until a round
-// ends in time. Only completed packs set the limit and a failure removes it, so failed disks refuse no upload.
+// ends in time or the log's disk has ample free space.
+// Only completed packs set the limit and a failure removes it, so failed disks refuse no upload.
 type uploadLimiter struct {
 	overdueDelay time.Duration // Also how far a burst of uploads may be ahead of the limit.
 

@@ -40,6 +40,8 @@ type machine struct {
 	clockOffset atomic.Int64
 	isLeaving   atomic.Bool // The test has removed the node, so it may stop.
 
+	logAvailableBytes atomic.Uint64 // If not zero, the log appears to be on a separate disk with this much space.
+
 	// Each has its own stream, so that the number of file operations does not change what a crash keeps.
 	crashRandom   *rand.Rand
 	latencyRandom *rand.Rand
@@ -50,6 +52,19 @@ func (m *machine) drawDiskLatency() time.Duration {
 	m.latencyMutex.Lock()
 	defer m.latencyMutex.Unlock()
 	return drawDuration(m.latencyRandom, 0, time.Duration(m.diskLatency.Load()))
+}
+
+// logSpaceFS applies machine.logAvailableBytes.
+type logSpaceFS struct {
+	vfs.FS
+	machine *machine
+}
+
+func (f logSpaceFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if byteCount := f.machine.logAvailableBytes.Load(); byteCount > 0 && strings.HasSuffix(path, node.LogDirectory) {
+		return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: byteCount}, nil
+	}
+	return f.FS.GetDiskUsage(path)
 }
 
 // process is one run of a node. From the instant at which it crashes, nothing
@@ -80,7 +95,7 @@ func (m *machine) start() {
 		ID:           m.id,
 		OnFatal:      p.handleFatalError,
 		Logger:       d.logger.With(slog.Any("node", m.id)),
-		FS:           errorfs.Wrap(&faultinject.Disk{FS: p.disk, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
+		FS:           errorfs.Wrap(&faultinject.Disk{FS: logSpaceFS{p.disk, m}, Faults: &m.diskFaults}, errorfs.InjectorFunc(p.interceptFileOperation)),
 		TLS:          m.tls,
 		ListenPeer:   p.listen,
 		DialPeer:     p.dial,

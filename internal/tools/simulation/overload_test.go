@@ -46,29 +46,65 @@ func TestUploadsBeyondTheRateOfTheDisksGetSlowDown(t *testing.T) {
 	})
 }
 
+// startSlowPacking delays each fragment of cluster a by 5 s, and gives each log logAvailableBytes. The result uploads one key.
+func (f packingFixture) startSlowPacking(logAvailableBytes uint64) (isUploadAccepted func(key string) bool) {
+	delayFragments := func(operation errorfs.Op) error {
+		if isFragmentSync(operation) {
+			time.Sleep(5 * time.Second)
+		}
+		return nil
+	}
+	for _, m := range f.listMachines(topology.ClusterA) {
+		m.process.trap.Store(&delayFragments)
+		m.logAvailableBytes.Store(logAvailableBytes)
+	}
+	client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterA)[0], f.makeWorkloadOptions("", nil).Client))
+	f.t.Cleanup(client.CloseIdleConnections)
+	return func(key string) bool {
+		var response s3client.Response
+		require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: key, Body: make([]byte, packedBodySize)}, &response))
+		status := response.Header.StatusCode()
+		if status != http.StatusOK && !bytes.Contains(response.Body, []byte("<Code>SlowDown</Code>")) {
+			f.t.Fatalf("the upload of %s has status %d, expected 200 or SlowDown", key, status)
+		}
+		return status == http.StatusOK
+	}
+}
+
+// The limiter sees only the times at which packs complete, so slow disks stand for every cause of late packing.
+func TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace(t *testing.T) {
+	runPackingTest(t, func(f packingFixture) {
+		isUploadAccepted := f.startSlowPacking(diskBytes / 2)
+		// One call fills 12 packs, which take 60 s. A limit would admit fewer than 60 of its uploads.
+		uploadKeys := func(prefix string) {
+			for index := range 96 {
+				if !isUploadAccepted(fmt.Sprint(prefix, index)) {
+					f.t.Errorf("the upload of %s%d got SlowDown, expected 200", prefix, index)
+					return
+				}
+			}
+		}
+		uploadKeys("initial")
+		time.Sleep(55 * time.Second)
+		uploadKeys("during-overdue-round")
+		var compaction sync.WaitGroup
+		compaction.Go(func() {
+			if _, err := f.operator.Compact(f.t.Context()); err != nil {
+				f.t.Errorf("Compact returned %v, expected nil", err)
+			}
+		})
+		time.Sleep(25 * time.Second) // The periodic round ends, and compact takes the lock.
+		uploadKeys("during-compact")
+		for _, m := range f.listMachines(topology.ClusterA) {
+			m.process.trap.Store(nil)
+		}
+		compaction.Wait()
+	})
+}
+
 func TestUploadsBeyondTheRateOfPackingGetSlowDown(t *testing.T) {
 	runPackingTest(t, func(f packingFixture) {
-		delayFragments := func(operation errorfs.Op) error {
-			if isFragmentSync(operation) {
-				time.Sleep(5 * time.Second)
-			}
-			return nil
-		}
-		machines := f.listMachines(topology.ClusterA)
-		for _, m := range machines {
-			m.process.trap.Store(&delayFragments)
-		}
-		client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterA)[0], f.makeWorkloadOptions("", nil).Client))
-		defer client.CloseIdleConnections()
-		isUploadAccepted := func(key string) bool {
-			var response s3client.Response
-			require.NoError(f.t, client.Do(&s3client.Request{Method: http.MethodPut, Bucket: "simulation", Key: key, Body: make([]byte, packedBodySize)}, &response))
-			status := response.Header.StatusCode()
-			if status != http.StatusOK && !bytes.Contains(response.Body, []byte("<Code>SlowDown</Code>")) {
-				f.t.Fatalf("the upload of %s has status %d, expected 200 or SlowDown", key, status)
-			}
-			return status == http.StatusOK
-		}
+		machines, isUploadAccepted := f.listMachines(topology.ClusterA), f.startSlowPacking(reserveBytes)
 		// The pack disks take a segment in 5 s, and the uploads fill one in 2 s.
 		const uploadCount = 480
 		for index := 1; isUploadAccepted(fmt.Sprint("upload", index)); index++ {

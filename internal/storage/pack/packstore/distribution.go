@@ -3,6 +3,7 @@ package packstore
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -48,13 +49,19 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 
 	results := make(chan sendResult, len(d.placement.spares))
 	start, pendingCount, writtenCount := time.Now(), 0, 0
+	var lateDuration atomic.Int64 // After which an attempt is late. Zero until the median fragment is durable.
 	startAttempt := func(index int) {
 		if target, found := d.placement.assignSpare(index); found {
 			id := d.layout.GetFragmentID(index)
 			id.Reservation = d.layout.Revision
 			pendingCount++
+			attemptStart := time.Now()
+			isAttemptLate := func() bool {
+				limit := time.Duration(lateDuration.Load())
+				return limit > 0 && time.Since(attemptStart) >= limit
+			}
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index])
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], isAttemptLate)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -82,7 +89,9 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 				d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, start, false)
 			}
 			if writtenCount++; writtenCount == (len(indexes)+1)/2 {
-				deadline = time.After((lateFactor-1)*time.Since(start) + getSlack(ctx))
+				medianDuration := time.Since(start)
+				lateDuration.Store(int64(lateFactor*medianDuration + getSlack(ctx)))
+				deadline = time.After((lateFactor-1)*medianDuration + getSlack(ctx))
 			}
 		case <-deadline:
 			isLate = true

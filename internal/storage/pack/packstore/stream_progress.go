@@ -20,9 +20,10 @@ const (
 	progressInterval  = 20 * time.Millisecond
 )
 
-// fetchProgress returns zero for a user's stream, which must fail early, and if node does not answer or lacks the method.
-func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *writeRequest) (progress streamProgress) {
-	if write.Class == scheduler.ClassUser {
+// fetchProgress returns zero if node does not answer or lacks the method, and for a stream that must
+// fail early: a user's, or a late one, whose pack can use a narrower code without node.
+func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *writeRequest, isLate func() bool) (progress streamProgress) {
+	if write.Class == scheduler.ClassUser || isLate() {
 		return streamProgress{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -38,9 +39,9 @@ func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *
 }
 
 // waitForWindow waits while node buffers more than streamWindowBytes of write.
-func (s *Store) waitForWindow(ctx context.Context, node topology.NodeID, write *writeRequest) error {
+func (s *Store) waitForWindow(ctx context.Context, node topology.NodeID, write *writeRequest, isLate func() bool) error {
 	for {
-		progress := s.fetchProgress(ctx, node, write)
+		progress := s.fetchProgress(ctx, node, write, isLate)
 		if progress.BufferedBytes <= streamWindowBytes {
 			return nil
 		}

@@ -28,3 +28,20 @@ func TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses(t *testi
 		})
 	}
 }
+
+func TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode(t *testing.T) {
+	// The second size makes the sender wait for the window.
+	for _, cellSize := range []int{4 << 20, 2*streamWindowBytes + disk.PieceSize} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 4, 4)
+			c.nodes[1].writeDelay.Store(int64(time.Second))
+			defer c.nodes[1].writeDelay.Store(0)
+			start := time.Now()
+			layout, err := c.nodes[0].Write(scheduler.WithClass(t.Context(), scheduler.ClassIngest), c.reserveID(), make([]byte, 2*cellSize), pack.FullStrength)
+			if elapsed := time.Since(start); err != nil || elapsed >= 2*streamTimeout {
+				t.Fatalf("cellSize=%d: Write returned %v after %v, expected nil within %v", cellSize, err, elapsed, 2*streamTimeout)
+			}
+			c.requireCode(&layout, replicationCode, 0)
+		})
+	}
+}

@@ -20,7 +20,6 @@ const certificateWarningPeriod = 21 * 24 * time.Hour
 var symptomDescriptions = map[control.Symptom]string{
 	control.SymptomRoundTrip: "Round trips far above the cluster's median",
 	control.SymptomSync:      "Log syncs far above the cluster's median",
-	control.SymptomNoSpace:   "No space for a new control configuration",
 }
 
 // checkNodes adds the problems that the nodes at site report about themselves.

@@ -13,7 +13,6 @@ type Symptom string
 const (
 	SymptomRoundTrip Symptom = "round_trip" // The node's processors or its network.
 	SymptomSync      Symptom = "sync"       // The disk of its log.
-	SymptomNoSpace   Symptom = "no_space"   // It cannot store a new Configuration.
 )
 
 // SlowNode is a node that answers much later than the rest of its cluster. It keeps

@@ -22,14 +22,17 @@ const (
 	// The monitor counts checks instead of time, so that a pause of the process counts as one stallCheckInterval.
 	stallCheckInterval = time.Second
 	maxStallCheckCount = int(stallTimeout / stallCheckInterval)
+	// spaceTimeout is how long a node stays connected while it has no space for a newer control configuration.
+	spaceTimeout = 20 * time.Second
 )
 
-// diskMonitor suspends the node's transport while its data disk is blocked, so that peers and operators handle
-// it as a node that is down. The process does not exit: it could not restart, and it resumes when the disk does.
+// diskMonitor suspends the node's transport while its data disk is blocked or has no space for the control configuration,
+// so that peers and operators handle it as a node that is down. The process does not exit, and resumes when the fault ends.
 type diskMonitor struct {
 	fileSystem   vfs.FS
 	path         string // Of probeFile.
 	getSyncState func() (syncCount uint64, isSyncing bool)
+	getSpaceWait func() time.Duration // See controlrpc.Client.GetSpaceWait.
 	setSuspended func(bool)
 	logger       *slog.Logger
 
@@ -40,7 +43,7 @@ type diskMonitor struct {
 func (n *Node) startDiskMonitor() error {
 	monitor := &diskMonitor{
 		fileSystem: n.options.FS, path: n.options.FS.PathJoin(n.directory, probeFile),
-		getSyncState: n.log.GetSyncState, setSuspended: n.transport.SetSuspended, logger: n.options.Logger,
+		getSyncState: n.log.GetSyncState, getSpaceWait: n.control.GetSpaceWait, setSuspended: n.transport.SetSuspended, logger: n.options.Logger,
 	}
 	n.stopLater(monitor.start())
 	return nil
@@ -86,21 +89,27 @@ func (m *diskMonitor) writeProbe() error {
 // runChecks performs no file operation. It logs after setSuspended, because the logger may write to the blocked disk.
 func (m *diskMonitor) runChecks(ctx context.Context) {
 	var previousSyncCount, previousOperationCount uint64
+	isSuspended := false
 	for stallCheckCount := 0; wait.Sleep(ctx, stallCheckInterval) == nil; {
 		syncCount, isSyncing := m.getSyncState()
 		operationCount := m.operationCount.Load()
 		isProbeStalled := m.isProbing.Load() && operationCount == previousOperationCount
 		if syncCount == previousSyncCount && (isSyncing || isProbeStalled) {
-			if stallCheckCount++; stallCheckCount == maxStallCheckCount {
-				m.setSuspended(true)
-				m.logger.Error("the data disk is blocked; closing peer connections until it responds", "timeout", stallTimeout)
-			}
+			stallCheckCount++
 		} else {
-			if stallCheckCount >= maxStallCheckCount {
-				m.setSuspended(false)
-				m.logger.Info("the data disk responds; accepting peer connections")
-			}
 			stallCheckCount = 0
+		}
+		if isBlocked := stallCheckCount >= maxStallCheckCount; isSuspended != (isBlocked || m.getSpaceWait() >= spaceTimeout) {
+			isSuspended = !isSuspended
+			m.setSuspended(isSuspended)
+			switch {
+			case !isSuspended:
+				m.logger.Info("the data disk responds; accepting peer connections")
+			case isBlocked:
+				m.logger.Error("the data disk is blocked; closing peer connections until it responds", "timeout", stallTimeout)
+			default:
+				m.logger.Error("the data disk has no space for the control configuration; closing peer connections until it has", "timeout", spaceTimeout)
+			}
 		}
 		previousSyncCount, previousOperationCount = syncCount, operationCount
 	}

@@ -19,14 +19,19 @@ func TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked(t *testing.T) {
 		operationDuration time.Duration // Of each operation of a probe.
 		writeError        error
 		syncDuration      time.Duration // Of each sync of the log. Zero is an idle log.
+		noSpaceDuration   time.Duration // Of a save of the control configuration.
 		expected          []bool
 	}{
-		"idle":                   {},
-		"full":                   {writeError: syscall.ENOSPC},
-		"slow":                   {operationDuration: slowDuration},
-		"slow log, queued probe": {operationDuration: faultDuration, syncDuration: slowDuration},
-		"blocked probe":          {operationDuration: faultDuration, expected: []bool{true, false}},
-		"blocked log":            {syncDuration: faultDuration, expected: []bool{true, false}},
+		"idle":                    {},
+		"full":                    {writeError: syscall.ENOSPC},
+		"slow":                    {operationDuration: slowDuration},
+		"slow log, queued probe":  {operationDuration: faultDuration, syncDuration: slowDuration},
+		"blocked probe":           {operationDuration: faultDuration, expected: []bool{true, false}},
+		"no space, below timeout": {noSpaceDuration: spaceTimeout - stallCheckInterval},
+		"no space":                {noSpaceDuration: spaceTimeout + 2*stallCheckInterval, expected: []bool{true, false}},
+		"no space ends first":     {noSpaceDuration: 2 * stallTimeout, syncDuration: faultDuration, expected: []bool{true, false}},
+		"blocked log ends first":  {noSpaceDuration: 2 * faultDuration, syncDuration: faultDuration, expected: []bool{true}},
+		"blocked log":             {syncDuration: faultDuration, expected: []bool{true, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -47,6 +52,12 @@ func TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked(t *testing.T) {
 							return uint64(elapsed / test.syncDuration), elapsed < faultDuration
 						}
 						return 0, false
+					},
+					getSpaceWait: func() time.Duration {
+						if elapsed := time.Since(startedAt); elapsed < test.noSpaceDuration {
+							return elapsed
+						}
+						return 0
 					},
 					setSuspended: func(isSuspended bool) {
 						mutex.Lock()

@@ -56,8 +56,9 @@ type Node struct {
 
 	addedPackDirectories sync.Map // Its keys are the directories for which "disk add" is running.
 
-	closers   []func() error // In the order of opening.
-	closeOnce sync.Once
+	closers    []func() error // In the order of opening.
+	closeOnce  sync.Once
+	isStopping atomic.Bool // Set by Shutdown and Close.
 }
 
 // Start opens the node's data directory, replays its log and starts to serve. It does not wait for peers.

@@ -37,16 +37,16 @@ func (n *Node) openRaftHost() error {
 		configuredNodes = append(configuredNodes, node.GetTopology())
 	}
 	n.control, err = controlrpc.OpenClient(controlrpc.ClientOptions{
-		Transport:       n.transport,
-		FS:              options.FS,
-		OnNoSpace:       n.handleNoSpace,
-		Directory:       n.directory,
-		Initial:         initial,
-		ConfiguredNodes: configuredNodes,
-		SecretsKey:      options.SecretsKey,
-		Now:             options.Now,
-		Logger:          options.Logger,
-		OnFatal:         options.OnFatal,
+		Transport:        n.transport,
+		FS:               options.FS,
+		ShouldRetryWrite: n.shouldRetryWrite,
+		Directory:        n.directory,
+		Initial:          initial,
+		ConfiguredNodes:  configuredNodes,
+		SecretsKey:       options.SecretsKey,
+		Now:              options.Now,
+		Logger:           options.Logger,
+		OnFatal:          options.OnFatal,
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ const (
 // leaderships and closes it. When ctx ends, it aborts the remaining requests.
 func (n *Node) Shutdown(ctx context.Context) error {
 	n.options.Logger.Info("node shutting down")
+	n.isStopping.Store(true)
 	if n.s3 != nil {
 		n.finishRequests(ctx)
 	}
@@ -45,6 +46,7 @@ func (n *Node) finishRequests(ctx context.Context) {
 
 // Close stops the node at once and waits for its goroutines. Later calls do nothing.
 func (n *Node) Close() (err error) {
+	n.isStopping.Store(true)
 	n.closeOnce.Do(func() {
 		for _, closeComponent := range slices.Backward(n.closers) {
 			err = errors.Join(err, closeComponent())

@@ -9,13 +9,15 @@ import (
 // controlYieldDuration is how long after a failed write of the control configuration the node does not lead the control group.
 const controlYieldDuration = time.Second
 
-func (n *Node) handleNoSpace(waited time.Duration) {
+// shouldRetryWrite makes a write of the control configuration wait for space until the node stops. See also spaceTimeout.
+func (n *Node) shouldRetryWrite(waited time.Duration) bool {
 	n.log.GetSpace() // A measurement releases the log's ballast.
 
 	if waited > 0 && n.host != nil {
 		// A control leader answers no command until it has stored the result.
 		n.host.YieldControlLeadership(controlYieldDuration)
 	}
+	return !n.isStopping.Load()
 }
 
 func (n *Node) getDiskUsage() controlrpc.DiskUsage {

@@ -41,8 +41,8 @@ type ClientOptions struct {
 	Now        func() time.Time
 	Logger     *slog.Logger
 	OnFatal    func(error)
-	// OnNoSpace, if set, is called after each write that lacks space, with the time since the first of them.
-	OnNoSpace func(waited time.Duration)
+	// ShouldRetryWrite, if set, is retryfs.FS.ShouldRetry for the files in Directory. It must return false before Close.
+	ShouldRetryWrite func(waited time.Duration) bool
 	// ConfiguredNodes are all nodes of the configuration file, including those that Initial lacks.
 	ConfiguredNodes []topology.Node
 }
@@ -285,7 +285,5 @@ func (c *Client) getReport() NodeReport {
 		Latencies:         c.replicas.GetLatencies(),
 		MaxClusterVersion: release.MaxClusterVersion,
 		SecretsKeyID:      c.options.SecretsKey.GetID(),
-
-		LacksConfigurationSpace: c.getSpaceWait() >= spaceReportDelay,
 	}
 }

@@ -47,9 +47,6 @@ func (c *Client) submitLostBuckets(ctx context.Context) error {
 // listShardReports reports nothing as shipped during a recovery. Otherwise the drain
 // could end first, and lifecycle rules that the replaced control group had removed would resume.
 func (c *Client) listShardReports() []ShardReport {
-	if c.getSpaceWait() >= spaceTimeout {
-		return nil // The node is about to lose its lease, which must not prevent an automatic failover.
-	}
 	reports := c.replicas.ListLedShards(c.now())
 	if c.isRecovering.Load() {
 		for index := range reports {

@@ -26,8 +26,6 @@ type NodeReport struct {
 	Latencies multiraft.Latencies `json:"latencies,omitzero"`
 	// HoldsForwarding is set while a request that Client.HoldForwarding accepted is running.
 	HoldsForwarding bool `json:"holds_forwarding,omitempty"`
-	// LacksConfigurationSpace is set while the node has been unable to store a newer Configuration for spaceReportDelay.
-	LacksConfigurationSpace bool `json:"lacks_configuration_space,omitempty"`
 
 	MaxClusterVersion release.ClusterVersion `json:"max_cluster_version"`
 	SecretsKeyID      string                 `json:"secrets_key_id,omitempty"`

@@ -9,19 +9,13 @@ import (
 	"github.com/epochstore/epochstore/internal/storage/retryfs"
 )
 
-// A node without space for a newer Configuration keeps the one that it has, and each renewal tries again.
-// Both timeouts run from the first failed write since the last successful save.
-const (
-	// spaceReportDelay is when the node reports LacksConfigurationSpace, so that its shards get other leaders.
-	spaceReportDelay = 5 * time.Second
-	// spaceTimeout is when adoptions stop waiting for space, and the shards that the node still leads count as out of service.
-	spaceTimeout = 20 * time.Second
-)
+// A save that lacks space waits for it and holds adoptLock, so the node keeps the Configuration that it has.
 
+// errNoSpace is the result of a save for which ClientOptions.ShouldRetryWrite returned false.
 var errNoSpace = fmt.Errorf("%w, or this node has no space for its configuration", control.ErrUnavailable)
 
-// getSpaceWait returns for how long the node has been unable to store a Configuration, or zero.
-func (c *Client) getSpaceWait() time.Duration {
+// GetSpaceWait returns for how long the node has been unable to store a Configuration, or zero. It never blocks.
+func (c *Client) GetSpaceWait() time.Duration {
 	if since := c.noSpaceSince.Load(); since != nil {
 		return time.Since(*since)
 	}
@@ -29,15 +23,11 @@ func (c *Client) getSpaceWait() time.Duration {
 }
 
 // shouldRetryWrite implements retryfs.FS.ShouldRetry.
-func (c *Client) shouldRetryWrite(time.Duration) bool {
-	waited := c.getSpaceWait()
+func (c *Client) shouldRetryWrite(waited time.Duration) bool {
 	if c.noSpaceSince.CompareAndSwap(nil, new(time.Now())) {
 		c.options.Logger.Warn("no space for the control configuration", "directory", c.options.Directory)
 	}
-	if c.options.OnNoSpace != nil {
-		c.options.OnNoSpace(waited)
-	}
-	return waited < spaceTimeout
+	return c.options.ShouldRetryWrite != nil && c.options.ShouldRetryWrite(waited)
 }
 
 // checkSave takes the result of saving the file that description names. It returns

@@ -195,9 +195,6 @@ func (d slowNodeDetector) evaluateRound(v *view, site topology.Site) []control.S
 			d[node] = new(latencyHistory)
 		}
 		d[node].addRound(node, signals, v.getTraffic(node), ordinaryTraffic, health.GetSymptom(node) != "")
-		if history := d[node]; v.isAlive(node) && v.reports[node].LacksConfigurationSpace { // Its leaders would miss epochs and moves.
-			history.outlierScore, history.symptom, history.normalRounds = detectionRoundCount, control.SymptomNoSpace, 0
-		}
 	}
 	slowNodes := slices.DeleteFunc(slices.Clone(health.SlowNodes), func(slow control.SlowNode) bool {
 		return !slices.Contains(nodes, slow.Node) || d[slow.Node].normalRounds >= d[slow.Node].getRecoveryRoundCount()

@@ -16,7 +16,9 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
+	"github.com/epochstore/epochstore/internal/tools/history"
 	"github.com/epochstore/epochstore/internal/tools/require"
+	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -81,8 +83,15 @@ func TestNodeWithoutSpaceForItsConfigurationKeepsRunning(t *testing.T) {
 				if primary := d.findPrimary(); primary != expectedPrimary {
 					t.Errorf("the primary is %s, expected %s", primary, expectedPrimary)
 				}
-				if fullNodeCount == 1 && require.Value(d.operator.GetInventory(newRecoveryContext(t), machines[0].id)).Statuses[0].IsLeader {
-					t.Errorf("node %s still leads shard 0", machines[0].id)
+				if fullNodeCount == 1 {
+					require.NoError(t, d.waitForStatus(func(*admin.Status) error {
+						for _, m := range d.listMachines(topology.ClusterA)[1:] {
+							if require.Value(d.operator.GetInventory(newRecoveryContext(t), m.id)).Statuses[0].IsLeader {
+								return nil
+							}
+						}
+						return errors.New("no node with space leads shard 0")
+					}))
 				}
 				d.restoreSpace(machines)
 			})
@@ -107,6 +116,77 @@ func TestNodeWithoutSpaceJoinsAForcedFailoverOnceItHasSpace(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		d.restoreSpace(machines)
 	})
+}
+
+// exhaustConfigurationSpace changes the Configuration, and returns when machines have lacked space for it for 25 s.
+func (d *deployment) exhaustConfigurationSpace(machines ...*machine) {
+	for _, m := range machines {
+		m.process.trap.Store(new(failConfigurationWrite))
+	}
+	require.Value(d.operator.CreateUser(newRecoveryContext(d.t), "uploader", nil))
+	time.Sleep(25 * time.Second)
+}
+
+func TestNodeWithoutSpaceForItsConfigurationCountsAsDown(t *testing.T) {
+	const a, b = topology.ClusterA, topology.ClusterB
+	for name, test := range map[string]struct {
+		shape layout
+		run   func(*testing.T, *deployment)
+	}{
+		"forced failover": {layout{nodeCount: 3, shardCount: 1}, func(_ *testing.T, d *deployment) {
+			d.exhaustConfigurationSpace(d.listMachines(b)[1])
+			d.stopSites(a, topology.Witness)
+			d.forceFailover(b)
+			d.startStoppedMachines()
+			d.restoreSpace(d.listMachines(b)[1:2])
+		}},
+		"automatic failover": {layout{nodeCount: 6, domainCount: 3, shardCount: 6, hasAutomaticFailover: true}, func(t *testing.T, d *deployment) {
+			d.exhaustConfigurationSpace(d.listMachines(b)[2], d.listMachines(b)[5]) // They share a failure domain.
+			d.stopSites(a)
+			require.NoError(t, d.waitForStatus(func(status *admin.Status) error {
+				if status.Primary != b {
+					return fmt.Errorf("the primary is %s, expected %s", status.Primary, b)
+				}
+				return nil
+			}))
+		}},
+		"upload": {layout{nodeCount: 3, shardCount: 1}, func(t *testing.T, d *deployment) {
+			driver, m := d.newDriver(func(history.Value) int { return 100 }), d.listMachines(a)[1]
+			m.setAvailableBytes(0)
+			d.exhaustConfigurationSpace(m)
+			require.NoError(t, d.waitForStatus(func(*admin.Status) error {
+				if operation := driver.Execute(workload.Request{Kind: history.Put, Cluster: a}); !operation.IsAcknowledgedWrite() {
+					return fmt.Errorf("the primary failed a write: %v", &operation)
+				}
+				return nil
+			}))
+		}},
+		"removal": {layout{nodeCount: 4, shardCount: 1}, func(t *testing.T, d *deployment) {
+			m := d.listMachines(a)[3]
+			d.exhaustConfigurationSpace(m)
+			_, err := d.operator.WaitUntilNodesEvacuated(newRecoveryContext(t), d.beginRemoval(m), false)
+			require.NoError(t, err)
+		}},
+		"shutdown": {layout{nodeCount: 3, shardCount: 1}, func(t *testing.T, d *deployment) {
+			m := d.listMachines(a)[1]
+			d.exhaustConfigurationSpace(m)
+			require.NoError(t, m.process.node.Shutdown(newRecoveryContext(t)))
+			if isClosed(m.process.failed) {
+				t.Errorf("node %s reported a fatal error during its shutdown", m.id)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				test.shape.repairDelay = control.DefaultRepairDelay
+				d := startDeployment(t, test.shape)
+				time.Sleep(pastLease)
+				require.NoError(t, d.waitUntilReplicated())
+				test.run(t, d)
+			})
+		})
+	}
 }
 
 // restoreSpace requires that machines are running, ends their lack of space, and waits until they have the latest Configuration.

@@ -23,7 +23,7 @@ const (
 	// aside for a retry while it ships others.
 	maxRetryingEntries = 8192
 	maxShipmentBackoff = 10 * time.Second
-	// maxWaitingBackoff bounds the time between two offers of a record that waits for another version.
+	// maxWaitingBackoff bounds the time between two attempts to ship a record that waits for another version.
 	maxWaitingBackoff = time.Second
 	// maxQueuedPromotions bounds the promoted objects that wait for a slot. Further ones keep their position.
 	maxQueuedPromotions = 1024
@@ -148,6 +148,9 @@ func (w *worker) attemptShipment(ctx context.Context, s shipment) (*object.Recor
 // shipUntilMerged repeats attemptShipment until it succeeds or ctx ends. It holds one of slots
 // when it is called and during each attempt, but not between attempts or afterwards.
 func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan struct{}) (*object.Record, shard.Outcome, error) {
+	throttle, release := w.unitThrottles.acquireThrottle(s.key)
+	defer release()
+	s.throttle = throttle
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
 		s.allowsPlaceholders = backoff == maxShipmentBackoff && w.areUnreadableBodiesWrittenOff()
 		record, outcome, err := w.attemptShipment(ctx, s)

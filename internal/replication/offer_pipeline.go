@@ -198,8 +198,12 @@ func (w *worker) beginBatchTransfer(ctx context.Context, batch *offerBatch) (*sc
 	if _, err := w.options.Scheduler.PaceTransfer(ctx, batch.byteCount); err != nil {
 		return nil, err
 	}
-	// The pipeline carries deletes and revocations, so on the link it precedes all content.
-	return w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), batch.byteCount)
+	return w.beginOfferTransfer(ctx, batch.byteCount)
+}
+
+// beginOfferTransfer waits for the link. Offers carry deletes and revocations, so they precede all content.
+func (w *worker) beginOfferTransfer(ctx context.Context, byteCount int64) (*scheduler.Transfer, error) {
+	return w.link.BeginTransfer(scheduler.WithClass(ctx, scheduler.ClassUrgent), byteCount)
 }
 
 // acknowledgeBatches clears the entries in [from, to) as their answers arrive.

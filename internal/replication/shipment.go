@@ -41,6 +41,7 @@ type shipment struct {
 	readEpoch       object.Epoch         // See header.ReadEpoch.
 	deferred        *shard.DeferredEntry // The entry whose progress the transfer advances; nil for a repair or a pull.
 	watch           *shard.ContentWatch  // Nil unless the content has chunks or is pinned.
+	throttle        *unitThrottle        // Nil for a repair.
 	isPinned        bool                 // See pinnedVersions.
 	pinnedBody      []byte               // See loadPinnedBody.
 
@@ -96,7 +97,7 @@ func (w *worker) offerRecord(ctx context.Context, r request, s *shipment, record
 	offer := shard.Offer{Key: s.key, Record: *record, HasBody: body != nil}
 	var outcomes []shard.Outcome
 	if needsUnit && !s.restoresMissing { // A repair must not restore the object's other records.
-		outcomes, err = w.offerUnit(ctx, r, s.priority, offer, body)
+		outcomes, err = w.offerUnit(ctx, r, s, offer, body)
 	} else {
 		outcomes, err = w.sendOffers(ctx, r, &shard.Merge{RestoreMissing: s.restoresMissing, Offers: []shard.Offer{offer}}, [][]byte{body})
 	}

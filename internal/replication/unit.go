@@ -195,21 +195,62 @@ func findHighestVersion(offers []shard.Offer) int {
 	return highest
 }
 
-// offerUnit offers the unit that begins with due, and returns its outcomes. It continues with lower versions until the peer
-// can name the merged current one and the targets of key edits. If due must wait for another version, it promotes that one to the front of priority.
-func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priority, due shard.Offer, body []byte) ([]shard.Outcome, error) {
-	query, err := w.makeUnitQuery(maxOfferedUnitRows)
-	if err != nil {
+// unitExchange is the state of one call of offerUnit.
+type unitExchange struct {
+	shipment *shipment
+	due      shard.Offer
+	dueBody  []byte
+	query    shard.UnitQuery // Zero until the first unit is read.
+	isProbe  bool            // See unitThrottle.findBlocker.
+}
+
+// readNextUnit reads the next unit of e into merge. It fails with errWaiting if an earlier answer shows that e.due must wait.
+func (w *worker) readNextUnit(ctx context.Context, e *unitExchange, merge *shard.Merge) (bodies [][]byte, err error) {
+	if e.query.Offers == nil {
+		if e.query, err = w.makeUnitQuery(maxOfferedUnitRows); err != nil {
+			return nil, err
+		}
+		e.query.Key, e.query.Offers = e.due.Key.GetObjectKey(), []shard.Offer{e.due}
+		e.query.Pinned = w.pins.getPinned(e.query.Key)
+	}
+	if s := e.shipment; !s.isPinned && !e.isProbe {
+		var blocker object.Key
+		if blocker, e.isProbe = s.throttle.findBlocker(&e.due, e.query.BacklogEnd); blocker != (object.Key{}) {
+			w.requestPromotion(blocker, s.priority)
+			return nil, errWaiting
+		}
+	}
+	return w.readUnitExclusively(ctx, merge, e.query, e.dueBody)
+}
+
+// beginUnitTransfer is readNextUnit followed by a wait for the link, unless r has credits already.
+// An object has one such wait at a time, so the answer to a unit can spare its other shipments their offers.
+func (w *worker) beginUnitTransfer(ctx context.Context, r *request, e *unitExchange, merge *shard.Merge) (bodies [][]byte, err error) {
+	if r.transfer != nil { // The holder of offerLock may be waiting for these credits.
+		return w.readNextUnit(ctx, e, merge)
+	}
+	lock := e.shipment.throttle.offerLock
+	if err := wait.AcquireSlot(ctx, lock); err != nil {
 		return nil, err
 	}
-	query.Pinned = w.pins.getPinned(due.Key.GetObjectKey())
-	for query.Key, query.Offers = due.Key.GetObjectKey(), []shard.Offer{due}; ; r.transfer = nil {
+	defer func() { <-lock }()
+	if bodies, err = w.readNextUnit(ctx, e, merge); err == nil {
+		r.transfer, err = w.beginOfferTransfer(ctx, int64(merge.Msgsize()+len(e.dueBody)))
+	}
+	return bodies, err
+}
+
+// offerUnit offers the unit that begins with due, and returns its outcomes. It continues with lower versions until the peer
+// can name the merged current one and the targets of key edits. If due must wait for another version, it promotes that one to the front of s.priority.
+func (w *worker) offerUnit(ctx context.Context, r request, s *shipment, due shard.Offer, body []byte) ([]shard.Outcome, error) {
+	exchange := unitExchange{shipment: s, due: due, dueBody: body}
+	for query := &exchange.query; ; r.transfer = nil {
 		var merge shard.Merge
-		bodies, err := w.readUnitExclusively(ctx, &merge, query, body)
+		bodies, err := w.beginUnitTransfer(ctx, &r, &exchange, &merge)
 		if err != nil {
 			return nil, err
 		}
-		query.Below, query.RowLimit = merge.Units[0].Floor, maxUnitRows
+		floor := merge.Units[0].Floor
 		outcomes, err := w.sendOffers(ctx, r, &merge, bodies)
 		if err == nil && !merge.HasUnits {
 			outcomes, err = w.resolveLegacyRemoval(ctx, &merge, outcomes)
@@ -218,11 +259,22 @@ func (w *worker) offerUnit(ctx context.Context, r request, priority shard.Priori
 			return nil, err
 		}
 		if first := slices.Index(outcomes, shard.OutcomeNeedContentFirst); first >= 0 && outcomes[0] == shard.OutcomeWaiting {
-			w.requestPromotion(w.selectPromotedKey(&merge.Offers[first]), priority)
-		}
-		if !outcomes[0].NeedsLowerVersions() {
+			blocker := w.selectPromotedKey(&merge.Offers[first])
+			s.throttle.recordWaiting(blocker, merge.Offers, outcomes)
+			w.requestPromotion(blocker, s.priority)
 			return outcomes, nil
 		}
+		if !outcomes[0].NeedsLowerVersions() {
+			s.throttle.clearWaiting(func(set *waitingSet) bool { return set.containsOffer(&due, query.BacklogEnd) })
+			return outcomes, nil
+		}
+		if query.RowLimit != maxUnitRows {
+			if err := wait.AcquireSlot(ctx, s.throttle.scanLock); err != nil {
+				return nil, err
+			}
+			defer func() { <-s.throttle.scanLock }()
+		}
+		query.Below, query.RowLimit = floor, maxUnitRows
 		hasCapacity := (&shard.Merge{Offers: query.Offers}).Msgsize() < maxBatchUnitsSize // An omitted key edit has a dirty entry of its own.
 		// Lower versions may have to wait for a missing one.
 		var earliestMissing *shard.Offer

@@ -42,6 +42,7 @@ type worker struct {
 	puller           atomic.Pointer[puller]               // Nil unless the peer has an undrained epoch.
 
 	unitReadLocks [unitReadLockCount]chan struct{}
+	unitThrottles unitThrottleTable
 	slowMergeLock chan struct{}
 
 	mutex         sync.Mutex
@@ -65,6 +66,7 @@ func (s *Service) newWorker(leader *maintenance.Leader) *worker {
 		deferredWake:     [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		promotions:       [...]chan object.Key{make(chan object.Key, maxQueuedPromotions), make(chan object.Key, maxQueuedPromotions)},
 		slowMergeLock:    make(chan struct{}, 1),
+		unitThrottles:    unitThrottleTable{throttles: map[object.Key]*unitThrottle{}},
 		shipments:        newShipmentTable(),
 		pins:             newPinnedVersions(),
 		progress:         newProgressMeter(),

@@ -5,8 +5,19 @@
 - Found by: a review of the fix for fencing-12-partition
 - Test: `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft)
 - Cost: none
-- Known issue: If one cluster is down, the other is then cut off, the first returns and fails again, and the witness is then restored from a snapshot that predates that return, changes to buckets, policies and keys since the return can be lost. Start a restored witness with an empty directory instead.
+- Known issue: If one cluster is down, the other is then cut off, the first returns and fails again, and the witness is then restored from a snapshot that predates that return, changes to buckets, policies and keys since the return can be lost. So can those of the second after a partition, or of the unseen return of one voter, if a voter is then rolled back. Start a restored witness with an empty directory instead.
 
 The running voters last saw the first cluster absent, and the witness's disk has everything that they have. They hold exactly what they would hold if the witness had only been down during that cluster's outage.
-No rule can refuse one start and accept the other. Refusing both would stop all writes until `failover --force` whenever a voter restarts in the first minutes of an outage, before the votes have moved. That was not done.
-Nothing reports this loss unless the returning voters meet an append that contradicts their committed entries, as in [fencing-11-window](bug-fencing-11-window.md). It was not run on real processes.
+No rule can refuse one start and accept the other. Refusing both would stop all writes until `failover --force` whenever a voter restarts in the first minutes of an outage, before the votes have moved.
+
+Refusing the commits instead was built: a voter that heard only a bare quorum restricted itself to those peers until one of them knew that the others were back. It prevented the loss on real processes.
+**The change was not kept,** because these sequences, none with a rollback, then stopped all writes until `failover --force`, against BR-9 and FENCE-7:
+
+- One cluster fails, then the other, and the first returns. Writes now resume after 9 s.
+- The witness fails, a cluster fails, and the witness returns. Writes now resume after 1.2 s.
+- A cluster's link to the witness is cut, the other cluster fails, and the link is repaired.
+
+These follow from the rule itself. An independent test also found that it lost the quorum if a voter was replaced during an outage, which could be fixed.
+The attempt showed that the loss also occurs if a single voter returns unseen, or if the rollback comes within a second of a partition.
+
+Nothing reports this loss unless the returning voters meet an append that contradicts their committed entries, as in [fencing-11-window](bug-fencing-11-window.md).

@@ -130,3 +130,42 @@ func TestBoundEditDoesNotReachMultipartUploadWithSameMD5(t *testing.T) {
 	link.b.shipKeyUnit()
 	link.a.checkCurrentVersionIsUnedited(t, uploaded)
 }
+
+func TestBoundTagEditReachesMultipartUploadWithSameETag(t *testing.T) {
+	link := newTestLink(t)
+	link.a.putMultipartVersion()
+	link.finishMaintenance()
+	uploaded := link.a.putMultipartVersion()
+	edit := makeBoundGrant(2)
+	edit.Registers = object.TagsRegister
+	requireStatus(t, link.b.write(edit), StatusApplied)
+	link.b.shipKeyUnit()
+	record, _ := link.a.read(testKey.MakeVersionKey(object.CurrentVersionID))
+	if record.Content.Version != uploaded {
+		t.Fatalf("the current version is %v, expected %v", record.Content.Version, uploaded)
+	}
+	var violation error
+	if len(record.Tags.Values) != 1 {
+		violation = fmt.Errorf("the current version has the tags %v, expected that of the edit", record.Tags.Values)
+	}
+	knownbug.ExpectFailure(t, "fix15-03-multipart", violation)
+}
+
+func TestSelfCopyWithDateConditionKeepsTagsOfSibling(t *testing.T) {
+	link, source := startSiblingTest(t)
+	writeTaggedCopy := func(endpoint *testEndpoint, epoch object.Epoch, value string, flags EditFlags) {
+		record := &object.Record{Content: object.Content{Source: &source}, Tags: object.Tags{Values: []object.Pair{{Name: "access", Value: value}}}}
+		requireStatus(t, endpoint.write(&Write{
+			ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationPut, Versioning: VersioningEnabled,
+			Record: record, Registers: object.HeadersRegister | object.TagsRegister, EditFlags: flags,
+		}), StatusApplied)
+	}
+	writeTaggedCopy(link.b, 2, "secret", 0)
+	writeTaggedCopy(link.a, 3, "shared", EditBound|EditHasDateCondition)
+	link.b.shipKeyUnit()
+	var violation error
+	if record, _ := link.a.read(testKey.MakeVersionKey(object.CurrentVersionID)); len(record.Tags.Values) != 1 || record.Tags.Values[0].Value != "secret" {
+		violation = fmt.Errorf("the current version has the tags %v, expected access=secret", record.Tags.Values)
+	}
+	knownbug.ExpectFailure(t, "fix15-03-dated-copy", violation)
+}

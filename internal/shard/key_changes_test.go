@@ -12,6 +12,7 @@ import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -178,4 +179,65 @@ func TestSettledChangesEqualAFullSettlement(t *testing.T) {
 			}
 		}
 	})
+}
+
+// countAffectedVersions returns the number of rows that a merge of one version reads, after an edit of a key with versionCount versions.
+func countAffectedVersions(t *testing.T, versionCount int, removesNullVersion bool) int {
+	link := newTestLink(t)
+	for range versionCount {
+		link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()})
+	}
+	link.shipAll()
+	unshipped := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Target.GetID()
+	if removesNullVersion {
+		link.b.writeRemoval(2, testKey)
+	}
+	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister})
+	source := link.b.getView()
+	edits, err := source.listKeyEdits(testKey)
+	require.NoError(t, err)
+	history, err := source.loadAffectedHistory(testKey, edits, keyChanges{positions: []object.VersionID{unshipped}})
+	require.NoError(t, err)
+	return len(history.versions)
+}
+
+func TestMergeReadsFewVersionsAfterRemovalOfNullVersion(t *testing.T) {
+	const versionCount, rowLimit = 40, 5
+	if rowCount := countAffectedVersions(t, versionCount, false); rowCount > rowLimit {
+		t.Fatalf("without the removal, a merge reads %d rows, expected at most %d", rowCount, rowLimit)
+	}
+	var violation error
+	if rowCount := countAffectedVersions(t, versionCount, true); rowCount > rowLimit {
+		violation = fmt.Errorf("a merge reads %d rows, expected at most %d", rowCount, rowLimit)
+	}
+	knownbug.ExpectFailure(t, "fix15-01", violation)
+}
+
+func TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge(t *testing.T) {
+	const versionCount, editLimit = 40, 5
+	link := newTestLink(t)
+	var keys []object.Key
+	for range versionCount {
+		result := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()})
+		keys = append(keys, testKey.MakeVersionKey(result.Target.GetID()))
+		if len(keys) == 1 {
+			link.shipAll()
+		}
+	}
+	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister})
+	link.a.run(&AdvanceEpoch{Epoch: 2})
+	link.a.shipKeyUnit()
+	link.b.shipKeyUnit()
+	link.finishMaintenance()
+	link.b.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()})
+	for _, key := range keys {
+		link.a.writeRemoval(3, key)
+	}
+	edits, err := link.a.getView().listKeyEdits(testKey) // As settleChanges does at each merge.
+	require.NoError(t, err)
+	var violation error
+	if len(edits) > editLimit {
+		violation = fmt.Errorf("each merge reads %d key edits after %d removals, expected at most %d", len(edits), versionCount, editLimit)
+	}
+	knownbug.ExpectFailure(t, "fix15-04", violation)
 }

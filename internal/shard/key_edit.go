@@ -223,7 +223,7 @@ func compareKeyEdits(x, y *keyEdit) int {
 	if order := x.Version.Compare(y.Version); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(x.Flags, y.Flags), x.Found.Compare(y.Found))
+	return cmp.Or(cmp.Compare(x.Flags&object.KeyEditIsSibling, y.Flags&object.KeyEditIsSibling), cmp.Compare(x.Flags, y.Flags), x.Found.Compare(y.Found))
 }
 
 // countThrough returns the number of edits at or below version.

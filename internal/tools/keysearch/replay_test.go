@@ -89,6 +89,7 @@ var regressions = map[string]string{
 	"a removal hides a revoked sibling from a self-copy":                  "enable put-public | failover copy-private failover copy-public failover delete@1",
 	"a self-copy inherits from a removed sibling":                         "enable put-public | failover copy-private send delete@1 failover copy-public",
 	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
+	"a grant hides the revocation of a bound copy's sibling":              "enable put-public | failover copy-public send set-private@1 failover bound-copy-public to-primary@1 set-public@2",
 	"a revoked grantee publishes a self-copy":                             "enable put-public+guest | set-private failover copy-public+guest guest-set-public+guest",
 	"a revoked grantee publishes the sibling of a private copy":           "enable put-public+guest | failover copy-private failover copy-public+guest guest-set-public+guest",
 	"a self-copy misses a revocation beneath a cancelled edit":            "enable put-public+guest | set-guest send set-private failover guest-set-public+guest copy-public+guest",

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent test of the fix for fix8-01-sibling-edit
 - Test: `TestBoundEditOfMultipartUploadGrantsNothingOnSelfCopy` and `TestBoundEditDoesNotReachMultipartUploadWithSameMD5` (internal/shard)
-- Cost: during a drain, a bound tag edit of a multipart upload no longer reaches an unshipped upload with the same ETag
+- Cost: during a drain, a bound tag edit of a multipart upload no longer reached an unshipped upload with the same ETag, until [fix15-03-multipart](bug-fix15-03-multipart.md)
 
 After a failover, the new primary made a multipart upload private with a self-copy, which has a plain ETag. After a failback, the first cluster set a public ACL
 with `If-Match` and the multipart ETag. The drain left the copy public. A single store would have answered 412. No release has this bug.

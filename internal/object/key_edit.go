@@ -20,12 +20,13 @@ type KeyEditFlags uint8
 
 // The flags. Their values are part of the storage format.
 const (
-	KeyEditFoundNull     KeyEditFlags = 1 << iota // Found is a null version.
-	KeyEditOnlyRestricts                          // Only Found authorized it, so it adds no grant to another version.
-	KeyEditIsCopy                                 // The preceding version is a self-copy of Found.
-	KeyEditIsSnapshot                             // It edits nothing, and keeps registers of Found for a self-copy that has yet to drain.
-	KeyEditIsSibling                              // With KeyEditIsCopy: it edits nothing, and keeps registers of Found, a copy that the preceding version did not find.
-	KeyEditIsBound                                // It had a condition on the content, so it changes only versions with the bytes of Found, whose MD5 it has.
+	KeyEditFoundNull      KeyEditFlags = 1 << iota // Found is a null version.
+	KeyEditOnlyRestricts                           // Only Found authorized it, so it adds no grant to another version.
+	KeyEditIsCopy                                  // The preceding version is a self-copy of Found.
+	KeyEditIsSnapshot                              // It edits nothing, and keeps registers of Found for a self-copy that has yet to drain.
+	KeyEditIsSibling                               // With KeyEditIsCopy: it edits nothing, and keeps registers of Found, a copy that the preceding version did not find.
+	KeyEditIsBound                                 // It had a condition on the content, so it changes only versions with the bytes of Found, whose MD5 it has.
+	KeyEditFoundMultipart                          // Found is a multipart upload, so its self-copies have another ETag.
 )
 
 // keyEditMarker sorts after the hexadecimal digits of MakeKeyEditKey.

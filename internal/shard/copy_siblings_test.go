@@ -132,23 +132,48 @@ func TestBoundEditDoesNotReachMultipartUploadWithSameMD5(t *testing.T) {
 }
 
 func TestBoundTagEditReachesMultipartUploadWithSameETag(t *testing.T) {
-	link := newTestLink(t)
-	link.a.putMultipartVersion()
-	link.finishMaintenance()
-	uploaded := link.a.putMultipartVersion()
-	edit := makeBoundGrant(2)
-	edit.Registers = object.TagsRegister
-	requireStatus(t, link.b.write(edit), StatusApplied)
-	link.b.shipKeyUnit()
-	record, _ := link.a.read(testKey.MakeVersionKey(object.CurrentVersionID))
-	if record.Content.Version != uploaded {
-		t.Fatalf("the current version is %v, expected %v", record.Content.Version, uploaded)
+	addMultipart := func(a *testEndpoint) object.Version { return a.putMultipartVersion() }
+	addPlain := func(a *testEndpoint) object.Version {
+		return a.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationPut, Versioning: VersioningEnabled, Record: new(object.Record)}).Version
 	}
-	var violation error
-	if len(record.Tags.Values) != 1 {
-		violation = fmt.Errorf("the current version has the tags %v, expected that of the edit", record.Tags.Values)
+	for name, test := range map[string]struct {
+		addUnshipped     func(*testEndpoint) object.Version // Every version has the same MD5.
+		flags            EditFlags
+		expectedTagCount int
+	}{
+		"same ETag":      {addMultipart, 0, 1},
+		"plain upload":   {addPlain, 0, 0},
+		"date condition": {addMultipart, EditHasDateCondition, 0},
+		"grantee":        {addMultipart, EditIsByGrantee, 0},
+	} {
+		for _, isCopied := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,isCopied=%t", name, isCopied), func(t *testing.T) {
+				link := newTestLink(t)
+				link.a.putMultipartVersion()
+				link.finishMaintenance()
+				uploaded := test.addUnshipped(link.a)
+				edit := makeBoundGrant(2)
+				edit.EditFlags |= test.flags
+				requireStatus(t, link.b.write(edit), StatusApplied)
+				if isCopied { // The copy inherits from the upload, before its cluster has the edit.
+					requireStatus(t, link.a.write(&Write{
+						ClusterVersion: release.VersionKeyUnits, Epoch: 3, Operation: OperationPut, Versioning: VersioningEnabled,
+						Record: &object.Record{Content: object.Content{Source: &uploaded}}, Registers: object.HeadersRegister,
+					}), StatusApplied)
+				}
+				link.b.shipKeyUnit()
+				link.a.shipKeyUnit()
+				link.finishMaintenance()
+				for _, endpoint := range link.listEndpoints() {
+					record, _ := endpoint.read(testKey.MakeVersionKey(object.CurrentVersionID))
+					if record.Content.GetOrigin() != uploaded || len(record.Tags.Values) != test.expectedTagCount || len(record.ACL.Grants) != 0 {
+						t.Errorf("in cluster %s, the current version from %v has the tags %v and the grants %v, expected %v with %d tags and no grant",
+							endpoint.cluster, record.Content.GetOrigin(), record.Tags.Values, record.ACL.Grants, uploaded, test.expectedTagCount)
+					}
+				}
+			})
+		}
 	}
-	knownbug.ExpectFailure(t, "fix15-03-multipart", violation)
 }
 
 func TestSelfCopyWithDateConditionKeepsTagsOfSibling(t *testing.T) {

@@ -50,8 +50,10 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 	edit, registers := w.describeKeyEdit(found), w.selectRegisters(found)
 	write := *w
 	if w.EditFlags&EditBound != 0 {
-		write.EditFlags = w.selectBoundFlags(found)
-		registers = edit.bindToContent(write.EditFlags, registers)
+		if edit.Flags&object.KeyEditFoundMultipart != 0 { // Its tags may not be valid for a sibling. See selectTagsBaseVersion.
+			write.EditFlags |= EditHasDateCondition
+		}
+		registers = edit.bindToContent(w.EditFlags, registers)
 		needsKeyEdit = needsKeyEdit && w.hasKeyUnits() && found.HasContent() && registers != 0
 	}
 	switch {
@@ -84,16 +86,11 @@ func (w *Write) editCurrentVersion(tx *transaction, row *recordRow, result *Writ
 	return StatusApplied, tx.settleKey(w.Key)
 }
 
-// selectBoundFlags returns the flags of w, which is bound to the content of found.
-func (w *Write) selectBoundFlags(found *object.Record) EditFlags {
-	if w.hasKeyUnits() && found.Content.Upload != nil {
-		return w.EditFlags | EditHasDateCondition
-	}
-	return w.EditFlags
-}
-
 // bindToContent makes e the key edit of a bound write with flags. It returns those of registers that e writes in other versions.
 func (e *keyEdit) bindToContent(flags EditFlags, registers object.Registers) object.Registers {
+	if e.Flags&object.KeyEditFoundMultipart != 0 { // Every other version is a copy with another ETag, or another upload.
+		e.Flags |= object.KeyEditOnlyRestricts
+	}
 	if e.Flags |= object.KeyEditIsBound; flags&(EditIsByGrantee|EditHasDateCondition) == 0 {
 		return registers
 	}
@@ -114,6 +111,9 @@ func (w *Write) describeKeyEdit(found *object.Record) *keyEdit {
 	if found.IsVisible() {
 		if edit.Found = found.GetPosition(); found.GetVersionID() == object.NullVersionID {
 			edit.Flags |= object.KeyEditFoundNull
+		}
+		if w.hasKeyUnits() && found.Content.Upload != nil {
+			edit.Flags |= object.KeyEditFoundMultipart
 		}
 	}
 	if w.Record.ACL.Delegation != nil {
@@ -157,7 +157,7 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 		edit.Flags |= object.KeyEditOnlyRestricts
 	}
 	if w.EditFlags&EditBound != 0 {
-		propagated &= edit.bindToContent(w.selectBoundFlags(&current), registers)
+		propagated &= edit.bindToContent(w.EditFlags, registers)
 	}
 	if edit.isBoundRestriction() && registers.Has(object.ACLRegister) { // The origin lets a merge cancel a grantee's edit of the copy.
 		w.Record.ACL.Origin = tx.state.Version
@@ -319,7 +319,7 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 	if e.isSelfCopy() && position.Version == e.Version.GetPrevious() {
 		return e.findInheritedChange(version, position)
 	}
-	if !e.matchesContent(&version.Content, position) {
+	if registers = e.selectRegistersForContent(&version.Content, position); registers == 0 {
 		return change, 0
 	}
 	isTarget := position == e.target
@@ -329,7 +329,7 @@ func (e *keyEdit) findChange(version *object.Record, position object.VersionID) 
 	if position == e.Found || position.Version.After(e.Version) || !isTarget && (len(version.ACL.Grants) == 0 || position.Compare(e.Found) < 0) {
 		return change, 0
 	}
-	if change, registers = e.record, e.getEditedRegisters(); !isTarget {
+	if change = e.record; !isTarget {
 		registers &= object.ACLRegister
 	}
 	isOtherUpload := e.Flags&object.KeyEditIsBound != 0 && !e.hasSameOrigin(position)
@@ -366,14 +366,26 @@ func (e *keyEdit) hasSameOrigin(position object.VersionID) bool {
 	return cmp.Or(position.Source, position.Version) == cmp.Or(e.Found.Source, e.Found.Version)
 }
 
-// matchesContent reports whether e is unbound, or content, which is at position, has the bytes that e found.
+// selectRegistersForContent returns the registers that e may write in the version at position, which has content.
+// A bound edit writes none unless that has the bytes that it found, and only the ACL unless the ETag is also of the same kind.
 // A null version that replaces the found one cancels the edit whatever its bytes, as in an unversioned bucket.
-func (e *keyEdit) matchesContent(content *object.Content, position object.VersionID) bool {
-	if e.Flags&object.KeyEditIsBound == 0 || e.hasSameOrigin(position) {
-		return true // The copy of a multipart upload has another MD5.
+func (e *keyEdit) selectRegistersForContent(content *object.Content, position object.VersionID) object.Registers {
+	registers := e.getEditedRegisters()
+	foundMultipart := e.Flags&object.KeyEditFoundMultipart != 0
+	if e.Flags&object.KeyEditIsBound == 0 || e.hasSameOrigin(position) && !foundMultipart {
+		return registers
 	}
-	hasSameETag := content.MD5 == e.record.Content.MD5 && (content.Upload == nil || e.Flags&object.KeyEditOnlyRestricts != 0) // See selectBoundFlags.
-	return hasSameETag && (e.Flags&object.KeyEditFoundNull == 0 || content.Flags&object.ContentHasVersionID != 0)
+	isReplacement := e.Flags&object.KeyEditFoundNull != 0 && content.Flags&object.ContentHasVersionID == 0
+	switch {
+	case !e.hasSameOrigin(position) && (content.MD5 != e.record.Content.MD5 || isReplacement): // The copy of a multipart upload has another MD5.
+		return 0
+	case (content.Upload != nil) == foundMultipart: // The MD5 of a multipart upload also determines its part count.
+		return registers
+	case e.Flags&object.KeyEditOnlyRestricts != 0:
+		return registers & object.ACLRegister
+	default:
+		return 0
+	}
 }
 
 // findDifferentValues compares the tags and the grants of x and y.

@@ -111,8 +111,8 @@ func (v view) evaluateHistory(local *object.Record, offer *Offer, merged *object
 	hiddenSince, err := cache.findHiddenSince(v, position)
 	shown = new(*merged)
 	for _, edit := range edits {
-		if position != edit.Found && hiddenSince.After(edit.Version) && edit.matchesContent(&merged.Content, position) {
-			shown.SetVersions(edit.getEditedRegisters()&edit.record.FindNewerRegisters(shown), edit.Version)
+		if position != edit.Found && hiddenSince.After(edit.Version) {
+			shown.SetVersions(edit.selectRegistersForContent(&merged.Content, position)&edit.record.FindNewerRegisters(shown), edit.Version)
 		}
 	}
 	return isChanged, shown, err

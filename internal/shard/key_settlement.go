@@ -263,6 +263,9 @@ func (h keyHistory) deriveCopySource(edit *keyEdit, tree *editTree, snapshotInde
 	if edit.Flags&object.KeyEditFoundNull == 0 {
 		source.Content.Flags = object.ContentHasVersionID
 	}
+	if edit.Flags&object.KeyEditFoundMultipart != 0 {
+		source.Content.Upload = new(object.UploadID)
+	}
 	tree.applyEdits(&source, edit.Found, 0, stableCount)
 	edit.raiseInheritedRegisters(&source)
 	tree.applyEdits(&source, edit.Found, stableCount, index)

@@ -254,3 +254,19 @@ func TestVersionThatIsRemovedBeforeItDrainsIsRetained(t *testing.T) {
 		}
 	}
 }
+
+func TestSweepRemovesNamedVersions(t *testing.T) {
+	link := newTestLink(t)
+	for range 3 {
+		link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Key: makeNamedKey("k/1"), Record: new(object.Record)})
+	}
+	link.shipAll()
+	link.a.purgePrefix("k/")
+	link.shipAll()
+	link.finishMaintenance()
+	for _, endpoint := range link.listEndpoints() {
+		if keys := endpoint.listStoredKeys(); len(keys) != 0 {
+			t.Errorf("cluster %s ends with versions in rows %v, expected none", endpoint.cluster, keys)
+		}
+	}
+}

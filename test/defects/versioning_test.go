@@ -61,7 +61,7 @@ func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {
 	}{
 		"the sweep skips versions": {patch{
 			"internal/shard/sweep.go", "makeRecordKey(prefix.MakeVersionPrefix()), ", "",
-		}, "./internal/shard", "TestVersionsConvergeUnderDelayedAndRepeatedOffers", "ends with versions"},
+		}, "./internal/shard", "TestSweepRemovesNamedVersions", "ends with versions"},
 		"a grant reaches the noncurrent versions that drain in": {
 			grantReachesNoncurrentVersions, "./internal/tools/keysearch", "TestReplay/a_grant_reaches_a_noncurrent_version", "violates privacy",
 		},

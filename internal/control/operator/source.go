@@ -25,39 +25,33 @@ const sourceReportTimeout = 3 * time.Second
 // ErrIncompleteSource refuses to discard replicas whose data the other cluster cannot supply.
 var ErrIncompleteSource = errors.New("the source of the copy is incomplete")
 
-// sourceReport is the part of the reply to MethodGetNodeReport that fetchSourceStates reads.
+// sourceReport is the part of the reply to MethodGetNodeReport that findIncompleteSources reads.
 type sourceReport struct {
 	Usage struct {
 		LostBodies int `json:"lost_bodies"`
 	}
-	Shards []struct {
+	LostBodyGroups []uint32
+	Shards         []struct {
 		ID    topology.ShardID
 		Packs struct{ Counts fragments.PackCounts }
 	}
 }
 
-// sourceState describes a shard as the source of a copy. It is zero unless the shard has a reachable leader with a quorum.
-type sourceState struct {
-	isComplete    bool // It has no unreadable pack.
-	hasLostBodies bool // Its leader's log has some, possibly of another shard.
+// hasLostBodies reports whether the node's replica of shard may have lost bodies. Release 1.1.0 reports only their total.
+func (r *sourceReport) hasLostBodies(shard topology.ShardID) bool {
+	return slices.Contains(r.LostBodyGroups, uint32(shard)) || r.Usage.LostBodies > 0 && len(r.LostBodyGroups) == 0
 }
 
 // checkSource returns ErrIncompleteSource unless, within bootTimeout, each of
-// shards has a quorum and no unreadable pack in the peer of cluster.
+// shards has a quorum, no unreadable pack and no lost body in the peer of cluster.
 func (o *Operator) checkSource(ctx context.Context, cluster topology.Site, shards []topology.ShardID) error {
 	for deadline := time.Now().Add(bootTimeout); ; {
-		states := o.fetchSourceStates(ctx, cluster.GetPeer())
-		var incomplete []topology.ShardID
-		for _, shard := range shards {
-			if !states[shard].isComplete {
-				incomplete = append(incomplete, shard)
-			}
-		}
+		incomplete := o.findIncompleteSources(ctx, cluster.GetPeer(), shards)
 		if len(incomplete) == 0 {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: shards %v of cluster %s have no reachable quorum or have unreadable packs, so cluster %s may hold the last copy of their objects; "+
+			return fmt.Errorf("%w: shards %v of cluster %s have no reachable quorum, or have unreadable packs or lost bodies, so cluster %s may hold the last copy of their objects; "+
 				"start the nodes of either cluster on their disks, or give those objects up with --write-off", ErrIncompleteSource, incomplete, cluster.GetPeer(), cluster)
 		}
 		if err := wait.Sleep(ctx, inventoryInterval); err != nil {
@@ -77,8 +71,7 @@ func (o *Operator) writeOffBodies(ctx context.Context, cluster topology.Site, sh
 	if len(shards) == 0 || configuration.ClusterVersion < release.VersionKeyUnits {
 		return nil
 	}
-	states := o.fetchSourceStates(ctx, cluster.GetPeer())
-	if shards = slices.DeleteFunc(shards, func(shard topology.ShardID) bool { return states[shard].isComplete && !states[shard].hasLostBodies }); len(shards) == 0 {
+	if shards = o.findIncompleteSources(ctx, cluster.GetPeer(), shards); len(shards) == 0 {
 		return nil
 	}
 	if _, err := o.Submit(ctx, control.WriteOffBodies{Cluster: cluster, Shards: shards}); err != nil {
@@ -87,21 +80,26 @@ func (o *Operator) writeOffBodies(ctx context.Context, cluster topology.Site, sh
 	return nil
 }
 
-func (o *Operator) fetchSourceStates(ctx context.Context, cluster topology.Site) map[topology.ShardID]sourceState {
+// findIncompleteSources returns those of shards that, in cluster, lack a reachable leader with a quorum, or have an
+// unreadable pack or a lost body. Every replica counts, because only one that has read a body knows that it is lost.
+func (o *Operator) findIncompleteSources(ctx context.Context, cluster topology.Site, shards []topology.ShardID) []topology.ShardID {
 	ctx, cancel := context.WithTimeout(ctx, sourceReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	states := map[topology.ShardID]sourceState{}
+	hasReadablePacks, hasLostBodies := map[topology.ShardID]bool{}, map[topology.ShardID]bool{}
 	controlrpc.CallNodes(o.GetConfiguration().ListNodeIDs(cluster), func(node topology.NodeID) error {
 		report, err := transport.CallJSON[sourceReport](ctx, o.transport, node, transport.LaneControl, MethodGetNodeReport, struct{}{})
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, shard := range report.Shards {
-			states[shard.ID] = sourceState{isComplete: shard.Packs.Counts.UnreadablePacks == 0, hasLostBodies: report.Usage.LostBodies > 0}
+			hasReadablePacks[shard.ID] = shard.Packs.Counts.UnreadablePacks == 0
+		}
+		for _, shard := range shards {
+			hasLostBodies[shard] = hasLostBodies[shard] || report.hasLostBodies(shard)
 		}
 		return err
 	})
-	return states
+	return slices.DeleteFunc(slices.Clone(shards), func(shard topology.ShardID) bool { return hasReadablePacks[shard] && !hasLostBodies[shard] })
 }
 
 func listShards(shardCount int) (shards []topology.ShardID) {

@@ -30,6 +30,16 @@ func (s *Store) CountLostBodies() (count int) {
 	return count
 }
 
+// ListTablesWithLostBodies returns the IDs of the tables that contribute to CountLostBodies.
+func (s *Store) ListTablesWithLostBodies() (ids []uint32) {
+	for _, table := range s.getTables() {
+		if table.lostBodies.GetCount() > 0 {
+			ids = append(ids, table.id)
+		}
+	}
+	return ids
+}
+
 // RetryLostBodies implements scrub.LostBodies.
 func (s *Store) RetryLostBodies(ctx context.Context) {
 	for _, table := range s.getTables() {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/admin/problem"
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/tools/history"
@@ -45,6 +47,33 @@ func TestRestoreRefusesASourceWithoutAQuorum(t *testing.T) {
 		}
 		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, false); !errors.Is(err, operator.ErrIncompleteSource) {
 			f.t.Errorf("RestoreShards returned %v, expected ErrIncompleteSource", err)
+		}
+	})
+}
+
+func TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount = 2
+		d := startDeployment(t, layout{nodeCount: 3, shardCount: shardCount, repairDelay: control.DefaultRepairDelay})
+		d.newDriver(drawBodySize)
+		f := bucketFixture{d, d.makeWorkloadOptions("", nil).Client}
+		f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(1)
+		f.waitForProblem(problem.LostBodies, true)
+		wipeMachines(f.listMachines(topology.ClusterB)[1:])
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		refusedCount := 0
+		for shard := range topology.ShardID(shardCount) {
+			if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, []topology.ShardID{shard}, false); errors.Is(err, operator.ErrIncompleteSource) {
+				refusedCount++
+			} else {
+				require.NoError(f.t, err)
+			}
+		}
+		if refusedCount != 1 {
+			f.t.Errorf("RestoreShards refused %d of %d shards, expected 1", refusedCount, shardCount)
 		}
 	})
 }

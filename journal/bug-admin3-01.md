@@ -10,7 +10,7 @@ With 5 of 24 objects in an unreadable pack, both commands refused and advised `-
 
 The flag only skipped the check of the source. The unreadable objects stayed in the backlog of the copy, whose end both procedures wait for.
 
-The commands now record, with `write_off_bodies`, the shards whose source is incomplete. After 13 s of failed attempts, such a shard ships zeros under the checksum of the real body,
+The commands now record, with `write_off_bodies`, the shards whose source is incomplete. After 13 s of failed reads, such a shard ships zeros under the checksum of the real body,
 so the receiver has the record and a lost body, as after a snapshot. Skipping the record would have uncovered older content, and deleting it would have destroyed an object whose disks may return.
 Instead the clusters agree, `verify --bodies` names the objects, and the receiver repairs them if the source can read them again.
 

@@ -151,9 +151,11 @@ func (w *worker) shipUntilMerged(ctx context.Context, s shipment, slots chan str
 	throttle, release := w.unitThrottles.acquireThrottle(s.key)
 	defer release()
 	s.throttle = throttle
+	var readFailures readFailureTimer
 	for backoff := retryDelay; w.waitForPeer(ctx) == nil; backoff = min(2*backoff, maxShipmentBackoff) {
-		s.allowsPlaceholders = backoff == maxShipmentBackoff && w.areUnreadableBodiesWrittenOff()
+		s.allowsPlaceholders = readFailures.hasExpired() && w.areUnreadableBodiesWrittenOff()
 		record, outcome, err := w.attemptShipment(ctx, s)
+		readFailures.recordAttempt(err)
 		if err == nil {
 			<-slots
 			return record, outcome, nil

@@ -29,6 +29,7 @@ var (
 	errContentRefused  = errors.New("the peer still needs the content after receiving it")
 	errWaiting         = errors.New("the peer needs another version of the object first")
 	errContentObsolete = errors.New("the peer no longer needs the content")
+	errBodyUnreadable  = errors.New("cannot read the body")
 	errMetadataUnknown = errors.New("the content was replaced, and its last metadata is unknown")
 )
 
@@ -195,8 +196,11 @@ func (w *worker) shipInlineBody(ctx context.Context, s *shipment, offered *objec
 	if record != nil && record.Content.Version == offered.Content.Version && w.needsPlaceholder(ctx, s, err) {
 		r.hasPlaceholder, body, err = true, make([]byte, record.Content.Size), nil
 	}
-	if err != nil || record == nil {
-		return nil, 0, err
+	if err != nil {
+		return nil, 0, fmt.Errorf("%w: %w", errBodyUnreadable, err)
+	}
+	if record == nil {
+		return nil, 0, nil
 	}
 	outcome, err := w.offerRecord(ctx, r, s, record, body)
 	return record, outcome, err
@@ -212,6 +216,24 @@ func (w *worker) readInlineObject(ctx context.Context, s *shipment, offered *obj
 		return record, nil, err
 	}
 	return record, s.pinnedBody, nil
+}
+
+// writeOffTimeout is how long the reads of a written-off body must fail before a placeholder is shipped.
+const writeOffTimeout = 12 * time.Second
+
+// readFailureTimer measures how long all attempts of a shipment have failed with errBodyUnreadable.
+type readFailureTimer struct{ firstFailedAt time.Time }
+
+func (t *readFailureTimer) recordAttempt(err error) {
+	if !errors.Is(err, errBodyUnreadable) {
+		t.firstFailedAt = time.Time{}
+	} else if t.firstFailedAt.IsZero() {
+		t.firstFailedAt = time.Now()
+	}
+}
+
+func (t *readFailureTimer) hasExpired() bool {
+	return !t.firstFailedAt.IsZero() && time.Since(t.firstFailedAt) >= writeOffTimeout
 }
 
 // needsPlaceholder reports whether s continues without a body whose read has returned readError, and logs that.
@@ -336,7 +358,7 @@ func (w *worker) shipChunk(ctx context.Context, r request, s *shipment, chunk mi
 		crc, err = w.Shard.GetChunkCRC(chunk.Blob, chunk.Index)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errBodyUnreadable, err)
 	}
 	chunk.CRC = crc
 	r.method, r.payload = methodStageChunk, [][]byte{shard.EncodeCommand(&chunk.StageChunk), data}

@@ -16,7 +16,9 @@ import (
 var ErrChunkDropped = errors.New("chunk has been dropped")
 
 func (c *StageChunk) apply(tx *transaction) (any, error) {
-	return nil, tx.stageChunk(c.Blob, c.Anchor, c.Index, rowstore.Body{Location: tx.bodies, CRC: c.CRC})
+	body := rowstore.Body{Location: tx.bodies, CRC: c.CRC}
+	tx.detectPlaceholder(body, tx.bodyData)
+	return nil, tx.stageChunk(c.Blob, c.Anchor, c.Index, body)
 }
 
 // StagePackedChunks is StageChunk for chunks in open packs. It is idempotent. Its result is a

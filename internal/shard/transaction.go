@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/epochstore/epochstore/internal/codec"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
@@ -20,6 +22,7 @@ type transaction struct {
 	*Shard
 	batch           *rowstore.Batch
 	bodies          segmentlog.Location    // The current command's bodies.
+	bodyData        []byte                 // The bytes at bodies.
 	clusterVersion  release.ClusterVersion // Of the current Write; zero for other commands.
 	changedSessions []topology.NodeID
 	packs           packCounters
@@ -97,7 +100,20 @@ func (tx *transaction) takeBody(size int64, crc uint32) (rowstore.Body, error) {
 	}
 	body := rowstore.Body{Location: tx.bodies.Slice(0, int(size)), CRC: crc}
 	tx.bodies = tx.bodies.Slice(int(size), int(tx.bodies.Length)-int(size))
+	tx.detectPlaceholder(body, tx.bodyData[:size])
+	tx.bodyData = tx.bodyData[size:]
 	return body, nil
+}
+
+// placeholderPrefix starts every placeholder. Comparing it first spares almost all other bodies a checksum.
+var placeholderPrefix [64]byte
+
+// detectPlaceholder marks body as lost if data, its bytes in the log, are the zeros that the other cluster ships
+// for a written-off body. It changes no row, so replicas of different releases stay equal.
+func (tx *transaction) detectPlaceholder(body rowstore.Body, data []byte) {
+	if len(data) > 0 && bytes.HasPrefix(placeholderPrefix[:], data[:min(len(data), len(placeholderPrefix))]) && object.ComputeCRC(data) != body.CRC {
+		tx.batch.MarkBodyLost(body)
+	}
 }
 
 // scanValues decodes each row in [lower, upper) and passes it to visit, until

@@ -1,6 +1,9 @@
 package rowstore
 
 import (
+	"bytes"
+
+	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/storage/writeback"
 )
 
@@ -14,6 +17,9 @@ type Batch struct {
 	lists      bodyListWriter
 	hasWrites  bool
 	err        error
+
+	// lostBodies holds the arguments of MarkBodyLost, each with the key of the last row that was set to it, or nil.
+	lostBodies map[Body][]byte
 }
 
 // NewBatch waits until the table has no open batch and returns a new one.
@@ -60,6 +66,18 @@ func (b *Batch) Set(key, value []byte, body Body) {
 	b.rows.Set(key, appendRowHeader(header[:0], body), value)
 	b.listBody(key, body)
 	b.hasWrites = true
+	if _, isLost := b.lostBodies[body]; isLost {
+		b.lostBodies[body] = bytes.Clone(key)
+	}
+}
+
+// MarkBodyLost declares that the log lacks the bytes of body. If a later Set
+// of the batch stores it, it is counted and retried as lost from Commit on.
+func (b *Batch) MarkBodyLost(body Body) {
+	if b.lostBodies == nil {
+		b.lostBodies = map[Body][]byte{}
+	}
+	b.lostBodies[body] = nil
 }
 
 // Delete removes the row at key, if any.
@@ -80,7 +98,18 @@ func (b *Batch) Commit() error {
 	if b.hasWrites {
 		b.table.store.counters.mutations.Add(1)
 	}
-	return b.rows.Commit()
+	if len(b.lostBodies) > 0 {
+		scrub.RecordLostBodies(b.table.store) // Before the rows, so that no flush includes only them.
+	}
+	if err := b.rows.Commit(); err != nil {
+		return err
+	}
+	for body, key := range b.lostBodies { // After the rows, or a retry would discard the entry.
+		if key != nil {
+			b.table.lostBodies.AddBody(key, body)
+		}
+	}
+	return nil
 }
 
 // Abort ends the batch without writing anything.

@@ -21,6 +21,13 @@ type LostBodies interface {
 	RetryLostBodies(ctx context.Context)
 }
 
+// RecordLostBodies makes the next start scrub, even if it precedes the next round of RunRetries.
+func RecordLostBodies(tables interface {
+	SetMetadata(key string, value []byte)
+}) {
+	tables.SetMetadata(hasLostBodiesKey, strconv.AppendBool(nil, true))
+}
+
 // RunRetries repeats the repair of lost until ctx ends, because the holder of a copy may have been unreachable.
 func (s *Scrubber) RunRetries(ctx context.Context, lost LostBodies) {
 	if hasLostBodies, _ := s.options.Tables.GetMetadata(hasLostBodiesKey); string(hasLostBodies) == strconv.FormatBool(true) {

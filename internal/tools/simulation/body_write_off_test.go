@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -37,6 +38,48 @@ func (f bucketFixture) requireUnreadableCount(expected int) {
 	if result.DifferenceCount != 0 || result.UnshippedShardCount != 0 || result.Bodies.UnreadableCount != int64(expected) {
 		f.t.Fatalf("Verify returned %+v and %+v, expected equal records and %d unreadable objects", result, result.Bodies, expected)
 	}
+}
+
+func TestPlaceholdersAreCountedAndRepairedWithoutARead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		d.newDriver(drawBodySize)
+		f, sources := bucketFixture{d, d.makeWorkloadOptions("", nil).Client}, d.listMachines(topology.ClusterA)
+		require.Value(f.operator.Submit(t.Context(), control.ChangeSettings{AutomaticFailover: new(false)}))
+		bodies := map[string]string{"inline": strings.Repeat("i", packedBodySize), "chunked": strings.Repeat("c", object.ChunkSize+1)}
+		for key, body := range bodies {
+			f.putResource(key, "", body)
+		}
+		require.NoError(t, f.waitUntilReplicated())
+		require.Value(f.operator.Compact(t.Context()))
+		for _, m := range sources {
+			m.failPackDisk(m.listPackDirectories()[0])
+		}
+		f.putResource("zeros", "", string(make([]byte, packedBodySize))) // It matches its checksum, so it is not lost.
+		f.waitForProblem(problem.PacksUnreadable, true)
+		time.Sleep(pastLease)
+		waitForLostCount := func(expected int) {
+			require.NoError(t, f.waitForStatus(func(status *admin.Status) error {
+				for _, node := range status.Nodes {
+					if node.ID.GetSite() == topology.ClusterB && (node.LostBodies != expected || node.CorruptBodies != 0) {
+						return fmt.Errorf("node %s has %d lost bodies and %d found by reads, expected %d and 0", node.ID, node.LostBodies, node.CorruptBodies, expected)
+					}
+				}
+				return nil
+			}))
+		}
+
+		f.config.PackAgeSeconds = 3600 // The packer of the new nodes reads no body.
+		f.rebuildStoppedStandby()
+		waitForLostCount(3) // One inline body and two chunks.
+		for _, m := range sources {
+			m.process.trap.Store(nil)
+		}
+		waitForLostCount(0)
+		f.cutRoutes(isBetweenClusters)
+		f.requireBodies(topology.ClusterB, bodies)
+	})
 }
 
 func TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies(t *testing.T) {

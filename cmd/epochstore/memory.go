@@ -18,7 +18,16 @@ const (
 	// may grow to garbagePerScannedByte times that size, or to minGarbageBytes, even below the target.
 	garbagePerScannedByte = 4
 	minGarbageBytes       = 96 << 20
+	// Above largeHeapBytes of live heap, that minimum falls by the excess, down to minLargeHeapGarbageBytes.
+	largeHeapBytes           = 192 << 20
+	minLargeHeapGarbageBytes = 32 << 20
 )
+
+// computeGarbageLimit returns the bytes that may be allocated before the next collection.
+func computeGarbageLimit(liveBytes, scannedBytes uint64) uint64 {
+	excessBytes := min(max(liveBytes, largeHeapBytes)-largeHeapBytes, minGarbageBytes-minLargeHeapGarbageBytes)
+	return max(minGarbageBytes-excessBytes, garbagePerScannedByte*scannedBytes)
+}
 
 // limitRuntimeMemory keeps the garbage collector from doubling a large heap. It
 // sets the collector's goal and the soft memory limit now and after every collection,
@@ -40,7 +49,7 @@ func limitRuntimeMemory() {
 	for _, heapClass := range samples[3:] {
 		overheadBytes -= heapClass.Value.Uint64()
 	}
-	garbageBytes := max(minGarbageBytes, garbagePerScannedByte*samples[2].Value.Uint64())
+	garbageBytes := computeGarbageLimit(liveBytes, samples[2].Value.Uint64())
 	// A lower memory limit would have the same effect, but the next allocation would wait until the excess is unmapped.
 	debug.SetGCPercent(int(min(100, 1+100*garbageBytes/max(liveBytes, 1))))
 	debug.SetMemoryLimit(int64(max(targetRuntimeMemory, overheadBytes+liveBytes+liveBytes/minHeadroomDivisor)))

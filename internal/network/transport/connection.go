@@ -39,7 +39,7 @@ type connection struct {
 	mutex         sync.Mutex
 	queueFilled   sync.Cond
 	queueDrained  sync.Cond
-	queue         []byte
+	queue         sendQueue
 	queuedCallID  uint64 // The highest call ID that entered the queue.
 	writtenCallID uint64 // Calls above this ID have not left the queue.
 	hasSent       bool   // An acceptor queued a frame since the last monitor tick.
@@ -63,7 +63,7 @@ func (c *connection) sendRequest(method Method, call pendingCall, parts [][]byte
 	if c.refusal != nil {
 		return callHandle{}, c.refusal
 	}
-	if len(c.queue) >= maxQueueSize {
+	if c.queue.byteCount >= maxQueueSize {
 		return callHandle{}, ErrQueueFull
 	}
 	header := frameHeader{kind: frameMessage, method: method}
@@ -93,9 +93,7 @@ func (c *connection) sendFrame(header frameHeader, parts [][]byte) {
 }
 
 func (c *connection) enqueueLocked(header frameHeader, parts [][]byte) {
-	previousSize := len(c.queue)
-	c.queue = appendFrame(c.transport.buffers.growBuffer(c.queue, frameHeaderSize+getPayloadSize(parts)), header, parts)
-	c.addUnsentBytes(len(c.queue) - previousSize)
+	c.addUnsentBytes(c.queue.addFrame(&c.transport.buffers, header, parts))
 	c.hasSent = true
 	c.transport.counters.framesSent.Add(1)
 	c.queueFilled.Signal()
@@ -124,10 +122,10 @@ func (c *connection) serve(s *session) error {
 }
 
 func (c *connection) writeFrames(s *session) error {
-	var batch []byte
+	var batch sendQueue
 	for {
 		c.mutex.Lock()
-		for len(c.queue) == 0 && !c.isClosed {
+		for c.queue.byteCount == 0 && !c.isClosed {
 			c.queueFilled.Wait()
 		}
 		if c.isClosed {
@@ -139,12 +137,12 @@ func (c *connection) writeFrames(s *session) error {
 		c.queueDrained.Signal()
 		c.mutex.Unlock()
 
-		err := s.write(batch)
-		c.addUnsentBytes(-len(batch))
+		byteCount := batch.byteCount
+		err := batch.flushSegments(&c.transport.buffers, s.write)
+		c.addUnsentBytes(-byteCount)
 		if err != nil {
 			return err
 		}
-		batch = c.transport.buffers.recycleBuffer(batch)
 	}
 }
 
@@ -172,7 +170,7 @@ func (c *connection) readFrames(s *session) error {
 
 func (c *connection) serveRequest(from topology.NodeID, header frameHeader, payload []byte) {
 	c.mutex.Lock()
-	for len(c.queue) >= maxQueueSize {
+	for c.queue.byteCount >= maxQueueSize {
 		c.queueDrained.Wait()
 	}
 	c.mutex.Unlock()
@@ -208,8 +206,8 @@ func (c *connection) discardQueueLocked(cause error) (failCalls func()) {
 	if c.link != nil {
 		cause = fmt.Errorf("connection to %s: %w", c.link.node.ID, cause)
 	}
-	c.addUnsentBytes(-len(c.queue))
-	c.queue, c.refusal = nil, newNotSentError(cause)
+	c.addUnsentBytes(-c.queue.byteCount)
+	c.queue, c.refusal = sendQueue{}, newNotSentError(cause)
 	calls, writtenCallID, refusal := c.calls.removeAll(), c.writtenCallID, c.refusal
 	return func() {
 		for _, id := range slices.Sorted(maps.Keys(calls)) {

@@ -113,17 +113,23 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
+| [fix11-03](bug-fix11-03.md) | SECURITY | open | `TestEditWithDateConditionKeepsTagsOfSibling` (internal/tools/keysearch) |
+| [fix15-03-dated-copy](bug-fix15-03-dated-copy.md) | SECURITY | open | `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard) |
+| [history-05](bug-history-05.md) | SECURITY | open | `TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten` (internal/shard) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats` (internal/shard) |
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
+| [fix15-01](bug-fix15-01.md) | HANG | open | `TestMergeReadsFewVersionsAfterRemovalOfNullVersion` (internal/shard) |
+| [fix15-04](bug-fix15-04.md) | HANG | open | `TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge` (internal/shard) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
 | [client3-02](bug-client3-02.md) | PROMISE | open | `TestSlowDownloadThroughAProxyContinues` (internal/s3) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
+| [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
@@ -161,6 +167,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
+| [fix14-02](bug-fix14-02.md) | LOSS | fixed | `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (internal/tools/simulation) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
@@ -205,6 +212,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix1-04](bug-fix1-04.md) | SECURITY | fixed | `TestVersionedSelfCopyRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
 | [fix10-01](bug-fix10-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-conditions` (internal/tools/keysearch) |
 | [fix10-02](bug-fix10-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-tags` (internal/tools/keysearch) |
+| [fix11-01](bug-fix11-01.md) | SECURITY | fixed | `TestBoundEditOfMultipartUploadGrantsNothingOnSelfCopy` and `TestBoundEditDoesNotReachMultipartUploadWithSameMD5` (internal/shard) |
+| [fix11-02](bug-fix11-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/bound-copies` (internal/tools/keysearch) |
+| [fix15-03-multipart](bug-fix15-03-multipart.md) | SECURITY | fixed | `TestBoundTagEditReachesMultipartUploadWithSameETag` (internal/shard) |
+| [fix15-sibling-order](bug-fix15-sibling-order.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
@@ -220,6 +231,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [guards-11](bug-guards-11.md) | SECURITY | fixed | `TestProtocol/LaterUserInheritsNothing` (test/protocol) |
 | [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
 | [hist-09](bug-hist-09.md) | SECURITY | fixed | `TestGrantSparesAVersionBeneathAnUnreadTarget`, `TestPullGrantsNothingBeneathAnUnreadTarget`, `TestGrantWaitsForAnUnreadRemoval` (internal/replication) |
+| [history-04](bug-history-04.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsACollectedKeyEdit` (internal/shard) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
 | [leads2-01](bug-leads2-01.md) | SECURITY | fixed | `TestRenamedBucketBlocksPublicAccessAtClusterVersion2` (internal/control) |
 | [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
@@ -262,6 +274,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-02](bug-fencing-02.md) | WRONG | fixed | `TestReplacedGroupStaysFencedWithoutVotersInTheForcedCluster` (internal/control/coordinator) |
 | [fencing-07](bug-fencing-07.md) | WRONG | fixed | `TestForwardedListPartsShowsOnlyShippedParts` (internal/tools/simulation) |
 | [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
+| [fix14-01](bug-fix14-01.md) | WRONG | fixed | `TestPlaceholdersAreCountedAndRepairedWithoutARead` (internal/tools/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication) |
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
@@ -315,13 +328,18 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [21.6](bug-21.6.md) | HANG | fixed | `TestRestoreFreesTheSpaceThatItNeeds` (internal/tools/simulation) |
 | [21.7](bug-21.7.md) | HANG | fixed | `TestControlGroupRecoversFromThreeWipedVoters` (internal/tools/simulation) |
 | [admin2-04](bug-admin2-04.md) | HANG | fixed | `TestNodeFetchesTheCatalogFromANodeThatItDoesNotKnow` (internal/control/coordinator) |
+| [admin3-01](bug-admin3-01.md) | HANG | fixed | `TestWriteOffCopiesObjectsWithoutTheirUnreadableBodies` (internal/tools/simulation) |
 | [admin3-02](bug-admin3-02.md) | HANG | fixed | `TestMoveToARemovedNodeIsRedirectedOnceThatNodeIsDown` (internal/control/coordinator) |
 | [admin3-03](bug-admin3-03.md) | HANG | fixed | `TestBitFlipNeverChangesAStoredConfiguration` (internal/control) |
+| [admin3-04](bug-admin3-04.md) | HANG | fixed | `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (internal/tools/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node) |
+| [admin3-05](bug-admin3-05.md) | HANG | fixed | `TestRecoveredGroupHasNoRetiredVoter` (internal/control) |
+| [admin3-06](bug-admin3-06.md) | HANG | fixed | `TestImportIntoAnEmptyTableMayUseAsMuchSpaceAsUploads` (internal/storage/rowstore) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
 | [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
 | [client2-03](bug-client2-03.md) | HANG | fixed | `TestReplacedProcessFollowsThePrimary`, `TestReplacedProcessEndsRequestToFrozenNodeAndExits`, `TestReplacedProcessKeepsRequestToResumedNode` (internal/deploy) |
+| [client3-01](bug-client3-01.md) | HANG | fixed | `TestMergeOfAnEditedKeyReadsFewVersions` and `TestSettledChangesEqualAFullSettlement` (internal/shard) |
 | [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
 | [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
@@ -330,6 +348,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
 | [fencing-06](bug-fencing-06.md) | HANG | fixed | `TestClusterReturnsOneNodeShortAfterAMove` (internal/control/coordinator) |
 | [fencing-10](bug-fencing-10.md) | HANG | fixed | `TestEveryChangeOfABucketSettingIsWindowedAndCheckedAgainstItsOrigin` (internal/control) |
+| [fix12-01](bug-fix12-01.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (internal/tools/simulation) |
+| [fix12-02](bug-fix12-02.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (internal/tools/simulation) |
+| [fix12-05](bug-fix12-05.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (internal/tools/simulation) |
 | [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
@@ -345,11 +366,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
 | [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
 | [overload-log](bug-overload-log.md) | HANG | fixed | `TestUploadsBeyondTheRateOfPackingGetSlowDown` (internal/tools/simulation), `TestBackgroundWriteOutlastsStreamTimeoutOnlyWhileTheDiskProgresses` (internal/storage/pack/packstore) |
+| [overload-slow-disk](bug-overload-slow-disk.md) | HANG | fixed | `TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode` (internal/storage/pack/packstore), `TestLatePackingRefusesNoUploadWhileTheLogHasAmpleSpace` (internal/tools/simulation) |
 | [record-14-leader](bug-record-14-leader.md) | HANG | fixed | `TestControlCommandsSucceedWhileTheLeaderHasNoSpace` (internal/tools/simulation) |
 | [record-23](bug-record-23.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation), `TestElectionSucceedsWhileSyncsOutlastItsTimeout` (internal/multiraft) |
 | [record-27](bug-record-27.md) | HANG | fixed | `TestRequestToFrozenNodeEnds` (internal/deploy) |
 | [record2-01](bug-record2-01.md) | HANG | fixed | `TestReplacedVersionsShipBesideUrgentContent` (internal/replication) |
 | [record2-04](bug-record2-04.md) | HANG | fixed | `TestReplay` and `TestSearch/null-copies` (internal/tools/keysearch) |
+| [record3-01](bug-record3-01.md) | HANG | fixed | `TestManyVersionsOfOneKeyDrainOnASlowLink`, `TestWaitingVersionsShareOneOffer` and `TestWaitingVersionsShipOnceThePeerHasAHigherOne` (internal/replication) |
 | [recovery-03](bug-recovery-03.md) | HANG | fixed | `TestMergeFindsAFreeNameForEachBucket` (internal/control) |
 | [recovery-06](bug-recovery-06.md) | HANG | fixed | `TestWitnessThatIsCutOffFromThePrimaryGivesUpTheLeadership` (internal/control/coordinator) |
 | [recovery-11](bug-recovery-11.md) | HANG | fixed | `TestDiskIsInServiceUnderOnePathOnly` (internal/storage/disk) |
@@ -365,6 +388,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
 | [ci-5](bug-ci-5.md) | PROMISE | fixed | `TestOutageNeitherLosesNorPublishesObjects` (test/interop) |
+| [ci-6](bug-ci-6.md) | PROMISE | fixed | `TestLongSendQueueAllocatesLittleMoreThanItsFrames` (internal/network/transport), `TestGarbageLimitFallsOnlyForLargeHeapOfBodies` (cmd/epochstore) |
+| [ci-7](bug-ci-7.md) | PROMISE | fixed | `TestSimulationCatchesDefectsOfVersioning` (test/defects) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
@@ -376,6 +401,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [contradictions](bug-contradictions.md) | PROMISE | fixed | none; the text was corrected |
 | [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
+| [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (internal/tools/simulation) |
@@ -398,6 +424,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [sdk-01](bug-sdk-01.md) | PROMISE | fixed | `TestRefusalWithoutALeaseOutlastsTwoHealthChecks` (internal/tools/simulation), `TestRefusedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [sdk-02](bug-sdk-02.md) | PROMISE | fixed | `TestHoldServerDeliversUploadsOfAnySize` (internal/deploy) |
 | [sdk-04](bug-sdk-04.md) | PROMISE | fixed | none: only CHANGELOG.md changed |
+| [search2-01](bug-search2-01.md) | PROMISE | fixed | `TestEditBoundToReplacedContentDoesNotAffectEditOfGrantee` (internal/object), `TestReplay` and `TestSearch/bound-grantees` (internal/tools/keysearch) |
 | [storage-01](bug-storage-01.md) | PROMISE | fixed | `TestRepairLeavesATenthOfEachDiskToUploads` (internal/storage/pack/packstore) |
 | [storage-02](bug-storage-02.md) | PROMISE | fixed | `TestOldCopyOfADiskAcceptsFragments` (internal/storage/disk) |
 | [storage-03](bug-storage-03.md) | PROMISE | fixed | `TestDiskFailsWhileAnyOperationIsBlocked` (internal/storage/disk) |

@@ -1,6 +1,6 @@
 # fix12-03: one node on a disk that another program fills refuses uploads without end
 
-- Class: OTHER
+- Class: PROMISE
 - State: fixed
 - Found by: an independent test of the fix for record-14-stop
 - Test: `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation)

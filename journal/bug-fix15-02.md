@@ -1,6 +1,6 @@
 # fix15-02: alternating bound and grantee's ACL edits grow a record without limit
 
-- Class: OTHER
+- Class: PROMISE
 - State: open
 - Found by: an independent test of the fixes of key edits
 - Test: `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object)

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,15 @@ import (
 	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+const (
+	// closeTimeout bounds the part of a shutdown that follows the last request.
+	closeTimeout = time.Minute
+	// totalShutdownTimeout bounds the whole shutdown. It is below TimeoutStopSec of the systemd units.
+	totalShutdownTimeout = node.ShutdownTimeout + 25*time.Second
+)
+
+var errShutdownTimeout = errors.New("shutdown timed out, possibly on a full or blocked disk; the next start recovers as after a crash")
 
 func newServerCommand() *cobra.Command {
 	return newProcessCommand("server", "Run a node of cluster a or b", "", topology.Clusters[:]...)
@@ -74,7 +84,27 @@ func runNode(ctx context.Context, options node.Options) error {
 		return err
 	}
 	<-ctx.Done()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), node.ShutdownTimeout)
+	return shutDownNode(context.WithoutCancel(ctx), running)
+}
+
+// stoppableNode is the part of node.Node that shutDownNode uses.
+type stoppableNode interface {
+	FinishRequests(ctx context.Context)
+	HandOffAndClose(ctx context.Context) error
+}
+
+// shutDownNode stops running gracefully. After closeTimeout or totalShutdownTimeout it returns
+// errShutdownTimeout with running still open, and the process must exit.
+func shutDownNode(ctx context.Context, running stoppableNode) error {
+	ctx, cancel := context.WithTimeout(ctx, node.ShutdownTimeout)
 	defer cancel()
-	return running.Shutdown(ctx)
+	result := make(chan error, 3) // No sender blocks: two timers and one goroutine.
+	reportTimeout := func() { result <- errShutdownTimeout }
+	defer time.AfterFunc(totalShutdownTimeout, reportTimeout).Stop()
+	go func() {
+		running.FinishRequests(ctx)
+		defer time.AfterFunc(closeTimeout, reportTimeout).Stop()
+		result <- running.HandOffAndClose(ctx)
+	}()
+	return <-result
 }

@@ -20,28 +20,36 @@ const (
 	handoffTimeout = 3 * time.Second
 )
 
-// Shutdown fails the health check, finishes the requests in progress, hands off the node's
-// leaderships and closes it. When ctx ends, it aborts the remaining requests.
+// Shutdown calls FinishRequests and then HandOffAndClose.
 func (n *Node) Shutdown(ctx context.Context) error {
+	n.FinishRequests(ctx)
+	return n.HandOffAndClose(ctx)
+}
+
+// FinishRequests fails the health check and finishes the requests in progress.
+// When ctx ends, it aborts the remaining requests.
+func (n *Node) FinishRequests(ctx context.Context) {
 	n.options.Logger.Info("node shutting down")
 	n.isStopping.Store(true)
-	if n.s3 != nil {
-		n.finishRequests(ctx)
+	if n.s3 == nil {
+		return
 	}
+	n.s3.AnnounceShutdown()
+	_ = wait.Sleep(ctx, loadBalancerDelay)
+	if err := n.s3.Shutdown(ctx); err != nil {
+		n.options.Logger.Warn("requests in progress were aborted", "error", err)
+	}
+}
+
+// HandOffAndClose hands off the node's leaderships and closes it, even if ctx has ended.
+// It blocks while a write waits for a full or blocked disk.
+func (n *Node) HandOffAndClose(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoffTimeout)
 	defer cancel()
 	if err := n.host.HandOffLeadership(ctx); err != nil {
 		n.options.Logger.Warn("no peer took over a leadership", "error", err)
 	}
 	return n.Close()
-}
-
-func (n *Node) finishRequests(ctx context.Context) {
-	n.s3.AnnounceShutdown()
-	_ = wait.Sleep(ctx, loadBalancerDelay)
-	if err := n.s3.Shutdown(ctx); err != nil {
-		n.options.Logger.Warn("requests in progress were aborted", "error", err)
-	}
 }
 
 // Close stops the node at once and waits for its goroutines. Later calls do nothing.

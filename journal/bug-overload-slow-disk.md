@@ -11,7 +11,7 @@ On 2 x 4 nodes under 1 MB/s of 16 KiB uploads, one pack disk wrote 100 kB/s. Aft
 The fix for [overload-log](bug-overload-log.md) had two faults. Any progress extended a fragment's timeout, so a pack without a spare node waited for the slow disk instead of using a narrower code.
 And any overdue round limited uploads, whatever had delayed it and however much space the log had. Such a limit also stayed while `compact` held the packing lock.
 
-Progress no longer extends the timeout of a fragment that has taken three times as long as its pack's median. That alone would not suffice, because each pack still waits 30 s for the slow disk.
+Progress no longer extends the timeout of a fragment that has taken three times as long as its pack's median, if the other nodes can hold a code ([fix16-01](bug-fix16-01.md)). That alone would not suffice, because each pack still waits 30 s for the slow disk.
 So the limit now applies only while the leader's log is larger than its disk's free space, which also covers packing that lacks processor time.
 
 The same load then had no refusal in one run of 200 s. A disk that stays slow still delays packing, and leads to `SlowDown` once the log has grown that far.

@@ -49,19 +49,20 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 
 	results := make(chan sendResult, len(d.placement.spares))
 	start, pendingCount, writtenCount := time.Now(), 0, 0
-	var lateDuration atomic.Int64 // After which an attempt is late. Zero until the median fragment is durable.
+	var lateDuration atomic.Int64   // After which an attempt is late. Zero until the median fragment is durable.
+	var hasFallbackCode atomic.Bool // Whether the pack can be written without the nodes of all pending attempts.
 	startAttempt := func(index int) {
 		if target, found := d.placement.assignSpare(index); found {
 			id := d.layout.GetFragmentID(index)
 			id.Reservation = d.layout.Revision
 			pendingCount++
 			attemptStart := time.Now()
-			isAttemptLate := func() bool {
+			mayAbandon := func() bool {
 				limit := time.Duration(lateDuration.Load())
-				return limit > 0 && time.Since(attemptStart) >= limit
+				return hasFallbackCode.Load() && limit > 0 && time.Since(attemptStart) >= limit
 			}
 			senders.Go(func() {
-				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], isAttemptLate)
+				disk, err := d.store.sendFragment(ctx, target, id, d.cells[index], d.damagedOffsets[index], mayAbandon)
 				results <- sendResult{index, target, disk, err}
 			})
 		}
@@ -88,6 +89,7 @@ func (d *distribution) sendFragments(ctx context.Context, indexes []int) {
 			if d.recordFragment(result); !isLate {
 				d.store.slowWriters.observeTiming(stragglerKey{node: result.target.node}, start, false)
 			}
+			hasFallbackCode.Store(d.canWrittenNodesHoldCode())
 			if writtenCount++; writtenCount == (len(indexes)+1)/2 {
 				medianDuration := time.Since(start)
 				lateDuration.Store(int64(lateFactor*medianDuration + getSlack(ctx)))
@@ -125,6 +127,18 @@ func (d *distribution) recordFragment(result sendResult) {
 func (d *distribution) isWritten(index int) bool {
 	fragment := d.layout.Fragments[index]
 	return !fragment.IsMissing() && fragment.Reservation == d.layout.Revision
+}
+
+// canWrittenNodesHoldCode reports whether any code fits on the nodes on which d has made a fragment durable.
+func (d *distribution) canWrittenNodesHoldCode() bool {
+	var candidates []candidate
+	for index, holders := range d.placement.holders {
+		if d.isWritten(index) {
+			candidates = append(candidates, holders[0])
+		}
+	}
+	_, found := chooseCode(candidates, replicationCode.dataCount)
+	return found
 }
 
 // isSufficient reports whether the fragments that d has written have its strength.

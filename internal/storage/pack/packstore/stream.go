@@ -34,8 +34,8 @@ var (
 )
 
 // sendFragment writes cell to target and returns the disk on which it is durable.
-// The pieces follow the request without waiting for an answer. The disk's progress extends streamTimeout until isLate returns true.
-func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, isLate func() bool) (topology.DiskID, error) {
+// The pieces follow the request without waiting for an answer. The disk's progress extends streamTimeout until mayAbandon returns true.
+func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.FragmentID, cell []byte, damagedOffsets []int64, mayAbandon func() bool) (topology.DiskID, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	write := writeRequest{
@@ -54,7 +54,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 
 	for offset := 0; offset < len(cell) && ctx.Err() == nil; offset += disk.PieceSize {
 		if offset > 0 && offset%streamWindowBytes < disk.PieceSize {
-			if err := s.waitForWindow(ctx, target.node, &write, isLate); err != nil {
+			if err := s.waitForWindow(ctx, target.node, &write, mayAbandon); err != nil {
 				cancel(err)
 				break
 			}
@@ -77,7 +77,7 @@ func (s *Store) sendFragment(ctx context.Context, target candidate, id pack.Frag
 			_, err := report.UnmarshalMsg(reply)
 			return report.ID, err
 		case <-time.After(timeout):
-			if timeout = s.fetchProgress(ctx, target.node, &write, isLate).RemainingTimeout; timeout <= 0 && len(replies) == 0 {
+			if timeout = s.fetchProgress(ctx, target.node, &write, mayAbandon).RemainingTimeout; timeout <= 0 && len(replies) == 0 {
 				cancel(errStreamTimeout)
 			}
 		case <-ctx.Done():

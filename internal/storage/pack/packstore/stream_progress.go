@@ -22,8 +22,8 @@ const (
 
 // fetchProgress returns zero if node does not answer or lacks the method, and for a stream that must
 // fail early: a user's, or a late one, whose pack can use a narrower code without node.
-func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *writeRequest, isLate func() bool) (progress streamProgress) {
-	if write.Class == scheduler.ClassUser || isLate() {
+func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *writeRequest, mayAbandon func() bool) (progress streamProgress) {
+	if write.Class == scheduler.ClassUser || mayAbandon() {
 		return streamProgress{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -39,9 +39,9 @@ func (s *Store) fetchProgress(ctx context.Context, node topology.NodeID, write *
 }
 
 // waitForWindow waits while node buffers more than streamWindowBytes of write.
-func (s *Store) waitForWindow(ctx context.Context, node topology.NodeID, write *writeRequest, isLate func() bool) error {
+func (s *Store) waitForWindow(ctx context.Context, node topology.NodeID, write *writeRequest, mayAbandon func() bool) error {
 	for {
-		progress := s.fetchProgress(ctx, node, write, isLate)
+		progress := s.fetchProgress(ctx, node, write, mayAbandon)
 		if progress.BufferedBytes <= streamWindowBytes {
 			return nil
 		}

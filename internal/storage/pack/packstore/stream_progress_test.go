@@ -45,3 +45,25 @@ func TestLateBackgroundFragmentTimesOutAndThePackUsesANarrowerCode(t *testing.T)
 		})
 	}
 }
+
+func TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode(t *testing.T) {
+	for _, test := range []struct{ nodeCount, domainCount, slowNodeCount, packSize int }{
+		{3, 3, 1, 4 << 20},
+		{3, 3, 1, 2*streamWindowBytes + disk.PieceSize}, // The sender waits for the window.
+		{4, 4, 2, 8 << 20},
+		{4, 3, 1, 4 << 20}, // The slow node is alone in its failure domain.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, test.nodeCount, test.domainCount)
+			for _, n := range c.nodes[1:][:test.slowNodeCount] {
+				n.writeDelay.Store(int64(time.Second))
+				defer n.writeDelay.Store(0)
+			}
+			start := time.Now()
+			layout, err := c.nodes[0].Write(scheduler.WithClass(t.Context(), scheduler.ClassIngest), c.reserveID(), make([]byte, test.packSize), pack.FullStrength)
+			if elapsed := time.Since(start); err != nil || !layout.IsComplete() || elapsed < streamTimeout {
+				t.Errorf("%+v: Write returned %v after %v, expected a complete layout after at least %v", test, err, elapsed, streamTimeout)
+			}
+		})
+	}
+}

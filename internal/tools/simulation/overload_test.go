@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -128,4 +130,28 @@ func TestUploadsBeyondTheRateOfPackingGetSlowDown(t *testing.T) {
 			require.NoError(f.t, m.replacePackDisk(m.listPackDirectories()[0]))
 		}
 	})
+}
+
+// The load is that of TestUploadsBeyondTheRateOfPackingGetSlowDown, but only a follower's log exceeds its free space.
+func TestUploadLimitFollowsTheFullestReplica(t *testing.T) {
+	var violation error
+	runPackingTest(t, func(f packingFixture) {
+		machines, isUploadAccepted := f.listMachines(topology.ClusterA), f.startSlowPacking(diskBytes/2)
+		follower := machines[slices.IndexFunc(machines, func(m *machine) bool {
+			return !require.Value(f.operator.GetInventory(f.t.Context(), m.id)).Statuses[0].IsLeader
+		})]
+		follower.logAvailableBytes.Store(reserveBytes)
+		const uploadCount = 480
+		for index := 1; violation == nil && isUploadAccepted(fmt.Sprint("upload", index)); index++ {
+			if index == uploadCount {
+				violation = fmt.Errorf("all %d uploads were accepted while follower %s had no free space, expected SlowDown", uploadCount, follower.id)
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		for _, m := range machines {
+			m.process.trap.Store(nil)
+			m.logAvailableBytes.Store(0)
+		}
+	})
+	knownbug.ExpectFailure(t, "fix16-02", violation)
 }

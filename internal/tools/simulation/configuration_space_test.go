@@ -17,6 +17,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/history"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -115,6 +116,21 @@ func TestNodeWithoutSpaceJoinsAForcedFailoverOnceItHasSpace(t *testing.T) {
 		heal()
 		time.Sleep(30 * time.Second)
 		d.restoreSpace(machines)
+	})
+}
+
+func TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+		time.Sleep(pastLease)
+		require.NoError(t, d.waitUntilReplicated())
+		d.stopSites(topology.ClusterA, topology.Witness)
+		time.Sleep(pastLease) // No earlier Configuration is still in transit when the disk fills.
+		d.listMachines(topology.ClusterB)[1].process.trap.Store(new(failConfigurationWrite))
+		_, violation := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB)
+		d.forceFailover(topology.ClusterB) // The repeated command must succeed.
+		knownbug.ExpectFailure(t, "fix16-04", violation)
 	})
 }
 

@@ -123,6 +123,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
 | [fix15-01](bug-fix15-01.md) | HANG | open | `TestMergeReadsFewVersionsAfterRemovalOfNullVersion` (internal/shard) |
 | [fix15-04](bug-fix15-04.md) | HANG | open | `TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge` (internal/shard) |
+| [fix16-04](bug-fix16-04.md) | HANG | open | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
@@ -130,6 +131,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [client3-02](bug-client3-02.md) | PROMISE | open | `TestSlowDownloadThroughAProxyContinues` (internal/s3) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
+| [fix16-02](bug-fix16-02.md) | PROMISE | open | `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
@@ -351,6 +353,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix12-01](bug-fix12-01.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (internal/tools/simulation) |
 | [fix12-02](bug-fix12-02.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (internal/tools/simulation) |
 | [fix12-05](bug-fix12-05.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (internal/tools/simulation) |
+| [fix16-01](bug-fix16-01.md) | HANG | fixed | `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/storage/pack/packstore) |
+| [fix16-03](bug-fix16-03.md) | HANG | fixed | `TestShutdownEndsWhenCloseBlocks` (cmd/epochstore) |
 | [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |

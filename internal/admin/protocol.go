@@ -109,7 +109,7 @@ type nodeReport struct {
 	Shards []ShardReport
 	// CompleteReplicas lists the shards of which the node is a voter that has caught up.
 	CompleteReplicas []topology.ShardID
-	// LostBodyGroups lists the groups whose replica on the node has lost bodies.
+	// LostBodyGroups lists the groups whose replica on the node has lost bodies, or may have until its scrub ends.
 	LostBodyGroups []uint32 `json:",omitempty"`
 	// Backlogs is set by the control voters.
 	Backlogs control.Backlogs `json:",omitzero"`

@@ -52,7 +52,8 @@ func (o *Operator) checkSource(ctx context.Context, cluster topology.Site, shard
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%w: shards %v of cluster %s have no reachable quorum, or have unreadable packs or lost bodies, so cluster %s may hold the last copy of their objects; "+
-				"start the nodes of either cluster on their disks, or give those objects up with --write-off", ErrIncompleteSource, incomplete, cluster.GetPeer(), cluster)
+				"start the nodes of either cluster on their disks, or give those objects up with --write-off. "+
+				"A node that restarted with lost bodies reports them for all its shards until its scrub ends, which needs no action: repeat the command later", ErrIncompleteSource, incomplete, cluster.GetPeer(), cluster)
 		}
 		if err := wait.Sleep(ctx, inventoryInterval); err != nil {
 			return err

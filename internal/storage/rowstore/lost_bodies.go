@@ -30,8 +30,12 @@ func (s *Store) CountLostBodies() (count int) {
 	return count
 }
 
-// ListTablesWithLostBodies returns the IDs of the tables that contribute to CountLostBodies.
+// ListTablesWithLostBodies returns the IDs of the tables that contribute to CountLostBodies. After a restart
+// with lost bodies it returns every ID until a scrub has found them again.
 func (s *Store) ListTablesWithLostBodies() (ids []uint32) {
+	if s.scrubber.IsRescanPending() {
+		return s.ListTables()
+	}
 	for _, table := range s.getTables() {
 		if table.lostBodies.GetCount() > 0 {
 			ids = append(ids, table.id)

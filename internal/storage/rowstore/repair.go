@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/storage/bodystore"
+	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
@@ -28,6 +29,10 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 		data, message = s.sources.FetchRemoteCopy(s.lifetime, t.id, describeRow(key, row)), "repaired a corrupt body from the other cluster"
 	}
 	if data == nil {
+		if !s.scrubber.HasRecordedLostBodies() {
+			scrub.RecordLostBodies(s)
+			s.trees.RequestFlush() // A shutdown does not flush.
+		}
 		if t.lostBodies.AddBody(key, row.Body) {
 			logger.Error("no replica or cluster supplied a copy of a corrupt body")
 		}

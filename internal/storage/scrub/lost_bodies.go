@@ -28,14 +28,29 @@ func RecordLostBodies(tables interface {
 	tables.SetMetadata(hasLostBodiesKey, strconv.AppendBool(nil, true))
 }
 
-// RunRetries repeats the repair of lost until ctx ends, because the holder of a copy may have been unreachable.
-func (s *Scrubber) RunRetries(ctx context.Context, lost LostBodies) {
-	if hasLostBodies, _ := s.options.Tables.GetMetadata(hasLostBodiesKey); string(hasLostBodies) == strconv.FormatBool(true) {
+// IsRescanPending reports whether the node had lost bodies before its start and has completed no pass since.
+// Any table may then have lost bodies that LostBodies does not count.
+func (s *Scrubber) IsRescanPending() bool { return s.isRescanPending.Load() }
+
+// HasRecordedLostBodies reports whether hasLostBodiesKey is true.
+func (s *Scrubber) HasRecordedLostBodies() bool {
+	value, _ := s.options.Tables.GetMetadata(hasLostBodiesKey)
+	return string(value) == strconv.FormatBool(true)
+}
+
+// requestRescan requests a pass if hasLostBodiesKey is true.
+func (s *Scrubber) requestRescan() {
+	if s.HasRecordedLostBodies() {
+		s.isRescanPending.Store(true)
 		s.RequestPass()
 	}
+}
+
+// RunRetries repeats the repair of lost until ctx ends, because the holder of a copy may have been unreachable.
+func (s *Scrubber) RunRetries(ctx context.Context, lost LostBodies) {
 	startedAt := s.options.Now()
 	for wait.Sleep(ctx, lostBodyRetryInterval) == nil {
-		if hasLostBodies := lost.CountLostBodies() > 0; hasLostBodies || s.GetState().CompletedAt.After(startedAt) {
+		if hasLostBodies := s.IsRescanPending() || lost.CountLostBodies() > 0; hasLostBodies || s.GetState().CompletedAt.After(startedAt) {
 			s.options.Tables.SetMetadata(hasLostBodiesKey, strconv.AppendBool(nil, hasLostBodies))
 		}
 		lost.RetryLostBodies(ctx)

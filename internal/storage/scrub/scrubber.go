@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/scheduler"
@@ -48,11 +49,15 @@ type Options struct {
 type Scrubber struct {
 	options  Options
 	requests chan struct{}
+
+	isRescanPending atomic.Bool
 }
 
 // NewScrubber returns a scrubber whose owner calls Run.
 func NewScrubber(options Options) *Scrubber {
-	return &Scrubber{options: options, requests: make(chan struct{}, 1)}
+	s := &Scrubber{options: options, requests: make(chan struct{}, 1)}
+	s.requestRescan()
+	return s
 }
 
 // RequestPass starts a whole pass soon, because damage was found.
@@ -72,6 +77,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 		if minDelay, err = 0, s.verifyNextTable(ctx, current); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("scrub failed", "error", err)
 			minDelay = startDelay
+			_ = s.savePosition(current) // The retry continues this pass, even if its first table failed.
 		}
 	}
 }
@@ -107,7 +113,12 @@ func (s *Scrubber) verifyNextTable(ctx context.Context, current position) error 
 	}
 	if current.Progress == 1 {
 		current.CompletedAt, current.IsRequested = s.options.Now(), false
+		s.isRescanPending.Store(false)
 	}
+	return s.savePosition(current)
+}
+
+func (s *Scrubber) savePosition(current position) error {
 	encoded, err := json.Marshal(current)
 	s.options.Tables.SetMetadata(positionKey, encoded)
 	return err

@@ -51,8 +51,18 @@ func (s *Store) addUnflushedBytes(size int64) error {
 
 func (s *Store) runFlusher() {
 	for s.waitForSignal(s.wakeFlusher) {
-		_ = s.flushAbove(s.flushBytes) // An error is fatal, or the caller's own from BeforeFlush.
+		minBytes := s.flushBytes
+		if s.isFlushRequested.Swap(false) {
+			minBytes = 0
+		}
+		_ = s.flushAbove(minBytes) // An error is fatal, or the caller's own from BeforeFlush.
 	}
+}
+
+// RequestFlush starts a Flush in the background.
+func (s *Store) RequestFlush() {
+	s.isFlushRequested.Store(true)
+	wait.Notify(s.wakeFlusher)
 }
 
 // Flush makes all earlier commits, metadata and changes to the set of trees durable.

@@ -71,6 +71,7 @@ type Store struct {
 
 	flushBytes            int64
 	unflushedBytes        atomic.Int64
+	isFlushRequested      atomic.Bool
 	manualCompactionCount atomic.Int32
 	sublevelCount         atomic.Int32 // Of level 0, after the latest flush.
 	hasCompactionFailed   atomic.Bool  // For lack of space.

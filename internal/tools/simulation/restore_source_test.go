@@ -78,6 +78,25 @@ func TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody(t *testing.T) {
 	})
 }
 
+func TestRestoreRefusesALostBodyAfterARestartOfItsSource(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(1)
+		f.waitForProblem(problem.LostBodies, true)
+		wipeMachines(f.listMachines(topology.ClusterB)[1:])
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		for _, m := range f.listMachines(topology.ClusterA) {
+			require.NoError(f.t, m.process.node.Close())
+			m.stop(100)
+		}
+		f.startStoppedMachines()
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, false); !errors.Is(err, operator.ErrIncompleteSource) {
+			f.t.Errorf("RestoreShards returned %v, expected ErrIncompleteSource", err)
+		}
+	})
+}
+
 func TestRestoreFromARestoredPeerKeepsCollectedDeletes(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		p := packTest{f.deployment, f.newDriver(drawBodySize), f.listMachines(topology.ClusterA)}

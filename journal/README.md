@@ -170,6 +170,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
 | [fix14-02](bug-fix14-02.md) | LOSS | fixed | `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (internal/tools/simulation) |
+| [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (internal/tools/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |

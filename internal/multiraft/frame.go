@@ -21,6 +21,7 @@ const (
 	itemHeartbeat // A message with heartbeatFields.
 	itemExtendedProbeReply
 	itemAbsenceReport
+	itemShutdownNotice // It has no fields, and needs release.VersionKeyUnits.
 )
 
 // maxFrameBytes is the size at which a frame is sent before the end of the round.
@@ -117,6 +118,7 @@ func (d *decoder) readFrameItem(item *frameItem) {
 		}
 	case itemAbsenceReport:
 		item.absence = d.readAbsenceReport()
+	case itemShutdownNotice:
 	default:
 		d.fail()
 	}

@@ -3,8 +3,11 @@ package multiraft
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -86,6 +89,57 @@ func TestIdleShardReturnsOneNodeShortAfterGracefulStops(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestLoadedShardReturnsOneNodeShortAfterASimultaneousShutdown(t *testing.T) {
+	for _, first := range threeNodes { // node0 is the leader.
+		t.Run(first.String(), func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.verify(threeNodes...)
+				for _, id := range threeNodes {
+					c.getHost(id).AnnounceShutdown()
+				}
+				handedOff := make(chan topology.NodeID, len(threeNodes))
+				for _, id := range threeNodes {
+					host, requestDuration := c.getHost(id), 1500*time.Millisecond
+					if id == first {
+						requestDuration = time.Second
+					}
+					time.AfterFunc(requestDuration, func() {
+						ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
+						defer cancel()
+						_ = host.HandOffLeadership(ctx) // The last leader has no successor.
+						handedOff <- id
+					})
+				}
+				for runningCount := len(threeNodes); runningCount > 0; time.Sleep(tickInterval / 4) {
+					if leader := c.findLeader(); leader != 0 {
+						c.proposeAsync(c.getGroup(leader), 100)
+					}
+					for _, node := range c.nodes {
+						if host := node.host.Load(); host != nil {
+							node.watermarks.Merge(host.GetWatermarks())
+						}
+					}
+					if len(handedOff) > 0 {
+						c.crash(<-handedOff)
+						runningCount--
+					}
+				}
+				disks := []*vfs.MemFS{c.copyDisk(node0), c.copyDisk(node1), c.copyDisk(node2)}
+				for _, absent := range threeNodes {
+					started := removeNode(threeNodes, absent)
+					for _, id := range started {
+						c.nodes[id].disk = disks[slices.Index(threeNodes, id)].CrashClone(vfs.CrashCloneCfg{})
+					}
+					c.start(started...)
+					c.waitUntil("a leader is elected without "+absent.String(), func() bool { return c.findLeader() != 0 })
+					c.check(c.read(c.getGroup(c.findLeader())))
+					c.crash(started...)
+				}
+			})
+		})
 	}
 }
 

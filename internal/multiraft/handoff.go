@@ -8,14 +8,20 @@ import (
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 )
 
-// HandOffLeadership prepares the host for Close, so that its groups need no election. It transfers
-// every leadership to another voter, and returns when the node leads no group or ctx ends.
+// HandOffLeadership prepares the host for Close, so that its groups need no election. It transfers every leadership to another
+// voter, and returns when the node leads no group and no shard's leader is shutting down too, or when ctx ends.
 // Afterwards the node's replicas keep voting, but no leader transfers its leadership to them.
 func (h *Host) HandOffLeadership(ctx context.Context) error {
+	h.AnnounceShutdown()
 	h.isHandingOff.Store(true)
 	for slices.ContainsFunc(h.ListGroups(), func(group *Group) bool { return group.GetStatus().IsLeader }) {
 		if err := wait.Sleep(ctx, tickInterval); err != nil {
 			return err
+		}
+	}
+	for h.hasStoppingShard.Load() {
+		if wait.Sleep(ctx, tickInterval) != nil {
+			break
 		}
 	}
 	return nil

@@ -70,7 +70,10 @@ type Host struct {
 	exports  exportRegistry
 	counters counters
 
-	isHandingOff atomic.Bool
+	isShuttingDown atomic.Bool
+	isHandingOff   atomic.Bool
+	// hasStoppingShard means that isShardStopping was true for a replica in the latest tick.
+	hasStoppingShard atomic.Bool
 	// controlHandoffExpiry is the uptime until which YieldControlLeadership applies.
 	controlHandoffExpiry atomic.Int64
 

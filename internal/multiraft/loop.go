@@ -77,6 +77,8 @@ type loop struct {
 	replicas     []*replica
 	replicasByID map[GroupID]*replica
 	tick         int
+	// shutdownNoticeTicks holds the tick of each peer's latest itemShutdownNotice.
+	shutdownNoticeTicks map[topology.NodeID]int
 
 	// Syncs are numbered from 1. The log's goroutine advances completedSyncs.
 	requestedSyncs uint64
@@ -108,6 +110,7 @@ func newLoop(host *Host, replayStart uint32) *loop {
 		stages:       stage.NewHistograms(),
 		latencies:    newLatencyMeter(),
 	}
+	l.shutdownNoticeTicks = map[topology.NodeID]int{}
 	l.entryPacer.getUptime, l.entryPacer.wakeLoop = host.getUptime, l.inbox.wake
 	return l
 }
@@ -239,6 +242,8 @@ func (l *loop) handleFrame(frame receivedFrame) {
 			replica.handleProbeReply(frame.from, item.reply)
 		case itemAbsenceReport:
 			replica.handleAbsenceReport(item.absence)
+		case itemShutdownNotice:
+			l.shutdownNoticeTicks[frame.from] = l.tick
 		}
 	}
 }
@@ -250,10 +255,12 @@ func (l *loop) handleTick() {
 	watermarks := Watermarks{}
 	for _, replica := range l.replicas {
 		replica.handleTick()
+		replica.sendShutdownNotices()
 		if !replica.group.id.IsControl() {
 			watermarks[replica.group.id] = replica.advanceWatermark()
 		}
 	}
+	l.host.hasStoppingShard.Store(l.host.isShuttingDown.Load() && slices.ContainsFunc(l.replicas, (*replica).isShardStopping))
 	l.host.raiseWatermarks(watermarks)
 	l.host.expireExports()
 }

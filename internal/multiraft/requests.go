@@ -84,6 +84,10 @@ func (r *replica) proposeCommands(proposals []proposal) {
 		r.refuseProposals(proposals, ErrOverloaded)
 		return
 	}
+	if len(proposals) > 0 && r.isWholeShardHandingOff() {
+		r.refuseProposals(proposals, ErrNotLeader)
+		return
+	}
 	for len(proposals) > 0 {
 		data, count := encodeCommands(proposals)
 		if r.node.Propose(data) != nil {

@@ -31,6 +31,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 func (n *Node) FinishRequests(ctx context.Context) {
 	n.options.Logger.Info("node shutting down")
 	n.isStopping.Store(true)
+	n.host.AnnounceShutdown()
 	if n.s3 == nil {
 		return
 	}

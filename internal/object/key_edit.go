@@ -13,6 +13,8 @@ type KeyEdit struct {
 	Version Version
 	Found   VersionID // The position of the version that was current, or zero.
 	Flags   KeyEditFlags
+	// HasSnapshotPrefix is set in a snapshot whose key follows MakeSnapshotStart. A legacy one lies among the edits.
+	HasSnapshotPrefix bool
 }
 
 // KeyEditFlags selects the rules of a KeyEdit.
@@ -37,17 +39,33 @@ func (k Key) MakeKeyEditPrefix() Key {
 	return k.makeKey(NamespaceKeyEdits, escapeName(k.Name)+nameTerminator+keyEditMarker)
 }
 
+// The name of a key edit starts with a group, which has the bits of some flags and oddEpochGroup. Snapshots follow all other key edits.
+// Each cluster's have their own groups, so that a unit skips those of the peer with one seek.
+const oddEpochGroup = 0x10
+
 // MakeSelfCopyPrefix is MakeKeyEditPrefix for the edits with KeyEditIsCopy.
-func (k Key) MakeSelfCopyPrefix() Key {
-	key := k.MakeKeyEditPrefix()
-	key.Name += hex.EncodeToString([]byte{byte(KeyEditIsCopy)})
+func (k Key) MakeSelfCopyPrefix() Key { return KeyEdit{Flags: KeyEditIsCopy}.MakeGroupPrefix(k) }
+
+// MakeSnapshotStart returns a key that precedes each KeyEdit of object k with HasSnapshotPrefix, and follows the others.
+func (k Key) MakeSnapshotStart() Key {
+	return KeyEdit{Flags: KeyEditIsSnapshot, HasSnapshotPrefix: true}.MakeGroupPrefix(k)
+}
+
+// MakeGroupPrefix returns the start that is common to the keys of the given object's edits in the group of e.
+func (e KeyEdit) MakeGroupPrefix(objectKey Key) Key {
+	group := byte(e.Flags & KeyEditIsCopy)
+	if e.HasSnapshotPrefix {
+		group = byte(e.Flags&(KeyEditIsSnapshot|KeyEditFoundNull)) | byte(e.Version.Epoch%2)*oddEpochGroup
+	}
+	key := objectKey.MakeKeyEditPrefix()
+	key.Name += hex.EncodeToString([]byte{group})
 	return key
 }
 
-// MakeFoundPrefix returns the start that is common to the keys of the given object's edits that agree with e in Found and KeyEditIsCopy.
+// MakeFoundPrefix is MakeGroupPrefix for the edits that also agree with e in Found.
 func (e KeyEdit) MakeFoundPrefix(objectKey Key) Key {
-	key := objectKey.MakeKeyEditPrefix()
-	key.Name += hex.EncodeToString(e.Found.Source.appendInverted(e.Found.Version.appendInverted([]byte{byte(e.Flags & KeyEditIsCopy)})))
+	key := e.MakeGroupPrefix(objectKey)
+	key.Name += hex.EncodeToString(e.Found.Source.appendInverted(e.Found.Version.appendInverted(nil)))
 	return key
 }
 
@@ -70,7 +88,10 @@ func (k Key) ParseKeyEdit() (edit KeyEdit, isKeyEdit bool) {
 		return edit, false
 	}
 	found := VersionID{Version: decodeInverted(encoded[1:]), Source: decodeInverted(encoded[1+versionSize:])}
-	return KeyEdit{Version: decodeInverted(encoded[1+2*versionSize:]), Flags: KeyEditFlags(encoded[flagsOffset]), Found: found}, true
+	return KeyEdit{
+		Version: decodeInverted(encoded[1+2*versionSize:]), Flags: KeyEditFlags(encoded[flagsOffset]), Found: found,
+		HasSnapshotPrefix: KeyEditFlags(encoded[0])&KeyEditIsSnapshot != 0,
+	}, true
 }
 
 // Underived is the metadata of a record without the key edits that have been derived for it. It is immutable once a Record points to it.

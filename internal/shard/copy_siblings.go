@@ -51,9 +51,9 @@ func (h keyHistory) findSibling(edit *keyEdit) (position object.VersionID, found
 }
 
 // deriveCopy is settleCopySource without the writes. It returns the row of the sibling from which the self-copy inherits, or nil.
-func (h keyHistory) deriveCopy(tree *editTree, snapshotIndexes []int, index, stableCount int, stable object.Version) *keyEdit {
+func (h keyHistory) deriveCopy(tree *editTree, snapshots keyEdits, index, stableCount int, stable object.Version) *keyEdit {
 	edit := tree.edits[index]
-	h.deriveCopySource(edit, tree, snapshotIndexes, index, stableCount, stable)
+	h.deriveCopySource(edit, tree, snapshots, index, stableCount, stable)
 	position, found := h.findSibling(edit)
 	if !found {
 		return nil
@@ -64,7 +64,7 @@ func (h keyHistory) deriveCopy(tree *editTree, snapshotIndexes []int, index, sta
 			sibling.record = stored.record
 		}
 	}
-	h.deriveCopySource(sibling, tree, snapshotIndexes, index, stableCount, stable)
+	h.deriveCopySource(sibling, tree, snapshots, index, stableCount, stable)
 	source := &edit.source
 	if tags := sibling.source.Tags; !position.Version.After(tags.Version) {
 		source.Tags = mergeSiblingTags(source.Tags, tags, position.Version.Epoch)

@@ -1,20 +1,30 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/storage/rowstore"
+	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
 // checkCopyInheritsStableKeyEdit lets cluster a collect a revocation of epoch 2 and overwrite it, while a self-copy that inherits it is unshipped.
 // It returns an error if the self-copy ends as public in either cluster.
 func checkCopyInheritsStableKeyEdit(t *testing.T, steps ...string) (violation error) {
-	link, _ := startSiblingTest(t)
-	source := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Target
-	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister})
+	var link *testLink
+	var source object.VersionInfo
+	if steps[0] == "use null source" {
+		link = newTestLink(t)
+		source.Version = link.a.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationPut, Record: makePublicRecord()}).Version
+	} else {
+		link, _ = startSiblingTest(t)
+		source = *link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Target
+	}
+	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister, EditFlags: EditAllowsAbsentKey})
 	link.a.shipKeyUnit()
 	link.a.run(&AdvanceEpoch{Epoch: 2})
 	link.a.shipKey(object.Key{})
@@ -33,6 +43,10 @@ func checkCopyInheritsStableKeyEdit(t *testing.T, steps ...string) (violation er
 			link.a.run(&CollectTombstones{Stable: object.Epoch(1).GetEndVersion()})
 		case "collect":
 			link.a.collectTombstones()
+		case "remove":
+			link.a.writeRemoval(3, testKey.MakeVersionKey(source.GetID()))
+		case "use legacy keys":
+			link.a.moveSnapshotsToLegacyKeys()
 		case "overwrite":
 			link.a.write(&Write{
 				Epoch: 3, Operation: OperationEdit, Versioning: VersioningExact, Key: testKey.MakeVersionKey(source.GetID()),
@@ -66,5 +80,38 @@ func TestDelayedSelfCopyInheritsACollectedKeyEdit(t *testing.T) {
 }
 
 func TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten(t *testing.T) {
-	knownbug.ExpectFailure(t, "history-05", checkCopyInheritsStableKeyEdit(t, "collect source", "overwrite", "ship revocation", "collect"))
+	for _, steps := range [][]string{
+		{"collect source", "overwrite", "ship revocation", "collect"},
+		{"collect source", "remove", "ship revocation", "collect"},
+		{"remove", "ship revocation", "collect"},
+		{"use null source", "collect source", "overwrite", "ship revocation", "collect"},
+		{"use null source", "collect source", "remove", "ship revocation", "collect"},
+	} {
+		if err := checkCopyInheritsStableKeyEdit(t, steps...); err != nil {
+			t.Errorf("with steps %q: %v", steps, err)
+		}
+	}
+}
+
+// moveSnapshotsToLegacyKeys stores a copy of each snapshot under its key without object.KeyEdit.HasSnapshotPrefix, and deletes the original.
+func (e *testEndpoint) moveSnapshotsToLegacyKeys() {
+	keys, batch, movedCount := e.listStoredKeys(), e.table.Load().NewBatch(), 0
+	for _, key := range keys {
+		if edit, _ := key.ParseKeyEdit(); edit.HasSnapshotPrefix {
+			row, _, err := batch.Get(makeRecordKey(key))
+			require.NoError(e.t, err)
+			edit.HasSnapshotPrefix, movedCount = false, movedCount+1
+			batch.Set(makeRecordKey(edit.MakeKey(testKey)), bytes.Clone(row.Value), rowstore.Body{})
+			batch.Delete(makeRecordKey(key))
+		}
+	}
+	if require.NoError(e.t, batch.Commit()); movedCount == 0 {
+		e.t.Fatalf("cluster %s has no snapshot among %v", e.cluster, keys)
+	}
+}
+
+func TestDelayedSelfCopyInheritsFromLegacySnapshot(t *testing.T) {
+	if err := checkCopyInheritsStableKeyEdit(t, "overwrite", "use legacy keys", "ship revocation", "collect"); err != nil {
+		t.Error(err)
+	}
 }

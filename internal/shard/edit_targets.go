@@ -11,7 +11,7 @@ import (
 // editTargets finds the versions of a unit that must wait, because a key edit would reach them in place of a version that lacks its body.
 // Every other version merges, or an edited key that changes faster than it ships would never ship.
 type editTargets struct {
-	edits   []object.Version // Of the stored and the offered key edits.
+	edits   []object.Version // Of the stored and the offered key edits, without snapshots.
 	missing []*object.Record
 	// uploads are stored named versions other than self-copies. No edit after one of them reaches a version beneath it.
 	uploads []*object.Record
@@ -19,7 +19,7 @@ type editTargets struct {
 
 // loadEditTargets needs findCurrentVersions, and the effects of evaluateOffers.
 func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error) {
-	stored, err := source.listKeyEdits(p.offers[0].Key.GetObjectKey())
+	stored, _, err := source.listKeyEdits(p.offers[0].Key.GetObjectKey())
 	for _, edit := range stored {
 		targets.edits = append(targets.edits, edit.Version)
 	}
@@ -33,7 +33,9 @@ func (p *unitPlan) loadEditTargets(source view) (targets editTargets, err error)
 		key := p.offers[index].Key
 		switch edit, isKeyEdit := key.ParseKeyEdit(); {
 		case isKeyEdit:
-			targets.edits = append(targets.edits, edit.Version)
+			if edit.Flags&object.KeyEditIsSnapshot == 0 {
+				targets.edits = append(targets.edits, edit.Version)
+			}
 		case p.effects[index].Outcome == OutcomeNeedContent:
 			targets.missing = append(targets.missing, &p.merged[index])
 		case key.IsVersion() && !p.changesContent(index):

@@ -25,6 +25,7 @@ func (c *keyChanges) reset() { *c = keyChanges{positions: c.positions[:0]} }
 func (c *keyChanges) recordChange(row *recordRow, record *object.Record) {
 	switch namespace := row.key.GetNamespace(); {
 	case namespace == object.NamespaceUploads || namespace == object.NamespaceParts:
+	case isSnapshotKey(row.key): // It affects only self-copies, which every settlement derives.
 	case row.key.IsVersion() && !(row.Record.Content.Flags | record.Content.Flags).MayCoverVersions():
 		c.positions = append(c.positions, row.key.GetVersionID())
 	default:

@@ -18,7 +18,11 @@ import (
 
 // limitReadableVersions runs action while only the versions of readableKeys can be decoded, so that a read of any other fails the test.
 func (r *testReplica) limitReadableVersions(readableKeys []object.Key, action func()) {
-	keys := slices.DeleteFunc(r.listStoredKeys(), func(key object.Key) bool { return !key.IsVersion() || slices.Contains(readableKeys, key) })
+	r.forbidReads(slices.DeleteFunc(r.listStoredKeys(), func(key object.Key) bool { return !key.IsVersion() || slices.Contains(readableKeys, key) }), action)
+}
+
+// forbidReads runs action while the records of keys cannot be decoded.
+func (r *testReplica) forbidReads(keys []object.Key, action func()) {
 	batch, values := r.table.Load().NewBatch(), make([][]byte, len(keys))
 	for index, key := range keys {
 		row, _, err := batch.Get(makeRecordKey(key))
@@ -194,7 +198,7 @@ func countAffectedVersions(t *testing.T, versionCount int, removesNullVersion bo
 	}
 	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister})
 	source := link.b.getView()
-	edits, err := source.listKeyEdits(testKey)
+	edits, _, err := source.listKeyEdits(testKey)
 	require.NoError(t, err)
 	history, err := source.loadAffectedHistory(testKey, edits, keyChanges{positions: []object.VersionID{unshipped}})
 	require.NoError(t, err)
@@ -214,7 +218,7 @@ func TestMergeReadsFewVersionsAfterRemovalOfNullVersion(t *testing.T) {
 }
 
 func TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge(t *testing.T) {
-	const versionCount, editLimit = 40, 5
+	const versionCount = 40
 	link := newTestLink(t)
 	var keys []object.Key
 	for range versionCount {
@@ -229,15 +233,33 @@ func TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge(t *testing.T) {
 	link.a.shipKeyUnit()
 	link.b.shipKeyUnit()
 	link.finishMaintenance()
+	source := keys[versionCount-1].GetVersionID()
+	link.b.writeSelfCopy(2, source.Version)
 	link.b.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()})
 	for _, key := range keys {
 		link.a.writeRemoval(3, key)
 	}
-	edits, err := link.a.getView().listKeyEdits(testKey) // As settleChanges does at each merge.
-	require.NoError(t, err)
-	var violation error
-	if len(edits) > editLimit {
-		violation = fmt.Errorf("each merge reads %d key edits after %d removals, expected at most %d", len(edits), versionCount, editLimit)
+	otherSnapshots := slices.DeleteFunc(link.a.listStoredKeys(), func(key object.Key) bool {
+		edit, _ := key.ParseKeyEdit()
+		return edit.Flags&object.KeyEditIsSnapshot == 0 || edit.Found == source
+	})
+	if len(otherSnapshots) != versionCount-1 {
+		t.Fatalf("cluster a has %d snapshots of other versions than the copy's source, expected %d", len(otherSnapshots), versionCount-1)
 	}
-	knownbug.ExpectFailure(t, "fix15-04", violation)
+	link.a.forbidReads(otherSnapshots, link.b.shipKeyUnit)
+	link.a.requireSettled()
+	link.a.shipKeyUnit()
+	link.b.forbidReads(otherSnapshots, func() { // The snapshot of the source is the first of its group.
+		units, release, err := link.b.OpenUnitSource()
+		require.NoError(t, err)
+		defer release()
+		require.NoError(t, units.AppendUnit(new(Merge), UnitQuery{Key: testKey, Shipped: source.Version, RowLimit: 1}))
+	})
+	link.finishMaintenance()
+	link.finishMaintenance()
+	for _, endpoint := range link.listEndpoints() {
+		if stored := endpoint.listStoredKeys(); len(stored) != 2 {
+			t.Errorf("cluster %s holds the rows %v, expected only the self-copy and the upload", endpoint.cluster, stored)
+		}
+	}
 }

@@ -170,52 +170,36 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	return StatusApplied, w.writeKeyEdit(tx, edit, propagated)
 }
 
-// writeSnapshot precedes a write to row at the last version issued. It keeps writes of an earlier epoch, which a self-copy in one of the
-// peer's epochs since then must inherit. That includes a stable edit, because the offer of the copy may have been read before that edit arrived.
-// It also includes a stable self-copy, which may be a sibling, and what mayOverwriteKeyEdit reports.
-func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
-	record := row.Record
-	record.RemoveDerivedEdits()
-	versions, isUndrained := record.GetVersions(), tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
-	if !slices.ContainsFunc(versions[:], func(version object.Version) bool {
-		return version.Epoch+1 < w.Epoch && (version.After(tx.state.Stable) || isUndrained && record.HasContent() && version.After(record.Content.GetOrigin()))
-	}) && (!isUndrained || !w.mayOverwriteKeyEdit(&row.Record, tx.state.Stable)) {
-		return nil
-	}
-	snapshot := &keyEdit{
-		KeyEdit: object.KeyEdit{Found: record.GetPosition(), Flags: object.KeyEditIsSnapshot},
-		record:  object.Record{Content: object.Content{Deleted: true}, Tags: record.Tags, ACL: record.ACL},
-	}
-	if row.key.IsObject() {
-		snapshot.Flags |= object.KeyEditFoundNull
-	}
-	return w.writeKeyEdit(tx, snapshot, 0)
+// listKeyEdits returns the key edits of an object without its snapshots, and the snapshots that lack object.KeyEdit.HasSnapshotPrefix.
+func (v view) listKeyEdits(key object.Key) (edits, legacySnapshots keyEdits, err error) {
+	edits, err = v.scanFirstKeyEdits(key, math.MaxInt)
+	edits, legacySnapshots = edits.splitSnapshots()
+	return edits, legacySnapshots, err
 }
 
-// mayOverwriteKeyEdit reports whether the tags or the ACL of record may be from a key edit of an earlier epoch than that of w.
-// A self-copy of that epoch does not carry the edit, which may be collected before the copy arrives.
-func (w *Write) mayOverwriteKeyEdit(record *object.Record, stable object.Version) bool {
-	origin := record.Content.GetOrigin()
-	isKeyEdit := func(version object.Version) bool {
-		return version.Epoch > origin.Epoch && version.Epoch < w.Epoch && (record.Underived != nil || !version.After(stable))
-	}
-	return record.HasContent() && (isKeyEdit(record.Tags.Version) || isKeyEdit(record.ACL.Version))
-}
-
-// listKeyEdits returns the key edits of an object.
-func (v view) listKeyEdits(key object.Key) (keyEdits, error) {
-	return v.scanKeyEdits(key.MakeKeyEditPrefix(), math.MaxInt)
+// scanFirstKeyEdits returns up to limit key edits of the object key. It reads no snapshot with object.KeyEdit.HasSnapshotPrefix.
+func (v view) scanFirstKeyEdits(key object.Key, limit int) (keyEdits, error) {
+	return v.scanKeyEditRange(key.MakeKeyEditPrefix(), key.MakeSnapshotStart(), limit)
 }
 
 // scanKeyEdits returns up to limit key edits whose keys start with prefix.
-func (v view) scanKeyEdits(prefix object.Key, limit int) (edits keyEdits, err error) {
-	err = scanValues(v.rows, makeRecordKey(prefix), makeRecordKey(makePrefixEnd(prefix)), func(rowKey []byte, stored *storedRecord) bool {
-		edit, _ := decodeRecordKey(rowKey).ParseKeyEdit()
-		edits = append(edits, &keyEdit{KeyEdit: edit, record: stored.Record})
+func (v view) scanKeyEdits(prefix object.Key, limit int) (keyEdits, error) {
+	return v.scanKeyEditRange(prefix, makePrefixEnd(prefix), limit)
+}
+
+// scanKeyEditRange returns up to limit key edits whose keys are in [first, end).
+func (v view) scanKeyEditRange(first, end object.Key, limit int) (edits keyEdits, err error) {
+	err = scanValues(v.rows, makeRecordKey(first), makeRecordKey(end), func(rowKey []byte, stored *storedRecord) bool {
+		edits = append(edits, newStoredKeyEdit(rowKey, stored))
 		return len(edits) < limit
 	})
 	slices.SortFunc(edits, compareKeyEdits)
 	return edits, err
+}
+
+func newStoredKeyEdit(rowKey []byte, stored *storedRecord) *keyEdit {
+	edit, _ := decodeRecordKey(rowKey).ParseKeyEdit()
+	return &keyEdit{KeyEdit: edit, record: stored.Record}
 }
 
 // compareKeyEdits orders by version. The key edit of a self-copy precedes the rows of its siblings, which have the same.
@@ -231,13 +215,16 @@ func (edits keyEdits) countThrough(version object.Version) int {
 	return sort.Search(len(edits), func(index int) bool { return edits[index].Version.After(version) })
 }
 
-func (edits keyEdits) listSnapshotIndexes() (indexes []int) {
-	for index, edit := range edits {
-		if edit.Flags&object.KeyEditIsSnapshot != 0 {
-			indexes = append(indexes, index)
-		}
+// makeFoundVersion returns the tags and the ACL of e.record, with what selectRegistersForContent needs of the content that e found.
+func (e *keyEdit) makeFoundVersion() object.Record {
+	version := object.Record{Content: object.Content{Version: e.Found.Version, MD5: e.record.Content.MD5}, Tags: e.record.Tags, ACL: e.record.ACL}
+	if e.Flags&object.KeyEditFoundNull == 0 {
+		version.Content.Flags = object.ContentHasVersionID
 	}
-	return indexes
+	if e.Flags&object.KeyEditFoundMultipart != 0 {
+		version.Content.Upload = new(object.UploadID)
+	}
+	return version
 }
 
 // getEditedRegisters returns the registers that e writes.

@@ -35,7 +35,7 @@ func (v view) getEditCache(key object.Key) *keyEditCache {
 // listReportedEdits returns up to maxReportedKeyEdits key edits.
 func (c *keyEditCache) listReportedEdits(source view) (_ keyEdits, err error) {
 	if !c.hasReportedEdits {
-		c.reportedEdits, err = source.scanKeyEdits(c.key.MakeKeyEditPrefix(), maxReportedKeyEdits)
+		c.reportedEdits, err = source.scanFirstKeyEdits(c.key, maxReportedKeyEdits)
 		c.hasReportedEdits = err == nil
 	}
 	return c.reportedEdits, err

@@ -138,17 +138,22 @@ func TestUnitOmitsThePeersKeyEditsUnlessItIsACopy(t *testing.T) {
 	source, release, err := link.a.OpenUnitSource()
 	require.NoError(t, err)
 	defer release()
-	for shipped, expected := range map[object.Version][]object.Epoch{{}: {4, 3, 2}, {Epoch: 1}: {3}} {
+	for shipped, expected := range map[object.Version]struct{ edits, snapshots []object.Epoch }{
+		{}:         {edits: []object.Epoch{4, 3, 2}, snapshots: []object.Epoch{4, 3}},
+		{Epoch: 1}: {edits: []object.Epoch{3}, snapshots: []object.Epoch{3}},
+	} {
 		var merge Merge
 		require.NoError(t, source.AppendUnit(&merge, UnitQuery{Key: testKey, Shipped: shipped, RowLimit: 1}))
-		var epochs []object.Epoch
+		var epochs, snapshotEpochs []object.Epoch
 		for _, offer := range merge.Offers {
-			if edit, isKeyEdit := offer.Key.ParseKeyEdit(); isKeyEdit {
+			if edit, isKeyEdit := offer.Key.ParseKeyEdit(); isSnapshotKey(offer.Key) {
+				snapshotEpochs = append(snapshotEpochs, edit.Version.Epoch)
+			} else if isKeyEdit {
 				epochs = append(epochs, edit.Version.Epoch)
 			}
 		}
-		if epochs = slices.Compact(epochs); !slices.Equal(epochs, expected) {
-			t.Errorf("with Shipped = %v, the unit has key edits of the epochs %v, expected %v", shipped, epochs, expected)
+		if epochs = slices.Compact(epochs); !slices.Equal(epochs, expected.edits) || !slices.Equal(snapshotEpochs, expected.snapshots) {
+			t.Errorf("with Shipped = %v, the unit has key edits of the epochs %v and snapshots of %v, expected %+v", shipped, epochs, snapshotEpochs, expected)
 		}
 	}
 }

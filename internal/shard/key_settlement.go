@@ -61,7 +61,7 @@ func (s *Shard) HasManyKeyEdits(merge *Merge) (bool, error) {
 		key := merge.Offers[unit.Start].Key
 		isUnsettled, err := source.isUnsettled(key)
 		if isUnsettled {
-			edits, err = source.scanKeyEdits(key.GetObjectKey().MakeKeyEditPrefix(), manyKeyEdits)
+			edits, err = source.scanFirstKeyEdits(key.GetObjectKey(), manyKeyEdits)
 		}
 		if err != nil || len(edits) == manyKeyEdits {
 			return err == nil, err
@@ -100,7 +100,7 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
 	if isUnsettled, err := source.isUnsettled(key); err != nil || !isUnsettled {
 		return err
 	}
-	edits, err := source.listKeyEdits(key)
+	edits, legacySnapshots, err := source.listKeyEdits(key)
 	if err == nil {
 		edits, err = source.addPendingRevocations(key, edits)
 	}
@@ -125,10 +125,14 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
 		return err
 	}
 	history.assignTargets(edits, tx.state.Stable)
-	tree, snapshotIndexes := buildEditTree(edits), edits.listSnapshotIndexes()
+	snapshots, err := source.appendSourceSnapshots(slices.Clone(legacySnapshots), history, edits)
+	if err != nil {
+		return err
+	}
+	tree := buildEditTree(edits)
 	for index, edit := range edits {
 		if edit.isSelfCopy() {
-			if err := tx.settleCopySource(history, tree, snapshotIndexes, index, min(stableCount, index)); err != nil {
+			if err := tx.settleCopySource(history, tree, snapshots, index, min(stableCount, index)); err != nil {
 				return err
 			}
 		}
@@ -138,12 +142,8 @@ func (tx *transaction) settleChanges(key object.Key, changes keyChanges) error {
 			return err
 		}
 	}
-	for _, index := range snapshotIndexes {
-		if stableCount > 0 && index >= stableCount {
-			if err := tx.settleSnapshot(history, tree, edits[index], stableCount); err != nil {
-				return err
-			}
-		}
+	if err := tx.settleSnapshots(history, tree, legacySnapshots, stableCount); err != nil {
+		return err
 	}
 	for index := range stableCount {
 		tx.batch.Delete(makeRecordKey(edits[index].MakeKey(key)))
@@ -208,7 +208,7 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 		return false
 	}
 	authorities := t.edits[t.edits.countThrough(stored.Found.GetPrevious()):t.edits.countThrough(stored.Found)]
-	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending && edit.Flags&object.KeyEditIsSnapshot == 0 }) {
+	if !slices.ContainsFunc(authorities, func(edit *keyEdit) bool { return !edit.isPending }) {
 		return false
 	}
 	edited := *version
@@ -218,9 +218,9 @@ func (t *editTree) hasWithdrawnAuthority(version *object.Record, position object
 }
 
 // settleCopySource sets the source of tree.edits[index]. The edit's row keeps what is final of it, because the source may be removed.
-func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snapshotIndexes []int, index, stableCount int) error {
+func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snapshots keyEdits, index, stableCount int) error {
 	edit, stored := tree.edits[index], tree.edits[index].record
-	if sibling := history.deriveCopy(tree, snapshotIndexes, index, stableCount, tx.state.Stable); sibling != nil {
+	if sibling := history.deriveCopy(tree, snapshots, index, stableCount, tx.state.Stable); sibling != nil {
 		if err := tx.storeSibling(history.nullRow.key, sibling); err != nil {
 			return err
 		}
@@ -228,44 +228,22 @@ func (tx *transaction) settleCopySource(history keyHistory, tree *editTree, snap
 	return tx.storeIfChanged(edit.MakeKey(history.nullRow.key), &stored, &edit.record)
 }
 
-// settleSnapshot merges the first stableCount of tree.edits into snapshot, for a self-copy that arrives after their removal.
-func (tx *transaction) settleSnapshot(history keyHistory, tree *editTree, snapshot *keyEdit, stableCount int) error {
-	for _, past := range history.listVersionsAt(snapshot.Found) {
-		if past.record.HasContent() {
-			version, raised := object.Record{Content: past.record.Content, Tags: snapshot.record.Tags, ACL: snapshot.record.ACL}, *snapshot
-			if tree.applyEdits(&version, snapshot.Found, 0, stableCount); raised.raiseInheritedRegisters(&version) {
-				return tx.storeMetadata(snapshot.MakeKey(history.nullRow.key), &raised.record)
-			}
-		}
-	}
-	return nil
-}
-
 // deriveCopySource sets the source of edit, which is tree.edits[index] or one of its siblings.
-func (h keyHistory) deriveCopySource(edit *keyEdit, tree *editTree, snapshotIndexes []int, index, stableCount int, stable object.Version) {
+func (h keyHistory) deriveCopySource(edit *keyEdit, tree *editTree, snapshots keyEdits, index, stableCount int, stable object.Version) {
 	for _, past := range h.listCopySources(edit.Found) {
 		record := past.record
 		record.RemoveDerivedEdits()
 		edit.inheritRegisters(past.key, &record)
 	}
-	for _, snapshotIndex := range snapshotIndexes {
-		if snapshot := tree.edits[snapshotIndex]; snapshotIndex > index {
-			edit.inheritFromPosition(snapshot.Found, snapshot.Flags&object.KeyEditFoundNull != 0, &snapshot.record)
-		}
+	for _, snapshot := range snapshots[snapshots.countThrough(edit.Version):] {
+		edit.inheritFromPosition(snapshot.Found, snapshot.Flags&object.KeyEditFoundNull != 0, &snapshot.record)
 	}
 	// A later write to the null version does not show whether the source had lasted until then.
 	isOverwritten := edit.Flags&object.KeyEditFoundNull != 0 && h.nullRow.position.Version.After(edit.Version)
 	if !isOverwritten && h.wasFoundRemoved(edit, stable) {
 		edit.endInheritance()
 	}
-	source := object.Record{Tags: edit.record.Tags, ACL: edit.record.ACL}
-	source.Content = object.Content{Version: edit.Found.Version, MD5: edit.record.Content.MD5}
-	if edit.Flags&object.KeyEditFoundNull == 0 {
-		source.Content.Flags = object.ContentHasVersionID
-	}
-	if edit.Flags&object.KeyEditFoundMultipart != 0 {
-		source.Content.Upload = new(object.UploadID)
-	}
+	source := edit.makeFoundVersion()
 	tree.applyEdits(&source, edit.Found, 0, stableCount)
 	edit.raiseInheritedRegisters(&source)
 	tree.applyEdits(&source, edit.Found, stableCount, index)

@@ -9,7 +9,7 @@ import (
 // deriveKeyEdits gives record, a version of the object of p, the metadata that settleKey will derive once every offer of p has merged. It stores nothing.
 func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	key, position := p.offers[0].Key.GetObjectKey(), record.GetPosition()
-	edits, err := p.listMergedKeyEdits(source, key)
+	edits, snapshots, err := p.listMergedKeyEdits(source, key)
 	if err != nil || len(edits) == 0 {
 		return err
 	}
@@ -27,10 +27,12 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	history.assignTargets(edits, source.state.Stable)
 	tree := buildEditTree(edits)
 	if last := edits.countThrough(position.Version); last < len(edits) && edits[last].isSelfCopy() {
-		snapshotIndexes := edits.listSnapshotIndexes()
+		if snapshots, err = source.appendSourceSnapshots(snapshots, history, edits[:last+1]); err != nil {
+			return err
+		}
 		for index, edit := range edits[:last+1] { // The source of a self-copy may be an earlier one.
 			if edit.isSelfCopy() {
-				history.deriveCopy(tree, snapshotIndexes, index, 0, source.state.Stable)
+				history.deriveCopy(tree, snapshots, index, 0, source.state.Stable)
 			}
 		}
 	}
@@ -41,15 +43,16 @@ func (p *unitPlan) deriveKeyEdits(source view, record *object.Record) error {
 	return nil
 }
 
-// listMergedKeyEdits returns the key edits that the object will have once every offer of p has merged.
-func (p *unitPlan) listMergedKeyEdits(source view, key object.Key) (edits keyEdits, err error) {
+// listMergedKeyEdits returns the key edits that the object will have once every offer of p has merged, and the offered and the legacy snapshots.
+func (p *unitPlan) listMergedKeyEdits(source view, key object.Key) (edits, snapshots keyEdits, err error) {
 	for index := range p.offers {
 		if name, isKeyEdit := p.offers[index].Key.ParseKeyEdit(); isKeyEdit && p.effects[index].Changed != 0 {
 			edits = append(edits, &keyEdit{KeyEdit: name, record: p.merged[index]})
 		}
 	}
-	stored, err := source.listKeyEdits(key)
-	edits = append(edits, stored...)
+	stored, legacySnapshots, err := source.listKeyEdits(key)
+	edits = slices.Concat(edits, stored, legacySnapshots)
 	slices.SortStableFunc(edits, compareKeyEdits)
-	return slices.CompactFunc(edits, func(x, y *keyEdit) bool { return x.KeyEdit == y.KeyEdit }), err
+	edits, snapshots = slices.CompactFunc(edits, func(x, y *keyEdit) bool { return x.KeyEdit == y.KeyEdit }).splitSnapshots()
+	return edits, snapshots, err
 }

@@ -194,7 +194,11 @@ func (r *unitReader) addRange(first, end object.Key, rowLimit int) (last object.
 		}
 		if edit, isKeyEdit := last.ParseKeyEdit(); isKeyEdit && r.isKnownToPeer(edit) {
 			edit.Version.Sequence = 0 // The same holds for the earlier edits of its epoch, which follow it.
-			isValid = iterator.rows.SeekGE(makeRecordKey(edit.MakeKey(r.Key)))
+			next := edit.MakeKey(r.Key)
+			if edit.HasSnapshotPrefix { // It also holds for its whole group.
+				next = makePrefixEnd(edit.MakeGroupPrefix(r.Key))
+			}
+			isValid = iterator.rows.SeekGE(makeRecordKey(next))
 			continue
 		}
 		rowCount, size = rowCount+1, size+r.addRecord(last, &stored.Record)

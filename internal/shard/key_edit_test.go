@@ -338,3 +338,17 @@ func TestSurvivorFindsNoKeyAfterItsDeleteIsCollected(t *testing.T) {
 		t.Errorf("the edit has status %d, expected StatusNoSuchKey", status)
 	}
 }
+
+func TestSurvivorEditsNamedVersionAtTheStableVersion(t *testing.T) {
+	link := newTestLink(t)
+	uploaded := link.a.write(&Write{ClusterVersion: release.VersionKeyUnits, Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Version
+	link.shipAll()
+	link.b.run(&CollectTombstones{Stable: uploaded})
+	requireStatus(t, link.b.write(&Write{
+		ClusterVersion: release.VersionKeyUnits, MayMissVersioning: true, Epoch: 2, Operation: OperationEdit,
+		Record: new(object.Record), Registers: object.ACLRegister, EditFlags: EditAllowsAbsentKey,
+	}), StatusApplied)
+	if versions := link.b.listKeyVersions(); len(versions) != 1 || versions[0].isPublic {
+		t.Errorf("cluster b holds %v, expected one private version", versions)
+	}
+}

@@ -151,7 +151,7 @@ func (tx *transaction) findHighestOtherVersion(row *recordRow) (highestOther obj
 	var null recordRow
 	key, version := row.key.GetObjectKey(), row.Record.Content.Version
 	addOther := func(record *object.Record) (isSame bool) {
-		if isSame = record.Content.Version == version; !isSame && record.IsVisible() && record.GetPosition().Compare(highestOther) > 0 {
+		if isSame = row.Record.IsVisible() && record.Content.Version == version; !isSame && record.IsVisible() && record.GetPosition().Compare(highestOther) > 0 {
 			highestOther = record.GetPosition()
 		}
 		return isSame

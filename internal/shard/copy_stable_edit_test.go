@@ -13,7 +13,7 @@ import (
 )
 
 // checkCopyInheritsStableKeyEdit lets cluster a collect a revocation of epoch 2 and overwrite it, while a self-copy that inherits it is unshipped.
-// It returns an error if the self-copy ends as public in either cluster.
+// It returns an error if the self-copy ends as public or without the tag of that edit in either cluster.
 func checkCopyInheritsStableKeyEdit(t *testing.T, steps ...string) (violation error) {
 	var link *testLink
 	var source object.VersionInfo
@@ -24,7 +24,10 @@ func checkCopyInheritsStableKeyEdit(t *testing.T, steps ...string) (violation er
 		link, _ = startSiblingTest(t)
 		source = *link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Target
 	}
-	link.b.write(&Write{Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, Record: new(object.Record), Registers: object.ACLRegister, EditFlags: EditAllowsAbsentKey})
+	link.b.write(&Write{
+		Epoch: 2, Operation: OperationEdit, Versioning: VersioningEnabled, EditFlags: EditAllowsAbsentKey,
+		Record: &object.Record{Tags: object.Tags{Values: []object.Pair{{Name: "access", Value: "secret"}}}}, Registers: object.ACLRegister | object.TagsRegister,
+	})
 	link.a.shipKeyUnit()
 	link.a.run(&AdvanceEpoch{Epoch: 2})
 	link.a.shipKey(object.Key{})
@@ -59,8 +62,8 @@ func checkCopyInheritsStableKeyEdit(t *testing.T, steps ...string) (violation er
 	link.finishMaintenance()
 	link.finishMaintenance()
 	for _, endpoint := range link.listEndpoints() {
-		if versions := endpoint.listKeyVersions(); versions[0].isPublic {
-			violation = errors.Join(violation, fmt.Errorf("cluster %s holds %v, expected a private self-copy", endpoint.cluster, versions))
+		if versions := endpoint.listKeyVersions(); versions[0].isPublic || versions[0].tag != "secret" {
+			violation = errors.Join(violation, fmt.Errorf("cluster %s holds %v, expected a private self-copy with the tag secret", endpoint.cluster, versions))
 		}
 	}
 	return violation

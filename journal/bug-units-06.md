@@ -13,3 +13,5 @@ On real processes with a link of 100 KB/s, after a failover and a failback, the 
 
 By reading, pinning alone cannot help. Each such copy writes a key edit, and a unit with a later key edit must carry the pinned version's removal
 ([fix3-03](bug-fix3-03.md)). Withholding the later key edits too would delay revocations. No fix was attempted.
+
+By reading, such a drain counts as stalled, so since [drain-K21](bug-drain-K21.md) it no longer holds up the deletion of other buckets or the expiry of other keys.

@@ -30,6 +30,8 @@ type Bucket struct {
 	Revisions SettingRevisions `json:"revisions,omitzero"`
 	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if all precede this bucket's.
 	PredecessorDate int64 `json:"predecessor_date,omitempty"`
+	// CreationEpoch is zero unless the bucket was created while an epoch was undrained. No earlier epoch has written to the bucket.
+	CreationEpoch object.Epoch `json:"creation_epoch,omitempty"`
 
 	// Deleting is set while a DeleteBucket is in progress. A gateway that sees
 	// it must not send writes for the bucket.

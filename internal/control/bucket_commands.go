@@ -38,6 +38,16 @@ type CreateBucket struct {
 	Owner     object.UserID
 	Grants    []object.Grant
 	Ownership ObjectOwnership `json:",omitempty"`
+	// StoresEpoch enables Bucket.CreationEpoch. A log entry without it keeps its original effect.
+	StoresEpoch bool `json:",omitempty"`
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (b CreateBucket) GetClusterVersion() release.ClusterVersion {
+	if b.StoresEpoch {
+		return release.VersionKeyUnits
+	}
+	return release.VersionInitial
 }
 
 func (b CreateBucket) apply(c *Configuration, now time.Time) error {
@@ -51,10 +61,14 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	case c.isAtLimit(kindBucket, MaxBucketCount):
 		return ErrTooManyBuckets
 	}
-	return c.putBucket(Bucket{
+	bucket := Bucket{
 		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
 		PredecessorDate: c.RecentDeletions.findLastDate(b.Name, now),
-	})
+	}
+	if b.StoresEpoch && c.HasUndrainedEpoch() {
+		bucket.CreationEpoch = c.Epoch
+	}
+	return c.putBucket(bucket)
 }
 
 // SetBucketGrants replaces a bucket's ACL.
@@ -77,13 +91,13 @@ func (s SetBucketCORS) apply(c *Configuration, _ time.Time) error {
 	return c.updateBucket(s.Bucket, func(bucket *Bucket) { bucket.CORS, bucket.Revisions.CORS = s.Rules, c.getSettingRevision() })
 }
 
-// BeginBucketDeletion sets Deleting on a bucket, unless an epoch is undrained or pending.
+// BeginBucketDeletion sets Deleting on a bucket, unless an epoch is pending or an undrained one may have changed the bucket.
 type BeginBucketDeletion struct {
 	Bucket BucketReference
 }
 
 func (b BeginBucketDeletion) apply(c *Configuration, _ time.Time) error {
-	if c.HasUndrainedEpoch() || c.Pending != nil {
+	if c.Pending != nil || c.IsBucketUndrained(b.Bucket) {
 		return ErrUndrained
 	}
 	return c.updateBucket(b.Bucket, func(bucket *Bucket) {

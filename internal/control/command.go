@@ -42,6 +42,7 @@ var commandTypes = map[string]reflect.Type{
 	"merge_configuration": reflect.TypeFor[MergeConfiguration](),
 	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
 
+	"record_backlog_summary":    reflect.TypeFor[RecordBacklogSummary](),
 	"record_watermark_transfer": reflect.TypeFor[RecordWatermarkTransfer](),
 
 	"raise_cluster_version": reflect.TypeFor[RaiseClusterVersion](),
@@ -135,7 +136,9 @@ func (c *Configuration) Apply(command Command, now time.Time) (_ *Configuration,
 	if err := command.apply(next, now); err != nil {
 		return nil, err
 	}
-	if next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch {
+	// A slow drain changes its summary often, which must not invalidate the plans of other commands.
+	isSummary := reflect.Indirect(reflect.ValueOf(command)).Type() == reflect.TypeFor[RecordBacklogSummary]()
+	if !isSummary && (next.CatalogRevision == c.CatalogRevision || next.Epoch != c.Epoch) {
 		next.recordTopologyChanges(c)
 		next.TopologyRevision = next.Revision + 1
 	}

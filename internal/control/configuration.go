@@ -30,7 +30,7 @@ type Configuration struct {
 	HistoryStartedAt time.Time `json:"history_started_at,omitzero"`
 	// Revision rises with every change.
 	Revision uint64 `json:"revision"`
-	// TopologyRevision is the Revision of the last change that was not to the catalog alone.
+	// TopologyRevision is the Revision of the last change that was not to the catalog or to BacklogSummaries alone.
 	TopologyRevision uint64 `json:"topology_revision"`
 	// CatalogRevision rises with every change to Catalog.
 	CatalogRevision uint64 `json:"catalog_revision"`
@@ -53,6 +53,8 @@ type Configuration struct {
 	// DrainedThrough is the highest epoch such that neither it nor an earlier
 	// one is undrained. It is below Epoch.
 	DrainedThrough object.Epoch `json:"drained_through"`
+	// BacklogSummaries holds, for a cluster whose drain has stalled, the keys that it has yet to ship.
+	BacklogSummaries map[topology.Site]object.BacklogSummary `json:"backlog_summaries,omitempty"`
 
 	ShardCount int                        `json:"shard_count"`
 	Nodes      []topology.Node            `json:"nodes"` // Sorted by ID.

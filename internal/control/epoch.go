@@ -134,6 +134,9 @@ func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch
 			record.State = EpochAbandoned
 		}
 	}
+	if len(c.ListDrainable(cluster, c.Epoch)) == 0 {
+		delete(c.BacklogSummaries, cluster)
+	}
 	c.updateDrainedThrough()
 }
 

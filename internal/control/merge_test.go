@@ -32,7 +32,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 		merged:   []string{"ClusterVersion", "HasServed", "Nodes", "Leaving", "Retired", "Disks", "ChangeRevisions", "Settings"},
 		combined: []string{"Catalog", "Clusters", "Epochs", "RevivedBuckets", "MergedRevisions", "MergedCatalogRevisions", "RevocationRevision"},
 		kept: []string{"FormatVersion", "Revision", "TopologyRevision", "CatalogRevision", "Epoch", "Pending", "Forwarding", "SkipsEpochs",
-			"DrainedThrough", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt"},
+			"DrainedThrough", "BacklogSummaries", "ShardCount", "Forks", "RecoveredBuckets", "RecentDeletions", "SecretsKeyID", "HistoryID", "HistoryStartedAt"},
 		reset: []string{"Voters", "InitialVoters", "DepartingVoters", "SeedWatermarks", "SeedBacklogs", "AwaitedNodes", "TransferredNodes", "SupersededWitnesses"},
 	},
 	reflect.TypeFor[Cluster](): {
@@ -45,7 +45,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[EpochRecord](): {combined: []string{"WrittenOffShards"}, kept: []string{"Epoch", "Reason", "State", "ActivatedAt", "DrainedAt"}},
 	reflect.TypeFor[Bucket](): {
 		merged: []string{"Grants", "CORS", "Versioning", "VersioningRevision", "Policy", "PublicAccessBlock", "Ownership", "Lifecycle", "LifecycleRevision", "Revisions"},
-		kept:   []string{"ID", "Name", "PredecessorDate", "Owner", "CreatedAt"},
+		kept:   []string{"ID", "Name", "PredecessorDate", "CreationEpoch", "Owner", "CreatedAt"},
 		reset:  []string{"Deleting", "DeletionRevision"},
 	},
 	reflect.TypeFor[User]():      {kept: []string{"ID", "Name", "CreatedAt"}},

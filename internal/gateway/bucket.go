@@ -146,7 +146,7 @@ func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenc
 	if err != nil {
 		return 0, newUnavailableError(err)
 	}
-	if configuration.HasUndrainedEpoch() {
+	if configuration.IsBucketUndrained(deleting.GetReference()) {
 		return 0, ErrUndrained
 	}
 	primary := configuration.GetPrimary()

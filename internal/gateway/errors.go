@@ -34,7 +34,7 @@ var (
 
 	// ErrNotPrimary reports that this node holds no lease for the current epoch.
 	ErrNotPrimary = errors.New("this cluster does not accept writes")
-	// ErrUndrained refuses DeleteBucket while an older epoch has unshipped changes.
+	// ErrUndrained refuses DeleteBucket while an older epoch may have unshipped changes to the bucket.
 	ErrUndrained = errors.New("an older epoch has not drained")
 	// ErrOverloaded reports that admission control refused the request.
 	ErrOverloaded = errors.New("the node is overloaded")

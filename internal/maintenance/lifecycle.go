@@ -42,34 +42,40 @@ func (s *Service) GetLifecycleStatistics() LifecycleStatistics {
 }
 
 // lifecycleScanner applies lifecycle rules to the versions in a shard. Ages end at
-// midnight UTC, so it scans each bucket once a day, and again when its rules change.
+// midnight UTC, so it scans each bucket once a day, and again when its rules, its undrained keys or the epoch change.
 type lifecycleScanner struct {
 	*worker
-	day               int64
-	scans             map[object.BucketID]*bucketScan // Of day.
-	completedRevision uint64                          // A catalog revision whose buckets have all been scanned on day.
+	day                int64
+	epoch              object.Epoch
+	scans              map[object.BucketID]*bucketScan // Of day and epoch.
+	completedRevisions scanRevisions                   // Of a configuration whose buckets have all been scanned on day.
 }
 
-// mayExpire reports whether the shard holds the active epoch and has every change of the older ones.
-func (w *worker) mayExpire(configuration *control.Configuration) bool {
-	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && mayDeleteByAge(configuration)
+// scanRevisions changes with the buckets' rules and with their undrained keys.
+type scanRevisions struct{ catalog, configuration uint64 }
+
+// holdsActiveEpoch reports whether the shard may issue versions in the epoch of configuration.
+func (w *worker) holdsActiveEpoch(configuration *control.Configuration) bool {
+	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
 	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
 	configuration := l.options.GetConfiguration()
-	if !l.mayExpire(configuration) || !configuration.HasLifecycleRules() {
+	if !l.holdsActiveEpoch(configuration) || !configuration.HasLifecycleRules() {
 		l.scans = nil
 		return nil
 	}
-	now, err := l.readAgeClock(ctx, configuration)
+	now, err := l.options.Control.ReadMajorityTime(ctx)
 	if err != nil {
 		return err
 	}
-	if day := now.Earliest.UnixMilli() / lifecycle.Day; l.scans == nil || day != l.day {
+	if day := now.Earliest.UnixMilli() / lifecycle.Day; l.scans == nil || day != l.day || configuration.Epoch != l.epoch {
 		l.startDay(day)
+		l.epoch = configuration.Epoch
 	}
-	if l.completedRevision == configuration.CatalogRevision {
+	revisions := scanRevisions{catalog: configuration.CatalogRevision, configuration: configuration.Revision}
+	if l.completedRevisions == revisions {
 		return nil
 	}
 	for bucket := range configuration.IterateLifecycleBuckets() {
@@ -77,27 +83,27 @@ func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
 			return err
 		}
 	}
-	l.completedRevision = configuration.CatalogRevision
+	l.completedRevisions = revisions
 	return nil
 }
 
 func (l *lifecycleScanner) startDay(day int64) {
-	l.day, l.scans, l.completedRevision = day, map[object.BucketID]*bucketScan{}, 0
+	l.day, l.scans, l.completedRevisions = day, map[object.BucketID]*bucketScan{}, scanRevisions{}
 }
 
 // scanBucket starts or resumes the day's scan of a bucket, and runs it to its end.
 func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) error {
 	for {
 		configuration := l.options.GetConfiguration()
-		if !l.mayExpire(configuration) {
+		if !l.holdsActiveEpoch(configuration) {
 			return control.ErrNotPrimary
 		}
 		bucket := configuration.FindBucketByID(id)
 		if bucket == nil {
 			return nil
 		}
-		if l.scans[id] == nil || l.scans[id].isOutdated(bucket) {
-			l.scans[id] = newBucketScan(bucket)
+		if undrainedKeys := configuration.FindUndrainedKeys(bucket); l.scans[id] == nil || l.scans[id].isOutdated(bucket, undrainedKeys) {
+			l.scans[id] = newBucketScan(bucket, undrainedKeys)
 		}
 		scan := *l.scans[id] // The position advances only once its expiries are committed.
 		if scan.hasEnded() {
@@ -122,7 +128,7 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 
 // commitExpiries commits what was decided under configuration, if the node holds the lease of its epoch.
 func (w *worker) commitExpiries(ctx context.Context, configuration *control.Configuration, bucket *control.Bucket, expiries ...shard.Expiry) error {
-	now, err := w.readAgeClock(ctx, configuration)
+	now, err := w.options.Control.ReadMajorityTime(ctx)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ type bucketScan struct {
 	bucket   *control.Bucket
 	prefixes []string // Those that remain. The position is in the first.
 	position scanPosition
+	// undrainedKeys do not expire: that could supersede a change that has yet to ship.
+	undrainedKeys control.UndrainedKeys
 }
 
 // scanPosition describes the versions of one object that a scan has examined.
@@ -30,12 +32,17 @@ var currentVersioning = map[control.VersioningStatus]shard.Versioning{
 	control.VersioningEnabled: shard.VersioningEnabled, control.VersioningSuspended: shard.VersioningSuspended,
 }
 
-func newBucketScan(bucket *control.Bucket) *bucketScan {
-	return &bucketScan{bucket: bucket, prefixes: bucket.Lifecycle.ListPrefixes()}
+func newBucketScan(bucket *control.Bucket, undrainedKeys control.UndrainedKeys) *bucketScan {
+	scan := &bucketScan{bucket: bucket, undrainedKeys: undrainedKeys}
+	if !undrainedKeys.IsWholeBucket {
+		scan.prefixes = bucket.Lifecycle.ListPrefixes()
+	}
+	return scan
 }
 
-func (s *bucketScan) isOutdated(current *control.Bucket) bool {
-	return s.bucket.LifecycleRevision != current.LifecycleRevision || s.bucket.VersioningRevision != current.VersioningRevision
+func (s *bucketScan) isOutdated(current *control.Bucket, undrainedKeys control.UndrainedKeys) bool {
+	return s.bucket.LifecycleRevision != current.LifecycleRevision || s.bucket.VersioningRevision != current.VersioningRevision ||
+		!s.undrainedKeys.Equal(undrainedKeys)
 }
 
 func (s *bucketScan) hasEnded() bool { return len(s.prefixes) == 0 }
@@ -82,6 +89,7 @@ func (s *bucketScan) examineVersion(key object.Key, record *object.Record, now i
 		return []shard.Expiry{{Key: key.MakeVersionKey(record.GetVersionID()), Versioning: shard.VersioningExact, Condition: condition}}
 	}
 	switch {
+	case s.undrainedKeys.ContainsKey(key):
 	case newer.examinedCount > 0:
 		if expiry := rules.FindNoncurrentExpiry(key.Name, record, newer.lastModified, newer.examinedCount-1); expiry.IsDue(now) {
 			return makeRemoval(shard.Condition{IfNoncurrent: true, IfNewer: &shard.NewerVersions{Count: expiry.Rule.RetainedVersionCount + 1, Through: newer.highestVersion}})

@@ -29,10 +29,10 @@ func (w *worker) expireRetained(ctx context.Context) error {
 
 func (w *worker) advanceRetention(ctx context.Context, period shard.RetentionPeriod) error {
 	configuration := w.options.GetConfiguration()
-	if !mayDeleteByAge(configuration) {
+	if configuration.HasUndrainedEpoch() { // A retained copy cannot be restored yet.
 		return nil
 	}
-	now, err := w.readAgeClock(ctx, configuration)
+	now, err := w.options.Control.ReadMajorityTime(ctx)
 	switch {
 	case err != nil:
 		return err

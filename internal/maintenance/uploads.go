@@ -42,14 +42,14 @@ func (w *worker) abortIfAbandoned(ctx context.Context, upload *shard.Upload) err
 	if bucket == nil && configuration.HasDeletedBucket(upload.Key.Bucket) {
 		return w.Commit(ctx, &shard.ExpireUpload{Key: upload.Key, ID: upload.ID, Time: w.options.Now().UnixMilli()})
 	}
-	if bucket == nil || !w.mayExpire(configuration) {
+	if bucket == nil || !w.holdsActiveEpoch(configuration) || configuration.FindUndrainedKeys(bucket).ContainsKey(upload.Key) {
 		return nil
 	}
 	expiresAt := upload.CreatedAt + uploadTimeout.Milliseconds()
 	if expiry := bucket.Lifecycle.FindUploadExpiry(upload.Key.Name, upload.CreatedAt); expiry.Rule != nil {
 		expiresAt = expiry.Time
 	}
-	if now, err := w.readAgeClock(ctx, configuration); err != nil || now.Earliest.UnixMilli() < expiresAt {
+	if now, err := w.options.Control.ReadMajorityTime(ctx); err != nil || now.Earliest.UnixMilli() < expiresAt {
 		return err
 	}
 	return w.commitExpiries(ctx, configuration, bucket, shard.Expiry{Key: upload.Key, UploadID: &upload.ID})

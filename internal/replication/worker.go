@@ -90,6 +90,7 @@ func (w *worker) Run(ctx context.Context) {
 	for _, task := range []maintenance.Task{
 		{Description: "report the shipped version", Interval: heartbeatInterval, Run: w.sendHeartbeat},
 		{Description: "sample the progress", Interval: progressInterval, Run: w.sampleProgress},
+		{Description: "summarize a stalled backlog", Interval: backlogSummaryInterval, Run: (&backlogSummarizer{worker: w}).summarizeStalledBacklog},
 		{Description: "log the current epoch", Interval: epochInterval, Run: w.logEpoch},
 		{Description: "fetch the filter of the peer's backlog", Interval: epochInterval, Run: w.updateFilter},
 		{Description: "renew the staged blobs", Interval: stagedBlobRenewalInterval, Run: w.renewStagedBlobs},

@@ -1,6 +1,16 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/epochstore/epochstore/internal/object"
+)
+
+// SetBacklogSummary stores the result of a scan of this replica's backlog in memory. summary may be nil.
+func (s *Shard) SetBacklogSummary(summary *object.BacklogSummary) { s.backlogSummary.Store(summary) }
+
+// GetBacklogSummary returns the argument of the last SetBacklogSummary, or nil.
+func (s *Shard) GetBacklogSummary() *object.BacklogSummary { return s.backlogSummary.Load() }
 
 // GetBacklogAge returns the age of the oldest unshipped change, or zero if there is none.
 // now must be a wall clock of the shard's own cluster, because the clusters' clocks may differ.

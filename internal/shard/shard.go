@@ -39,6 +39,7 @@ type Shard struct {
 	deferredFloors [PriorityCount]atomic.Uint64
 	emptyRanges    emptyRanges
 	watches        contentWatches
+	backlogSummary atomic.Pointer[object.BacklogSummary] // Not replicated.
 
 	readMutex   sync.Mutex
 	readAnchors map[object.BlobID]struct{} // Read since the last ListUnreferencedBlobs.
@@ -70,6 +71,7 @@ func (s *Shard) Load(table *rowstore.Table) error {
 		return err
 	}
 	s.emptyRanges.discardAll()
+	s.backlogSummary.Store(nil)
 	if err := s.loadFences(); err != nil {
 		return err
 	}

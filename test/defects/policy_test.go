@@ -11,7 +11,7 @@ func TestVirtualTimeTestsCatchDefectsOfLifecycleAndPolicies(t *testing.T) {
 		packagePath, testName, expectedOutput string
 	}{
 		"expiry while an epoch is undrained": {patch{
-			"internal/maintenance/age.go", "!configuration.HasUndrainedEpoch()", "true",
+			"internal/maintenance/lifecycle.go", "configuration.FindUndrainedKeys(bucket);", "(control.UndrainedKeys{});",
 		}, "./internal/tools/simulation", "TestLifecycleWaitsForTheDrain", "the unshipped upload has status 404"},
 		"unconditional expiry": {patch{
 			"internal/shard/expiry.go", "Condition: &expiry.Condition, ", "",

@@ -9,12 +9,14 @@ import (
 	"github.com/epochstore/epochstore/internal/lifecycle"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/policy"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
 // CreateBucket creates a bucket. It returns ErrBucketOwned or ErrBucketExists if the name is in use.
 func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error {
-	_, err := c.submitAsPrimary(ctx, control.CreateBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership})
+	storesEpoch := c.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
+	_, err := c.submitAsPrimary(ctx, control.CreateBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership, StoresEpoch: storesEpoch})
 	return err
 }
 
@@ -31,7 +33,7 @@ func (c *Client) SetBucketCORS(ctx context.Context, bucket *control.Bucket, rule
 }
 
 // BeginBucketDeletion sets Deleting on bucket and returns the updated Bucket. It
-// returns ErrUndrained while an older epoch may still hold objects. A change of
+// returns ErrUndrained while an older epoch may still hold objects of it. A change of
 // epoch clears Deleting, so the caller must fence and inspect the shards of an
 // epoch that it acquires after this call.
 func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error) {

@@ -53,6 +53,8 @@ type ShardReport struct {
 	// CopiedIncarnation is the incarnation of the other cluster that has a
 	// complete copy of the shard, or zero while a copy is in progress.
 	CopiedIncarnation uint64 `json:"copied_incarnation"`
+	// BacklogSummary is nil unless the shard's drain has stalled.
+	BacklogSummary *object.BacklogSummary `json:"backlog_summary,omitempty"`
 }
 
 // ShardReports holds the latest report on each shard of one cluster that has a leader.

@@ -44,6 +44,11 @@ func planBookkeeping(v *view) control.Command {
 			return control.AbortBucketDeletion{Bucket: bucket.GetReference(), DeletionRevision: bucket.DeletionRevision}
 		}
 	}
+	for _, site := range topology.Clusters {
+		if command := v.planBacklogSummary(site); command != nil {
+			return command
+		}
+	}
 	if len(copies.Shards) > 0 {
 		return copies
 	}

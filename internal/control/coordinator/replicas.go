@@ -53,6 +53,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			Backlog: control.Backlog{Objects: status.BacklogObjects, Bytes: status.BacklogBytes, Age: status.GetBacklogAge(now)},
 
 			CopyCount:           replica.CountRetainedCopies(),
+			BacklogSummary:      replica.GetBacklogSummary(),
 			TargetVoters:        raftStatus.TargetVoters,
 			RestoredIncarnation: raftStatus.GetIncarnation(),
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/node"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -60,25 +59,32 @@ func TestLostBodiesDoNotStallThePackingOfOthers(t *testing.T) {
 
 func TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
-		sendToEmptyBucket := func(method string) int {
-			client := require.Value(s3client.New(f.config.GetEndpoints(f.findPrimary())[0], f.client))
-			defer client.CloseIdleConnections()
-			var response s3client.Response
-			require.NoError(f.t, client.Do(&s3client.Request{Method: method, Bucket: "empty"}, &response))
-			return response.Header.StatusCode()
-		}
-		if status := sendToEmptyBucket(http.MethodPut); status != http.StatusOK {
-			f.t.Fatalf("CreateBucket has status %d, expected 200", status)
-		}
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "empty", http.StatusOK)
 		heal := f.cutRoutes(isBetweenClusters)
 		f.putLostBodies(1)
 		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 		heal()
 		time.Sleep(30 * time.Second)
-		var violation error
-		if status := sendToEmptyBucket(http.MethodDelete); status != http.StatusNoContent {
-			violation = fmt.Errorf("DeleteBucket has status %d, expected 204", status)
-		}
-		knownbug.ExpectFailure(f.t, "drain-K21", violation)
+		f.requireBucketStatus(topology.ClusterB, http.MethodDelete, "empty", http.StatusNoContent)
+		f.requireBucketStatus(topology.ClusterB, http.MethodDelete, "simulation", http.StatusServiceUnavailable)
+		f.requireUndrainedEpoch()
+	})
+}
+
+func TestLostBodyDoesNotBlockTheExpiryOfAnotherKey(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.putResource("lost0", "", "old")
+		f.putResource("expired", "", "old")
+		f.waitForEmptyBacklogs()
+		f.requireObjectStatus("expired", http.StatusOK, "the replicated object")
+		heal := f.cutRoutes(isBetweenClusters)
+		f.putLostBodies(1)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		f.setLifecycleRule("<Filter/><Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration>")
+		heal()
+		time.Sleep(30 * time.Second)
+		f.requireObjectStatus("expired", http.StatusNotFound, "the expired object")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead, Key: "lost0"}, http.StatusOK, "the key of the lost body")
+		f.requireUndrainedEpoch()
 	})
 }

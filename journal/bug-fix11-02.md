@@ -13,4 +13,4 @@ that an unshipped copy had revoked, and kept them. A single store would have ans
 The key edit of a bound self-copy wrote no register, because [the earlier fix](bug-fix8-01-sibling-edit.md) covered only edits in place. The key search had no bound self-copy.
 
 Both kinds of write now bind their key edit in the same way. If the condition may fail for a sibling, the copy also loses the stated grants that the sibling lacks,
-which cancels a grantee's edit that relied on them. Tags that such a copy states stay on it.
+which cancels a grantee's edit that relied on them. Tags that such a copy states stayed on it, until [fix15-03-dated-copy](bug-fix15-03-dated-copy.md).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,7 +51,11 @@ func formatInspection(inspection *admin.Inspection) string {
 		if record.State == admin.RecordPresent {
 			content = fmt.Sprintf("%d bytes, ETag %s, modified %s, owner %s", record.Size, record.ETag, formatTime(record.LastModified), record.Owner)
 		}
-		values := [object.RegisterCount]string{content, formatPairs(record.Headers), formatPairs(record.Tags), strings.Join(record.Grants, " ")}
+		tags := formatPairs(record.Tags)
+		for _, alternative := range record.AlternativeTags {
+			tags = strings.TrimSpace(tags + " (or " + cmp.Or(formatPairs(alternative), "none") + ")")
+		}
+		values := [object.RegisterCount]string{content, formatPairs(record.Headers), tags, strings.Join(record.Grants, " ")}
 		for index, name := range object.RegisterNames {
 			if slices.Contains(record.Bound, name) {
 				values[index] = strings.TrimSpace(values[index] + " (bound to this content)")

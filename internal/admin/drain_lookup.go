@@ -24,7 +24,7 @@ func (c *Client) LookUpDrainedObject(ctx context.Context, epoch object.Epoch, bu
 		return nil, err
 	}
 	for _, record := range inspection.Clusters {
-		record.Owner, record.Headers, record.Tags, record.Grants = "", nil, nil, nil
+		record.Owner, record.Headers, record.Tags, record.AlternativeTags, record.Grants = "", nil, nil, nil, nil
 	}
 	result := &DrainedObject{Inspection: inspection}
 	summary, err := c.ListDrainedKeys(ctx, DrainQuery{Epoch: epoch, Bucket: bucket, Prefix: key, IsExactKey: true}, func(drained DrainedKey) error {

@@ -44,6 +44,8 @@ type InspectedRecord struct {
 	Headers      map[string]string `json:"headers,omitempty"`
 	Tags         map[string]string `json:"tags,omitempty"`
 	Grants       []string          `json:"grants,omitempty"` // "grantee=PERMISSION"
+	// AlternativeTags holds the other tag sets that a policy must accept. See object.Tags.
+	AlternativeTags []map[string]string `json:"alternative_tags,omitempty"`
 }
 
 // Inspect reads the current version of an object from the leader of its shard in each cluster.
@@ -105,6 +107,9 @@ func describeRecord(key object.Key, record *object.Record) *InspectedRecord {
 	}
 	for index, version := range record.GetVersions() {
 		described.Versions[object.RegisterNames[index]] = version.String()
+	}
+	for _, values := range record.Tags.Alternatives {
+		described.AlternativeTags = append(described.AlternativeTags, convertPairs(values))
 	}
 	for _, grant := range record.ACL.Grants {
 		for bit, name := range []string{"READ", "WRITE", "READ_ACP", "WRITE_ACP"} {

@@ -39,7 +39,7 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 		return WriteResult{}, err
 	}
 	record := &retained.Record
-	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values}
+	metadata := Metadata{Owner: record.Content.Owner, Headers: record.Headers.Values, Tags: record.Tags.Values, AlternativeTags: record.Tags.Alternatives}
 	var result WriteResult
 	if condition := (Condition{IfAbsent: !request.Overwrite}); record.Content.Upload != nil {
 		result, err = g.restoreParts(ctx, bucket, request.NewKey, retained, metadata, condition)

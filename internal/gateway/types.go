@@ -52,6 +52,8 @@ type Metadata struct {
 	Headers []object.Pair
 	Tags    []object.Pair
 	Grants  []object.Grant
+	// AlternativeTags is object.Tags.Alternatives of the record from which Tags were copied.
+	AlternativeTags [][]object.Pair
 }
 
 // Condition is evaluated when a write is applied. The zero Condition always holds.

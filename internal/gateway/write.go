@@ -129,7 +129,7 @@ func (m Metadata) makeRecord() object.Record {
 	return object.Record{
 		Content: object.Content{Owner: m.Owner},
 		Headers: object.Headers{Values: m.Headers},
-		Tags:    object.Tags{Values: m.Tags},
+		Tags:    object.Tags{Values: m.Tags, Alternatives: m.AlternativeTags},
 		ACL:     object.ACL{Grants: m.Grants},
 	}
 }

@@ -64,7 +64,7 @@ func (f *Filter) matchesObject(name string, record *object.Record) bool {
 	return strings.HasPrefix(name, f.Prefix) &&
 		(f.SizeGreaterThan == nil || record.Content.Size > *f.SizeGreaterThan) &&
 		(f.SizeLessThan == nil || record.Content.Size < *f.SizeLessThan) &&
-		!slices.ContainsFunc(f.Tags, func(tag object.Pair) bool { return !slices.Contains(record.Tags.Values, tag) })
+		!slices.ContainsFunc(f.Tags, func(tag object.Pair) bool { return !record.Tags.ContainsTag(tag) })
 }
 
 // addDays returns the first midnight UTC that is more than dayCount days after start.

@@ -64,14 +64,15 @@ func (f *Fields) GetLatestVersion() Version {
 // HasUnboundValues reports whether EraseUnboundValues would change r.
 func (r *Record) HasUnboundValues() bool {
 	fields := r.Unbound
-	return fields != nil && (len(fields.Headers.Values) > 0 || len(fields.Tags.Values) > 0 || len(fields.ACL.Grants) > 0 && fields.ACL.Delegation == nil)
+	return fields != nil && (len(fields.Headers.Values) > 0 || len(fields.Tags.Values) > 0 || len(fields.Tags.Alternatives) > 0 ||
+		len(fields.ACL.Grants) > 0 && fields.ACL.Delegation == nil)
 }
 
 // EraseUnboundValues empties the registers of Unbound, which must not be nil, and keeps their versions. It leaves
 // an ACL with a Delegation, from which a merge derives the grants again. No content beneath those versions may arrive afterwards.
 func (r *Record) EraseUnboundValues() {
 	erased := *r.Unbound
-	if erased.Headers.Values, erased.Tags.Values = nil, nil; erased.ACL.Delegation == nil {
+	if erased.Headers.Values, erased.Tags.Values, erased.Tags.Alternatives = nil, nil, nil; erased.ACL.Delegation == nil {
 		erased.ACL.Grants = nil
 	}
 	r.Unbound = &erased

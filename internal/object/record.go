@@ -102,6 +102,9 @@ type Tags struct {
 	// BaseVersion is zero unless the edit may not be valid for another copy of this version: a grantee's, or one with
 	// a date condition. It is then the version of the last write that was not a grantee's, which may be Version itself.
 	BaseVersion Version
+	// Alternatives holds other tag sets that a single store might have given this version, if a merge could not decide whether a write
+	// of tags applies to it. Reads show Values, but a policy or a lifecycle rule must accept each set. The slices are immutable.
+	Alternatives [][]Pair
 }
 
 // Pair is one header or tag.

@@ -18,3 +18,31 @@ func TestBaseVersionOfTagsIsEncodedAndReset(t *testing.T) {
 		}
 	}
 }
+
+func TestAlternativeTagsAreEncodedAndReset(t *testing.T) {
+	var decoded Tags
+	for _, alternatives := range [][][]Pair{{nil, {{Name: "shared", Value: "yes"}}}, nil} {
+		tags := Tags{Values: []Pair{{Name: "shared", Value: "no"}}, Alternatives: alternatives}
+		data, err := tags.MarshalMsg(nil)
+		if len(data) > tags.Msgsize() {
+			t.Errorf("the encoding has %d bytes, expected at most Msgsize = %d", len(data), tags.Msgsize())
+		}
+		if err == nil {
+			data, err = decoded.UnmarshalMsg(data)
+		}
+		if err != nil || len(data) != 0 || !reflect.DeepEqual(decoded, tags) {
+			t.Errorf("decoded %+v with %d bytes left and error %v, expected %+v", decoded, len(data), err, tags)
+		}
+	}
+}
+
+func TestAlternativeTagsBeneathBoundEditAreErased(t *testing.T) {
+	record := Record{Tags: Tags{Alternatives: [][]Pair{{{Name: "shared", Value: "yes"}}}}}
+	record.SetVersions(AllRegisters, Version{1, 1})
+	if record = BindEdit(record, Record{Tags: Tags{Version: Version{1, 2}}}); !record.HasUnboundValues() || record.Tags.Alternatives != nil {
+		t.Fatalf("the tags are %+v above %+v, expected alternatives only beneath the edit", record.Tags, record.Unbound)
+	}
+	if record.EraseUnboundValues(); record.Unbound.Tags.Alternatives != nil {
+		t.Errorf("the alternatives %v remain after EraseUnboundValues", record.Unbound.Tags.Alternatives)
+	}
+}

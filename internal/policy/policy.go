@@ -81,7 +81,24 @@ type resourceSet struct {
 }
 
 // EvaluateRequest returns Deny if any Deny statement applies, and otherwise Allow if any Allow statement does.
+// If the record has object.Tags.Alternatives, a Deny needs to apply to only one of its tag sets, and an Allow must apply to each.
 func (p *Policy) EvaluateRequest(request *Request) Decision {
+	decision := p.evaluateStatements(request)
+	if request.Record == nil || len(request.Record.Tags.Alternatives) == 0 {
+		return decision
+	}
+	alternative := *request
+	alternative.Record = new(*request.Record)
+	for _, values := range request.Record.Tags.Alternatives {
+		alternative.Record.Tags.Values = values
+		if other := p.evaluateStatements(&alternative); decision != Deny && other != Allow {
+			decision = other
+		}
+	}
+	return decision
+}
+
+func (p *Policy) evaluateStatements(request *Request) Decision {
 	decision := Undecided
 	for index := range p.statements {
 		if s := &p.statements[index]; s.effect > decision && s.appliesTo(request) {

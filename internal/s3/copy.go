@@ -121,7 +121,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		metadata.Headers = record.Headers.Values
 	}
 	if !options.replacesTags {
-		if metadata.Tags = record.Tags.Values; len(metadata.Tags) > 0 && !canReadTags {
+		if metadata.Tags, metadata.AlternativeTags = record.Tags.Values, record.Tags.Alternatives; len(metadata.Tags) > 0 && !canReadTags {
 			return gateway.WriteResult{}, errSourceTagsDenied
 		}
 	}

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/epochstore/epochstore/internal/object"
 )
@@ -67,7 +66,13 @@ func (h keyHistory) deriveCopy(tree *editTree, snapshots keyEdits, index, stable
 	h.deriveCopySource(sibling, tree, snapshots, index, stableCount, stable)
 	source := &edit.source
 	if tags := sibling.source.Tags; !position.Version.After(tags.Version) {
+		if source.Tags.Version == edit.Version.GetPrevious() { // That is no edit. See endInheritance.
+			source.Tags = object.Tags{}
+		}
 		source.Tags = mergeSiblingTags(source.Tags, tags, position.Version.Epoch)
+		if edit.statesTagsConditionally() {
+			edit.siblingTags = &tags
+		}
 	}
 	if acl := sibling.source.ACL; !position.Version.After(acl.Version) {
 		if source.ACL.Version.Epoch > position.Version.Epoch { // A revocation of the found version alone holds too.
@@ -84,8 +89,9 @@ func mergeSiblingTags(found, sibling object.Tags, siblingEpoch object.Epoch) obj
 	if edited := cmp.Or(found.BaseVersion, found.Version); edited.Epoch <= siblingEpoch || !edited.After(sibling.Version) {
 		return sibling
 	}
-	if found.BaseVersion != (object.Version{}) { // The values may not be valid for the sibling, so they only remove tags.
-		found.Values = slices.DeleteFunc(slices.Clone(found.Values), func(tag object.Pair) bool { return !slices.Contains(sibling.Values, tag) })
+	if edited := found; found.BaseVersion != (object.Version{}) { // The edit may not be valid for the sibling.
+		found.Values, found.Alternatives = sibling.Values, sibling.Alternatives
+		found.AddAlternatives(edited)
 	}
 	return found
 }

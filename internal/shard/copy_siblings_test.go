@@ -177,20 +177,49 @@ func TestBoundTagEditReachesMultipartUploadWithSameETag(t *testing.T) {
 }
 
 func TestSelfCopyWithDateConditionKeepsTagsOfSibling(t *testing.T) {
-	link, source := startSiblingTest(t)
-	writeTaggedCopy := func(endpoint *testEndpoint, epoch object.Epoch, value string, flags EditFlags) {
-		record := &object.Record{Content: object.Content{Source: &source}, Tags: object.Tags{Values: []object.Pair{{Name: "access", Value: value}}}}
-		requireStatus(t, endpoint.write(&Write{
-			ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationPut, Versioning: VersioningEnabled,
-			Record: record, Registers: object.HeadersRegister | object.TagsRegister, EditFlags: flags,
-		}), StatusApplied)
+	secret, shared := []object.Pair{{Name: "access", Value: "secret"}}, []object.Pair{{Name: "access", Value: "shared"}}
+	undecided := object.Tags{Values: secret, Alternatives: [][]object.Pair{shared}}
+	for name, test := range map[string]struct {
+		flags       EditFlags
+		isMultipart bool
+		expected    object.Tags
+	}{
+		"date condition": {EditBound | EditHasDateCondition, false, undecided},
+		"grantee":        {EditBound | EditIsByGrantee, false, undecided},
+		"multipart ETag": {EditBound, true, undecided},
+		"plain ETag":     {EditBound, false, object.Tags{Values: shared}},
+		"no condition":   {0, true, object.Tags{Values: shared}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link, source := startSiblingTest(t)
+			if test.isMultipart {
+				source = link.a.putMultipartVersion()
+				link.finishMaintenance()
+			}
+			writeTaggedCopy := func(endpoint *testEndpoint, epoch object.Epoch, tags []object.Pair, flags EditFlags) {
+				requireStatus(t, endpoint.write(&Write{
+					ClusterVersion: release.VersionKeyUnits, Epoch: epoch, Operation: OperationPut, Versioning: VersioningEnabled,
+					Record:    &object.Record{Content: object.Content{Source: &source}, Tags: object.Tags{Values: tags}},
+					Registers: object.HeadersRegister | object.TagsRegister, EditFlags: flags,
+				}), StatusApplied)
+			}
+			checkTags := func(moment string, expected object.Tags) {
+				for _, endpoint := range link.listEndpoints() {
+					if record, _ := endpoint.read(testKey.MakeVersionKey(object.CurrentVersionID)); !record.Tags.HasSameValues(&expected) {
+						t.Errorf("after the %s, the current version in cluster %s has the tags %+v, expected %+v", moment, endpoint.cluster, record.Tags, expected)
+					}
+				}
+			}
+			writeTaggedCopy(link.b, 2, secret, 0)
+			writeTaggedCopy(link.a, 3, shared, test.flags)
+			link.b.shipKeyUnit()
+			link.a.shipKeyUnit()
+			checkTags("drain", test.expected)
+			link.finishMaintenance()
+			checkTags("collection", test.expected)
+			link.a.write(&Write{Operation: OperationEdit, Versioning: VersioningEnabled, Record: &object.Record{Tags: object.Tags{Values: secret}}, Registers: object.TagsRegister})
+			link.finishMaintenance()
+			checkTags("next edit", object.Tags{Values: secret})
+		})
 	}
-	writeTaggedCopy(link.b, 2, "secret", 0)
-	writeTaggedCopy(link.a, 3, "shared", EditBound|EditHasDateCondition)
-	link.b.shipKeyUnit()
-	var violation error
-	if record, _ := link.a.read(testKey.MakeVersionKey(object.CurrentVersionID)); len(record.Tags.Values) != 1 || record.Tags.Values[0].Value != "secret" {
-		violation = fmt.Errorf("the current version has the tags %v, expected access=secret", record.Tags.Values)
-	}
-	knownbug.ExpectFailure(t, "fix15-03-dated-copy", violation)
 }

@@ -27,6 +27,8 @@ type keyEdit struct {
 
 	target object.VersionID // A position, or zero.
 	source object.Record    // Of a self-copy: the inherited registers, after the earlier key edits.
+	// siblingTags is nil unless it is a self-copy that states tags, and whose sibling may fail its condition or its authorization.
+	siblingTags *object.Tags
 }
 
 // keyEdits holds key edits of one object, oldest first.
@@ -147,6 +149,7 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	w.Record.ACL.Delegation, w.Record.ACL.Origin = nil, object.Version{}
 	if !registers.Has(object.TagsRegister) {
 		w.Record.Tags.Values, edit.record.Tags = slices.Clone(current.Tags.Values), source.Tags
+		w.Record.Tags.Alternatives = current.Tags.Alternatives
 	}
 	if !registers.Has(object.ACLRegister) {
 		w.Record.ACL.Grants, edit.record.ACL = slices.Clone(current.ACL.Grants), source.ACL
@@ -247,6 +250,13 @@ func (e *keyEdit) isBoundRestriction() bool {
 	return e.Flags&object.KeyEditIsBound != 0 && e.Flags&object.KeyEditOnlyRestricts != 0
 }
 
+// statesTagsConditionally reports whether e is the key edit of a self-copy that replaced the tags, and may not have been valid for a sibling.
+// Only If-Match with a plain ETag, from a user who may tag every object, is known to hold for one.
+func (e *keyEdit) statesTagsConditionally() bool {
+	isValidForSibling := e.getEditedRegisters().Has(object.TagsRegister) && e.Flags&object.KeyEditFoundMultipart == 0
+	return e.isBoundRestriction() && !e.getInheritedRegisters().Has(object.TagsRegister) && !isValidForSibling
+}
+
 // getInheritedRegisters returns the registers that a self-copy takes from its source.
 func (e *keyEdit) getInheritedRegisters() object.Registers {
 	return e.record.FindNewerRegisters(&object.Record{}) &^ object.ContentRegister &^ e.getEditedRegisters()
@@ -336,16 +346,21 @@ func (e *keyEdit) findInheritedChange(version *object.Record, position object.Ve
 	if change.Tags.Version == position.Version {
 		change.Tags = stored.Tags // See endInheritance.
 	}
+	derived := e.getInheritedRegisters()
+	if e.siblingTags != nil { // A single store may have refused the copy, and kept the sibling as the current version.
+		change.Tags, derived = *e.siblingTags, derived|object.TagsRegister
+		change.Tags.AddAlternatives(stored.Tags)
+	}
 	if e.isBoundRestriction() && e.getEditedRegisters().Has(object.ACLRegister) {
 		// The condition of the copy may fail for a sibling, so the copy loses the stated grants that the sibling lacks. See deriveCopy.
 		change.ACL.Origin = position.Version
-		return change, findDifferentValues(&stored, &change) & (e.getInheritedRegisters() | object.ACLRegister)
+		return change, findDifferentValues(&stored, &change) & (derived | object.ACLRegister)
 	}
 	change.ACL.Origin = change.ACL.GetOrigin()
 	if registers = findDifferentValues(&stored, &change); stored.ACL.Origin != change.ACL.Origin {
 		registers |= object.ACLRegister
 	}
-	return change, registers & e.getInheritedRegisters()
+	return change, registers & derived
 }
 
 // hasSameOrigin reports whether the version at position has its bytes from the same upload as the one that e found.
@@ -377,7 +392,7 @@ func (e *keyEdit) selectRegistersForContent(content *object.Content, position ob
 
 // findDifferentValues compares the tags and the grants of x and y.
 func findDifferentValues(x, y *object.Record) (different object.Registers) {
-	if !slices.Equal(x.Tags.Values, y.Tags.Values) {
+	if !x.Tags.HasSameValues(&y.Tags) {
 		different |= object.TagsRegister
 	}
 	if !slices.Equal(x.ACL.Grants, y.ACL.Grants) {

@@ -98,6 +98,10 @@ func (s testSingleStore) addSelfCopy(w testKeyWrite) testSingleStore {
 	added, source, registers := w.values, testKeyVersion{tag: w.found.tag}, w.Registers
 	if index := slices.IndexFunc(s, func(v testKeyVersion) bool { return v.VersionInfo == w.found.VersionInfo }); index >= 0 {
 		source = s.findCopySource(index, added.Source)
+	} else if index := slices.IndexFunc(s, func(v testKeyVersion) bool {
+		return v.Source == added.Source && v.GetPosition().Compare(w.found.GetPosition()) > 0
+	}); index >= 0 {
+		source.tag = s[index].tag
 	}
 	if !registers.Has(object.TagsRegister) {
 		added.tag = source.tag

@@ -196,6 +196,9 @@ func (v *version) setRecord(record *object.Record) {
 		return label
 	}
 	v.body, v.headers, v.tags = getBodyLabel(int(record.Content.Size)), findLabel(record.Headers.Values), findLabel(record.Tags.Values)
+	for _, values := range record.Tags.Alternatives {
+		v.alternativeTags |= 1 << findLabel(values)
+	}
 	v.aclVersion, v.isACLCancelled = record.ACL.GetOrigin(), record.ACL.IsCancelled()
 	for _, grant := range record.ACL.Grants {
 		if grant.IsPublic() {

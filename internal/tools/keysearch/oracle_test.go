@@ -30,6 +30,7 @@ type version struct {
 	isMarker            bool
 	body, headers, tags int // The label of the write that set each, or zero.
 	acl                 acl
+	alternativeTags     uint64 // Has a bit for the label of each other tag set that a policy must accept.
 
 	// Comparisons ignore the remaining fields.
 	aclVersion     object.Version    // Of the write that set acl, or that added the marker.
@@ -47,7 +48,7 @@ func (v version) isPublic() bool { return v.acl&aclPublic != 0 }
 func (v version) hasSameContent(other version) bool { return v.id == other.id && v.body == other.body }
 
 func (v version) isEqual(expected version) bool {
-	return v.hasSameContent(expected) && v.headers == expected.headers && v.tags == expected.tags && v.acl == expected.acl
+	return v.hasSameContent(expected) && v.headers == expected.headers && v.tags == expected.tags && v.alternativeTags == expected.alternativeTags && v.acl == expected.acl
 }
 
 func (v version) String() string {
@@ -58,7 +59,7 @@ func (v version) String() string {
 	if v.isMarker {
 		return "{" + id + " marker}"
 	}
-	return fmt.Sprintf("{%s body=%d headers=%d tags=%d %s}", id, v.body, v.headers, v.tags, v.acl)
+	return fmt.Sprintf("{%s body=%d headers=%d tags=%d alternativeTags=%b %s}", id, v.body, v.headers, v.tags, v.alternativeTags, v.acl)
 }
 
 // versionList holds the versions of the key, newest first.
@@ -167,7 +168,7 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 			added = s.versions[index]
 		}
 		if added.isRemoved { // The removal may have overwritten edits that never shipped.
-			added.isRemoved, added.tags, added.acl = added.isPurged, w.found.tags, aclPrivate
+			added.isRemoved, added.tags, added.alternativeTags, added.acl = added.isPurged, w.found.tags, w.found.alternativeTags, aclPrivate
 		}
 		mayBeStale := w.addedID.Source != object.Version{}
 		if !mayBeStale && index == s.versions.findIndex(object.CurrentVersionID) {
@@ -181,6 +182,11 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 			if w.isDated { // Exception: the sibling has another date, so the copy adds no grant to it.
 				allowedGrants = s.versions[index+sibling].acl
 			}
+			if w.replacesTags { // Exception: nor does it replace the sibling's tags.
+				added.setUndecidedTags(s.versions[index+sibling], version{tags: w.label})
+			}
+		} else if w.replacesTags {
+			added.tags, added.alternativeTags = w.label, 0
 		}
 		if !mayBeStale {
 			added.origin, added.aclVersion = w.label, w.version
@@ -194,17 +200,22 @@ func (s *singleStore) applySelfCopy(w *committedWrite) {
 	}
 }
 
+// setUndecidedTags gives v the tags of shown, and every other tag set of shown and other as an alternative.
+func (v *version) setUndecidedTags(shown, other version) {
+	v.tags, v.alternativeTags = shown.tags, (shown.alternativeTags|other.alternativeTags|1<<other.tags)&^(1<<shown.tags)
+}
+
 // inheritFromSibling gives a self-copy of source the tags and the ACL of a later copy that its cluster had not seen.
 func (v *version) inheritFromSibling(sibling, source version) {
 	siblingEpoch := sibling.id.Version.Epoch
-	v.tags, v.tagEdits = sibling.tags, sibling.tagEdits
+	v.tags, v.alternativeTags, v.tagEdits = sibling.tags, sibling.alternativeTags, sibling.tagEdits
 	// Exception: the owner's later tag edit of the source holds too. If it depended on the source's date, or the guest has
-	// overwritten it, the copy keeps the tags that both versions have, and no two edits write the same.
+	// overwritten it, the copy shows the tags of the sibling, and has those of the source as an alternative.
 	for _, edit := range source.tagEdits {
 		isLater := edit.version.Epoch > siblingEpoch && !slices.ContainsFunc(sibling.tagEdits, func(other *committedWrite) bool { return other.label >= edit.label })
 		if isLater && !source.isRemoved && edit.user != guestName {
-			if v.tags, v.tagEdits = source.tags, source.tagEdits; source.tags != edit.label || edit.isDated {
-				v.tags = 0
+			if v.tags, v.alternativeTags, v.tagEdits = source.tags, source.alternativeTags, source.tagEdits; source.tags != edit.label || edit.isDated {
+				v.setUndecidedTags(sibling, source)
 			}
 		}
 	}
@@ -272,7 +283,7 @@ func (s *singleStore) editVersion(index int, w *committedWrite) {
 	}
 	edited := &s.versions[index]
 	if w.action == actionSetTags {
-		edited.tags, edited.tagEdits = w.label, append(slices.Clip(edited.tagEdits), w)
+		edited.tags, edited.alternativeTags, edited.tagEdits = w.label, 0, append(slices.Clip(edited.tagEdits), w)
 	}
 	if w.action == actionCopy {
 		edited.headers = w.label

@@ -34,6 +34,9 @@ func checkAgainstPlainStore(writes []*committedWrite, actual version) error {
 		} else if w.action == actionCopy && w.addedID.Source == origin {
 			current.id = w.addedID
 		}
+		if w.replacesTags && !missesCurrent {
+			current.tags, ownerTagLabel = w.label, w.label
+		}
 		switch {
 		case isRefused && !isFoundCurrent && actual.tags == w.label:
 			return fmt.Errorf("the current version has the tags of %s, which a single store refuses", w.name)

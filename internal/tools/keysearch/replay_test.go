@@ -1,14 +1,12 @@
 package keysearch
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -87,6 +85,8 @@ var regressions = map[string]string{
 	"a sibling restores tags that an edit with a date condition removed":  "enable put-public tag | failover copy-public failover dated-tag copy-public",
 	"a bound grant reaches another upload":                                "enable put-private | copy-private put-private failover bound-set-public",
 	"a removal hides a revoked sibling from a self-copy":                  "enable put-public | failover copy-private failover copy-public failover delete@1",
+	"the removal of its source hides a sibling's tags from a self-copy":   "enable put-public | failover copy-public tag delete@2 failover copy-public",
+	"an edit by version ID publishes a copy with a date condition":        "enable put-public+guest | failover copy-private failover dated-copy-public set-public@1",
 	"a self-copy inherits from a removed sibling":                         "enable put-public | failover copy-private send delete@1 failover copy-public",
 	"a grant hides the revocation of a sibling":                           "enable put-public | failover copy-public send set-private@1 failover copy-public to-primary@1 set-public@2",
 	"a grant hides the revocation of a bound copy's sibling":              "enable put-public | failover copy-public send set-private@1 failover bound-copy-public to-primary@1 set-public@2",
@@ -136,16 +136,22 @@ func TestReplay(t *testing.T) {
 	}
 }
 
-// The oracle accepts this history, so the test reads the result itself.
+// The oracle describes the design, so this test states the expected tags itself.
 func TestEditWithDateConditionKeepsTagsOfSibling(t *testing.T) {
-	const siblingTagLabel = 3
-	var failure error
-	synctest.Test(t, func(t *testing.T) {
-		c, d := parseCandidate("enable put-public | failover copy-public tag failover dated-tag copy-public"), startDeployment(t)
-		d.runHistory(c.setup, c.steps, false)
-		if current := d.readVersions(topology.ClusterA)[0]; current.tags != siblingTagLabel {
-			failure = fmt.Errorf("the current version is %v, expected tags=%d", current, siblingTagLabel)
-		}
-	})
-	knownbug.ExpectFailure(t, "fix11-03", failure)
+	const siblingTagLabel, editTagLabel = 3, 4
+	for _, steps := range []string{
+		"dated-tag copy-public", "dated-tagging-copy-public", "dated-tagging-copy-public copy-public", "dated-tag copy-public collect copy-public",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, d := parseCandidate("enable put-public | failover copy-public tag failover "+steps), startDeployment(t)
+			if found := d.runHistory(c.setup, c.steps, false).violation; found != nil {
+				t.Errorf("%q violates %s: %s", c, found.property, found.detail)
+			}
+			for _, site := range topology.Clusters {
+				if current := d.readVersions(site)[0]; current.tags != siblingTagLabel || current.alternativeTags != 1<<editTagLabel {
+					t.Errorf("after %q, the current version in cluster %s is %v, expected tags=%d and the alternative %d", c, site, current, siblingTagLabel, editTagLabel)
+				}
+			}
+		})
+	}
 }

@@ -58,6 +58,7 @@ var spaces = []space{
 	{"sibling-grants", []string{"enable put-public+guest"}, "copy-private copy-public copy-public+guest set-public@1 guest-tag@1", bounds{3, 2, 2}},
 	{"sibling-conditions", []string{"enable put-public"}, "copy-private copy-public dated-set-public bound-set-private", bounds{3, 2, 2}},
 	{"sibling-tags", []string{"enable put-guest"}, "copy-guest bound-tag dated-tag guest-tag", bounds{3, 2, 2}},
+	{"tagging-copies", []string{"enable put-public"}, "copy-public dated-tagging-copy-public tag", bounds{3, 2, 2}},
 	{"copy-grantees", []string{"enable put-guest"}, "set-guest copy-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},

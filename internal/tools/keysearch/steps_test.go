@@ -57,6 +57,7 @@ type step struct {
 	namesNull     bool // versionId=null, even if the primary shows no null version.
 	isBound       bool // If-Match with the ETag that the primary shows.
 	isDated       bool // With isBound: If-Unmodified-Since with the date that the primary shows, instead of If-Match.
+	replacesTags  bool // Of a self-copy.
 	// position selects the primary's nth newest version, or the sender's nth message. Zero stands for no version ID.
 	position      int
 	isFromPrimary bool
@@ -107,6 +108,7 @@ func defineSteps() history {
 		addStep(step{action: actionCopy, acl: grants}, "copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true}, "bound-copy-%s", grants)
 		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true}, "dated-copy-%s", grants)
+		addStep(step{action: actionCopy, acl: grants, isBound: true, isDated: true, replacesTags: true}, "dated-tagging-copy-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants}, "set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true}, "bound-set-%s", grants)
 		addStep(step{action: actionSetACL, acl: grants, isBound: true, isDated: true}, "dated-set-%s", grants)
@@ -200,6 +202,10 @@ func (s *step) makeRequest(label int, guest object.UserID) *s3client.Request {
 		addHeader("x-amz-copy-source", bucketName+"/"+keyName)
 		addHeader("x-amz-metadata-directive", "REPLACE")
 		addHeader("x-amz-meta-"+labelName, strconv.Itoa(label))
+		if s.replacesTags {
+			addHeader("x-amz-tagging-directive", "REPLACE")
+			addHeader("x-amz-tagging", labelName+"="+strconv.Itoa(label))
+		}
 	default:
 		request.Body = make([]byte, s.baseSize+label)
 	}

@@ -12,4 +12,4 @@ The first fix for [record-14-stop](bug-record-14-stop.md) kept a node without sp
 
 After 20 s without space, the node now refuses peer connections until it has stored the configuration, so it counts as down. On real processes, the command exited with 0, and 24 of 24 uploads got 200.
 
-The command still hangs if the node has not yet failed to store a configuration: see [fix16-04](bug-fix16-04.md).
+For a node that has not yet failed to store a configuration, see [fix16-04](bug-fix16-04.md).

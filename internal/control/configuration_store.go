@@ -167,6 +167,27 @@ func (s *ConfigurationStore) appendRows(description *catalogFile, catalog *Catal
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
 }
 
+// ProbeSpace writes and removes about as many bytes as the adoption of a new control group that is forked
+// from known, which rewrites the catalog. It does not sync, and may run concurrently with a save.
+func (s *ConfigurationStore) ProbeSpace(known *Configuration) error {
+	encoded, err := json.Marshal(known)
+	if err != nil {
+		return err
+	}
+	remaining := 2 * len(encoded) // For successorFileName and configurationFileName.
+	if known.Catalog != nil {
+		remaining += known.totals.size
+	}
+	file, err := s.fileSystem.Create(s.getPath(probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for block := make([]byte, CatalogPageSize); remaining > 0 && err == nil; remaining -= len(block) {
+		_, err = file.Write(block[:min(remaining, len(block))])
+	}
+	return errors.Join(err, file.Close(), s.remove(probeFileName))
+}
+
 // SaveSuccessor durably stores successor without its Catalog, until RemoveSuccessor.
 func (s *ConfigurationStore) SaveSuccessor(successor *Configuration) error {
 	return s.save(successorFileName, successor)

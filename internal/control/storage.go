@@ -15,6 +15,8 @@ const (
 	configurationFileName = "configuration.json"
 	// successorFileName holds the Configuration of a later control group until the node has joined it.
 	successorFileName = "successor.json"
+	// probeFileName exists only during ProbeSpace. Its content is never read.
+	probeFileName = configurationFileName + ".probe"
 	// recoveryFileName holds a RecoverBuckets command that an earlier release had yet to commit.
 	recoveryFileName = "recovered-buckets.json"
 )

@@ -22,6 +22,8 @@ type ForkState struct {
 	Generation uint32                 `json:"generation"`
 	Watermarks control.NodeWatermarks `json:"marks,omitempty"`
 	Backlogs   control.Backlogs       `json:"backlogs,omitzero"`
+	// LacksSpace means that the node cannot store the first Configuration of a new group.
+	LacksSpace bool `json:"lacks_space,omitempty"`
 }
 
 // GetForkState returns the ForkState of node.
@@ -40,6 +42,7 @@ func (c *Client) handleGetForkState(context.Context, topology.NodeID, struct{}) 
 	known := c.GetConfiguration()
 	state := ForkState{Configuration: known, Generation: cmp.Or(c.successor.Load(), known).GetGeneration(), Watermarks: c.getStoredWatermarks()}
 	state.Backlogs = control.GetBacklogs(c.replicas.GetGroup(known.GetControlGroup()))
+	state.LacksSpace = c.lacksSpaceForFork(known)
 	return state, nil
 }
 

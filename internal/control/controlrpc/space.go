@@ -3,6 +3,7 @@ package controlrpc
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -28,6 +29,15 @@ func (c *Client) shouldRetryWrite(waited time.Duration) bool {
 		c.options.Logger.Warn("no space for the control configuration", "directory", c.options.Directory)
 	}
 	return c.options.ShouldRetryWrite != nil && c.options.ShouldRetryWrite(waited)
+}
+
+// lacksSpaceForFork reports whether the adoption of a new control group that is forked from known would wait for space.
+func (c *Client) lacksSpaceForFork(known *control.Configuration) bool {
+	shouldRetry := func(waited time.Duration) bool { // The one retry follows the release of the log's ballast.
+		return waited == 0 && c.options.ShouldRetryWrite != nil && c.options.ShouldRetryWrite(waited)
+	}
+	files := control.NewConfigurationStore(retryfs.FS{FS: c.options.FS, ShouldRetry: shouldRetry}, c.options.Directory)
+	return errors.Is(files.ProbeSpace(known), syscall.ENOSPC)
 }
 
 // checkSave takes the result of saving the file that description names. It returns

@@ -79,7 +79,7 @@ func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unu
 		return nil, err
 	}
 	base.possibleMembers = o.listPossibleMembers(base.configuration, unused, cluster, topology.Witness)
-	forced, err := base.configuration.ForceFailoverAfter(base.generation, cluster, base.candidates)
+	forced, err := base.configuration.ForceFailoverAfter(base.generation, cluster, base.listVoterCandidates())
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
+
+// ErrNoConfigurationSpace is the refusal to start a control group whose initial voters cannot all store its Configuration.
+var ErrNoConfigurationSpace = errors.New("the data disk has no space for the control configuration")
 
 // forkBase is the state from which a new control group starts.
 type forkBase struct {
@@ -21,6 +25,8 @@ type forkBase struct {
 	backlogs      *control.Backlogs // The latest that any node has of the newest generation, or nil.
 	// candidates are the nodes that can vote from the start, because they have no state to merge first.
 	candidates []topology.Node
+	// fullNodes have no space for a Configuration. A new group cannot start while one of its initial voters has none.
+	fullNodes []topology.NodeID
 	// possibleMembers are configured nodes that the replaced control group may have added, and given later watermarks.
 	possibleMembers []topology.NodeID
 }
@@ -39,6 +45,9 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 			return forkBase{}, fmt.Errorf("read the control state of node %s: %w; nothing was changed", node, err)
 		}
 		states[node] = state.Configuration
+		if state.LacksSpace {
+			base.fullNodes = append(base.fullNodes, node)
+		}
 		base.generation, base.watermarks = max(base.generation, state.Generation), base.watermarks.MergeWatermarks(state.Watermarks)
 		isCurrent := state.Configuration.GetGeneration() == newest.GetGeneration()
 		if isCurrent && state.Backlogs.Sequence > cmp.Or(base.backlogs, new(control.Backlogs)).Sequence {
@@ -55,8 +64,20 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 	return base, nil
 }
 
+// listVoterCandidates returns the candidates that are not in fullNodes. If there is none, it returns all, which startControlGroup refuses.
+func (b forkBase) listVoterCandidates() []topology.Node {
+	writable := slices.DeleteFunc(slices.Clone(b.candidates), func(node topology.Node) bool { return slices.Contains(b.fullNodes, node.ID) })
+	if len(writable) == 0 {
+		return b.candidates
+	}
+	return writable
+}
+
 // startControlGroup offers first, which was forked from base, to nodes.
 func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *control.Configuration, nodes []topology.NodeID) error {
+	if full := slices.DeleteFunc(slices.Clone(base.fullNodes), func(node topology.NodeID) bool { return !slices.Contains(first.InitialVoters, node) }); len(full) > 0 {
+		return fmt.Errorf("%w on nodes %v; free some and repeat the command; nothing was changed", ErrNoConfigurationSpace, full)
+	}
 	if o.mayHaveOldDisks(ctx, nodes) {
 		first.RequestCompleteCopy()
 	}

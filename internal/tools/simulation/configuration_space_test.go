@@ -14,10 +14,10 @@ import (
 
 	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/tools/chaos"
 	"github.com/epochstore/epochstore/internal/tools/history"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/workload"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -127,10 +127,36 @@ func TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk(t *testing.T) {
 		require.NoError(t, d.waitUntilReplicated())
 		d.stopSites(topology.ClusterA, topology.Witness)
 		time.Sleep(pastLease) // No earlier Configuration is still in transit when the disk fills.
-		d.listMachines(topology.ClusterB)[1].process.trap.Store(new(failConfigurationWrite))
-		_, violation := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB)
-		d.forceFailover(topology.ClusterB) // The repeated command must succeed.
-		knownbug.ExpectFailure(t, "fix16-04", violation)
+		machines := d.listMachines(topology.ClusterB)[1:2]
+		machines[0].process.trap.Store(new(failConfigurationWrite))
+		_, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB)
+		require.NoError(t, err)
+		d.startStoppedMachines()
+		d.restoreSpace(machines)
+	})
+}
+
+func TestForcedFailoverChangesNothingIfEveryDiskIsFull(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeployment(t, layout{nodeCount: 3, shardCount: 1, repairDelay: control.DefaultRepairDelay})
+		time.Sleep(pastLease)
+		require.NoError(t, d.waitUntilReplicated())
+		d.stopSites(topology.ClusterA, topology.Witness)
+		time.Sleep(pastLease)
+		for _, m := range d.listMachines(topology.ClusterB) {
+			m.process.trap.Store(new(failConfigurationWrite))
+		}
+		if _, err := d.newOperator(d.config.GetNodes()).ForceFailover(newRecoveryContext(t), topology.ClusterB); !errors.Is(err, operator.ErrNoConfigurationSpace) {
+			t.Errorf("ForceFailover returned %v, expected %v", err, operator.ErrNoConfigurationSpace)
+		}
+		for _, m := range d.listMachines(topology.ClusterB) {
+			m.process.trap.Store(nil)
+		}
+		d.forceFailover(topology.ClusterB)
+		if generation := require.Value(d.operator.Refresh(newRecoveryContext(t))).GetGeneration(); generation != 1 {
+			t.Errorf("the generation is %d, expected 1", generation)
+		}
 	})
 }
 

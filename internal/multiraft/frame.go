@@ -45,7 +45,7 @@ func (w *partWriter) writeMessage(group GroupID, message *raftpb.Message) {
 
 func (w *partWriter) writeHeartbeat(group GroupID, message *raftpb.Message, fields heartbeatFields) {
 	w.writeUvarints(uint64(group), uint64(itemHeartbeat), uint64(fields.sendTime), fields.appliedIndex,
-		uint64(fields.shortage), encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
+		uint64(fields.shortage)|encodeBool(fields.isFillingDisk)<<fillingDiskBit, encodeBool(fields.requestsLeadership), fields.baseIndex, fields.exportIndex,
 		fields.progress.matchIndex, fields.progress.streamingIndex, fields.progress.snapshotIndex)
 	w.writeRaftFields(message)
 }
@@ -88,9 +88,10 @@ func (d *decoder) readFrameItem(item *frameItem) {
 	item.group, item.kind, item.heartbeat = GroupID(d.readUvarint()), itemKind(d.readUvarint()), heartbeatFields{}
 	switch item.kind {
 	case itemHeartbeat:
+		sendTime, appliedIndex, space := d.readUvarint(), d.readUvarint(), d.readUvarint()
 		item.heartbeat = heartbeatFields{
-			sendTime: time.Duration(d.readUvarint()), appliedIndex: d.readUvarint(),
-			shortage: segmentlog.Shortage(d.readUvarint()), requestsLeadership: d.readBool(),
+			sendTime: time.Duration(sendTime), appliedIndex: appliedIndex,
+			shortage: segmentlog.Shortage(space), isFillingDisk: space>>fillingDiskBit&1 != 0, requestsLeadership: d.readBool(),
 			baseIndex: d.readUvarint(), exportIndex: d.readUvarint(),
 			progress: groupProgress{matchIndex: d.readUvarint(), streamingIndex: d.readUvarint(), snapshotIndex: d.readUvarint()},
 		}

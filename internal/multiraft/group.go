@@ -52,6 +52,9 @@ type Group struct {
 	stateMachine StateMachine
 	workers      workerSet // The applier and the snapshot import.
 	status       atomic.Pointer[Status]
+
+	isFollowerFillingDisk atomic.Bool // As of the last tick as a leader.
+
 	// readLeaseExpiry is the host's uptime, in nanoseconds, at which the read lease ends.
 	readLeaseExpiry atomic.Int64
 	// hasVerifiedPeers means that peers for which isVerified was true, and which intersect every quorum, confirmed the replica.

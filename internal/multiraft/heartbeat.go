@@ -20,6 +20,8 @@ type heartbeatFields struct {
 	baseIndex    uint64 // The entry before the first that the follower retains.
 	exportIndex  uint64 // Of the oldest snapshot that it is still sending as a former leader.
 	shortage     segmentlog.Shortage
+	// isFillingDisk is segmentlog.Log.IsFillingDisk.
+	isFillingDisk bool
 	// requestsLeadership is set by the preferred leader if the present one is slow. That
 	// node may not know it yet, because it stores a configuration before it acts on it.
 	requestsLeadership bool
@@ -42,6 +44,7 @@ func (r *replica) sendHeartbeatResponse(to topology.NodeID, message *raftpb.Mess
 		baseIndex:          r.log.base.Index,
 		exportIndex:        r.group.host.exports.getOldestIndex(r.group.id),
 		shortage:           r.group.host.options.Log.GetSpace().GetShortage(),
+		isFillingDisk:      r.group.host.options.Log.IsFillingDisk(),
 		requestsLeadership: r.isPreferredLeader() && r.isSlow(to),
 	}
 	if message.Term == r.heartbeat.term {

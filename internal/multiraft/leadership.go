@@ -149,6 +149,7 @@ func (r *replica) tickLeadership() {
 		}
 	}
 	leader.followerShortage = r.findFollowerShortage()
+	r.group.isFollowerFillingDisk.Store(r.hasFollowerFillingDisk())
 	r.recordAbsences()
 	r.observeCommitDelay()
 	leader.window.advanceTick()

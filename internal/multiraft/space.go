@@ -11,12 +11,28 @@ const (
 	maxDeleteAppendBytes = 128 << 10
 	// An append up to maxElectionAppendBytes is always stored, so that a new leader can commit and serve reads.
 	maxElectionAppendBytes = 1 << 10
+	// fillingDiskBit holds heartbeatFields.isFillingDisk in the encoded shortage, of which release 1.1.0 reads the low 8 bits.
+	fillingDiskBit = 8
 )
 
 // GetShortage returns the worst lack of space on this node and, on a leader, on the group's live voters.
 // The proposer must refuse what it does not admit.
 func (g *Group) GetShortage() segmentlog.Shortage {
 	return max(g.host.options.Log.GetSpace().GetShortage(), g.status.Load().followerShortage)
+}
+
+// IsLogFillingDisk reports whether the log exceeds the free space of its disk on this node or on a live voter. Call it only on a leader.
+func (g *Group) IsLogFillingDisk() bool {
+	return g.host.options.Log.IsFillingDisk() || g.isFollowerFillingDisk.Load()
+}
+
+func (r *replica) hasFollowerFillingDisk() bool {
+	for node, peer := range r.leader.followers {
+		if peer.isFillingDisk && r.isActive(node) && r.applied.membership.isVoter(node) {
+			return true
+		}
+	}
+	return false
 }
 
 // findFollowerShortage never refuses deletes, which a quorum can commit without the follower.

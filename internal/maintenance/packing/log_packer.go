@@ -72,11 +72,6 @@ func (p *logPacker) observeDrain() bool {
 	return p.options.GetConfiguration().HasUndrainedEpoch() && (p.options.Scheduler.IsDraining() || p.backlogBytes < previousBytes)
 }
 
-// isLogFillingDisk reports whether the log is larger than the free space of its disk.
-func (p *logPacker) isLogFillingDisk() bool {
-	return p.options.Log.GetSpace().GetFreeBytes() < p.options.Log.GetStatistics().SizeBytes
-}
-
 func (p *logPacker) packAgedBodies(ctx context.Context) error {
 	p.ages.advanceAgedPosition(p.options.Log.GetEndPosition(), p.options.PackAge, p.observeDrain())
 	if !p.options.Packs.CanWriteFullStrength() {
@@ -84,7 +79,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 		return nil // The log's compaction bounds its garbage meanwhile.
 	}
 	position, minCost := p.ages.agedPosition, p.getPackSize()/minPackDivisor
-	if p.isLogFillingDisk() {
+	if p.Group.IsLogFillingDisk() {
 		position = p.options.Log.GetEndPosition()
 	}
 	if !p.waitingSince.IsZero() && time.Since(p.waitingSince) >= maxWaitFactor*p.options.PackAge {
@@ -101,7 +96,7 @@ func (p *logPacker) packAgedBodies(ctx context.Context) error {
 }
 
 // packBodies packs the bodies up to a position of the log, except for a remainder below minCost.
-// While the log is filling its disk, it reports its rate to limiter.
+// While the log of a voter is filling its disk, it reports its rate to limiter.
 func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int64, limiter *uploadLimiter) (hasMoved, hasRemainder bool, err error) {
 	if err := p.lock.Acquire(ctx, 1); err != nil {
 		return false, false, err
@@ -109,7 +104,7 @@ func (p *logPacker) packBodies(ctx context.Context, position uint64, minCost int
 	defer p.lock.Release(1)
 	limiter.beginRound()
 	observePack := func(cost int64) {
-		if p.isLogFillingDisk() {
+		if p.Group.IsLogFillingDisk() {
 			limiter.observePack(cost)
 		} else {
 			p.limiter.removeLimit() // The log can buffer the uploads, whatever delays packing.

@@ -47,8 +47,9 @@ type segmentSet struct {
 	fs        vfs.FS
 	directory string
 
-	readCount atomic.Uint64
-	readBytes atomic.Uint64
+	readCount  atomic.Uint64
+	readBytes  atomic.Uint64
+	totalBytes atomic.Int64 // The sum of sizes.
 
 	mutex   sync.Mutex
 	sizes   map[uint32]uint32
@@ -71,7 +72,7 @@ func openSegmentSet(fileSystem vfs.FS, directory string) (*segmentSet, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.sizes[uint32(id)] = uint32(info.Size())
+		s.setSize(uint32(id), uint32(info.Size()))
 	}
 	return s, nil
 }
@@ -94,15 +95,13 @@ func (s *segmentSet) listSegments() []Segment {
 func (s *segmentSet) getTotals() (count int, sizeBytes uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, size := range s.sizes {
-		sizeBytes += uint64(size)
-	}
-	return len(s.sizes), sizeBytes
+	return len(s.sizes), uint64(s.totalBytes.Load())
 }
 
 func (s *segmentSet) setSize(id, size uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.totalBytes.Add(int64(size) - int64(s.sizes[id]))
 	s.sizes[id] = size
 }
 
@@ -185,6 +184,7 @@ func (s *segmentSet) dropReaderLocked(id uint32) {
 // reappears after a crash is unreferenced and is removed again.
 func (s *segmentSet) removeSegment(id uint32) error {
 	s.mutex.Lock()
+	s.totalBytes.Add(-int64(s.sizes[id]))
 	delete(s.sizes, id)
 	s.dropReaderLocked(id)
 	s.mutex.Unlock()

@@ -65,6 +65,11 @@ func (l *Log) GetSpace() Space {
 // caller must refuse what Space.GetShortage does not admit.
 func (l *Log) IsFull() bool { return l.GetSpace().GetShortage() != ShortageNone }
 
+// IsFillingDisk reports whether the log is larger than the free space of its disk.
+func (l *Log) IsFillingDisk() bool {
+	return l.GetSpace().GetFreeBytes() < uint64(l.segments.totalBytes.Load())
+}
+
 // SetIndexBytes sets Space.IndexBytes.
 func (l *Log) SetIndexBytes(byteCount uint64) { l.space.indexBytes.Store(byteCount) }
 

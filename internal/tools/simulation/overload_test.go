@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -134,7 +133,6 @@ func TestUploadsBeyondTheRateOfPackingGetSlowDown(t *testing.T) {
 
 // The load is that of TestUploadsBeyondTheRateOfPackingGetSlowDown, but only a follower's log exceeds its free space.
 func TestUploadLimitFollowsTheFullestReplica(t *testing.T) {
-	var violation error
 	runPackingTest(t, func(f packingFixture) {
 		machines, isUploadAccepted := f.listMachines(topology.ClusterA), f.startSlowPacking(diskBytes/2)
 		follower := machines[slices.IndexFunc(machines, func(m *machine) bool {
@@ -142,9 +140,10 @@ func TestUploadLimitFollowsTheFullestReplica(t *testing.T) {
 		})]
 		follower.logAvailableBytes.Store(reserveBytes)
 		const uploadCount = 480
-		for index := 1; violation == nil && isUploadAccepted(fmt.Sprint("upload", index)); index++ {
+		for index := 1; isUploadAccepted(fmt.Sprint("upload", index)); index++ {
 			if index == uploadCount {
-				violation = fmt.Errorf("all %d uploads were accepted while follower %s had no free space, expected SlowDown", uploadCount, follower.id)
+				f.t.Errorf("all %d uploads were accepted while follower %s had no free space, expected SlowDown", uploadCount, follower.id)
+				break
 			}
 			time.Sleep(250 * time.Millisecond)
 		}
@@ -153,5 +152,4 @@ func TestUploadLimitFollowsTheFullestReplica(t *testing.T) {
 			m.logAvailableBytes.Store(0)
 		}
 	})
-	knownbug.ExpectFailure(t, "fix16-02", violation)
 }

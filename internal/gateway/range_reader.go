@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 	"io"
+	"math"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
@@ -15,6 +17,13 @@ const (
 	maxReadAheadChunks = 6
 )
 
+// StallTolerantReader is a result of OpenRange whose consumer may block for minutes without slowing other downloads.
+type StallTolerantReader interface {
+	// CopyTo is WriteTo through a small buffer. When a write has blocked for
+	// stallTimeout, it frees all other memory, and later fetches those bytes again.
+	CopyTo(target io.Writer, stallTimeout time.Duration) (int64, error)
+}
+
 // rangeReader reads a range of a body that is stored as blobs. It fetches whole chunks ahead while
 // its client keeps up and the read-ahead budget has room, and otherwise pieces of streamBufferSize.
 type rangeReader struct {
@@ -26,9 +35,7 @@ type rangeReader struct {
 
 	stopRenewal func() // Lets the leader drop the blobs if the object has been replaced.
 
-	parts     []object.Part // From the one that holds the next byte to request.
-	offset    int64         // Of that byte in parts[0].
-	remaining int64         // Bytes not yet requested.
+	rangePosition // Of the next byte to request.
 
 	window  int      // The number of fetches to overlap.
 	fetches []*fetch // In order. The first is being consumed if unread is not nil.
@@ -36,8 +43,16 @@ type rangeReader struct {
 	err     error
 }
 
+// rangePosition is the position of a byte in a range.
+type rangePosition struct {
+	parts     []object.Part // From the one that holds the byte.
+	offset    int64         // Of the byte in parts[0].
+	remaining int64         // From the byte to the end of the range.
+}
+
 // fetch is the read of a range of one chunk.
 type fetch struct {
+	start  rangePosition
 	buffer *buffer
 	done   chan struct{} // Closed once data or err is set.
 	data   []byte
@@ -50,7 +65,7 @@ func (g *Gateway) openRangeReader(ctx context.Context, address shardrpc.Address,
 	if err := g.admission.reserveMemory(ctx, g.admission.streams, streamBufferSize, memoryTimeout); err != nil {
 		return nil, err
 	}
-	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, parts: parts, offset: offset, remaining: length, window: 2}
+	r := &rangeReader{gateway: g, address: address, anchor: parts[0].Blob, rangePosition: rangePosition{parts, offset, length}, window: 2}
 	r.stopRenewal = g.router.StartBlobRenewal(address, r.anchor)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	if err := r.fillBuffer(); err != nil {
@@ -84,13 +99,54 @@ func (r *rangeReader) WriteTo(target io.Writer) (total int64, err error) {
 	return total, r.err
 }
 
-// Close implements io.Closer.
-func (r *rangeReader) Close() error {
-	if r.cancel == nil {
-		return nil
+// CopyTo implements StallTolerantReader.
+func (r *rangeReader) CopyTo(target io.Writer, stallTimeout time.Duration) (total int64, err error) {
+	discarded := make(chan struct{}, 1)
+	stallTimer := time.AfterFunc(math.MaxInt64, func() {
+		r.discardFetches()
+		discarded <- struct{}{}
+	})
+	defer stallTimer.Stop()
+	for r.fillBuffer() == nil {
+		owned, data := r.takeStreamBuffer()
+		stallTimer.Reset(stallTimeout) // Until it is stopped or has run, only its function uses r.
+		count, err := target.Write(data)
+		if !stallTimer.Stop() {
+			<-discarded
+		}
+		r.gateway.admission.recycleBuffer(owned)
+		if total += int64(count); err != nil {
+			return total, err
+		}
 	}
-	r.cancel()
-	r.stopRenewal()
+	if r.err == io.EOF {
+		return total, nil
+	}
+	return total, r.err
+}
+
+// takeStreamBuffer consumes up to streamBufferSize bytes of unread. It returns
+// them with a buffer that only the stream's own budget covers, which the caller recycles.
+func (r *rangeReader) takeStreamBuffer() (owned *buffer, data []byte) {
+	if first := r.fetches[0]; first.buffer.budget == nil {
+		data, r.fetches, r.unread = r.unread, r.fetches[1:], nil
+		return first.buffer, data
+	}
+	owned = r.gateway.admission.borrowBuffer(streamBufferSize)
+	count := copy(owned.data, r.unread)
+	r.unread = r.unread[count:]
+	return owned, owned.data[:count]
+}
+
+// discardFetches frees the buffers of all fetches, and moves the position back to the first unread byte.
+func (r *rangeReader) discardFetches() {
+	if len(r.fetches) == 0 {
+		return
+	}
+	if r.rangePosition = r.fetches[0].start; r.unread != nil {
+		consumed := int64(len(r.fetches[0].data) - len(r.unread))
+		r.offset, r.remaining = r.offset+consumed, r.remaining-consumed
+	}
 	admission := r.gateway.admission
 	for _, abandoned := range r.fetches {
 		go func() {
@@ -98,7 +154,18 @@ func (r *rangeReader) Close() error {
 			admission.freeBuffer(abandoned.buffer)
 		}()
 	}
-	admission.streams.Release(streamBufferSize)
+	r.fetches, r.unread, r.window = nil, nil, 2
+}
+
+// Close implements io.Closer.
+func (r *rangeReader) Close() error {
+	if r.cancel == nil {
+		return nil
+	}
+	r.cancel()
+	r.stopRenewal()
+	r.discardFetches()
+	r.gateway.admission.streams.Release(streamBufferSize)
 	*r = rangeReader{err: io.ErrClosedPipe}
 	return nil
 }
@@ -153,8 +220,8 @@ func (r *rangeReader) startFetch(target *buffer, length int64) {
 		Anchor: r.anchor, Blob: r.parts[0].Blob, Index: uint32(r.offset / object.ChunkSize),
 		Offset: uint32(r.offset % object.ChunkSize), Length: uint32(length),
 	}
+	started := &fetch{start: r.rangePosition, buffer: target, done: make(chan struct{})}
 	r.offset, r.remaining = r.offset+length, r.remaining-length
-	started := &fetch{buffer: target, done: make(chan struct{})}
 	r.fetches = append(r.fetches, started)
 	go func(ctx context.Context, g *Gateway, address shardrpc.Address) {
 		defer close(started.done)

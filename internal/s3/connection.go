@@ -30,7 +30,10 @@ const (
 	lingerTimeout      = 2 * time.Second
 	// writeRetryTimeout is the duration of the write that measures a client's progress after a timeout.
 	writeRetryTimeout = 100 * time.Millisecond
-	acceptBackoff     = 100 * time.Millisecond
+	// proxyTimeout replaces Options.ClientTimeout for a download through a proxy that times out its clients. It exceeds
+	// twice the "timeout client" of haproxy.cfg, because the proxy may have to read twice before its TCP window opens.
+	proxyTimeout  = 30 * time.Minute
+	acceptBackoff = 100 * time.Millisecond
 )
 
 // clientListener wraps accepted connections and bounds their number.
@@ -79,6 +82,7 @@ func (l *clientListener) Accept() (net.Conn, error) {
 			continue
 		}
 		connection := &clientConnection{Conn: accepted, set: &l.server.connections, throttle: l.server.throttle, timeout: l.server.options.ClientTimeout, epoch: l.epoch}
+		connection.isShuttingDown = &l.server.isShuttingDown
 		if l.server.connections.addConnection(connection, maxConnectionCount) {
 			return connection, nil
 		}
@@ -93,6 +97,9 @@ type clientConnection struct {
 	set      *connectionSet
 	throttle scheduler.Throttle
 	timeout  time.Duration
+	// awaitsProxy applies proxyTimeout to the current response, until isShuttingDown is set.
+	awaitsProxy    bool
+	isShuttingDown *atomic.Bool
 	// epoch is the listener's at the accept, and then the latest in which a probe found the connection open.
 	// A request can wait in the socket for any time, as while the process is paused, so it may date from this epoch.
 	epoch object.Epoch
@@ -119,7 +126,7 @@ func (c *clientConnection) Write(data []byte) (int, error) {
 		c.set.bufferedBytes.Add(size)
 		defer c.set.bufferedBytes.Add(-size)
 	}
-	for total := 0; ; {
+	for total, stallDuration := 0, time.Duration(0); ; {
 		c.lastUse.Store(c.set.clock.Load())
 		count, err := c.writeWithTimeout(data[total:], c.timeout)
 		if count < progressSize && errors.Is(err, os.ErrDeadlineExceeded) {
@@ -129,7 +136,12 @@ func (c *clientConnection) Write(data []byte) (int, error) {
 			count += retriedCount
 		}
 		total += count
-		if count < progressSize || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return total, err
+		}
+		if count >= progressSize {
+			stallDuration = 0
+		} else if stallDuration += c.timeout; !c.awaitsProxy || stallDuration >= proxyTimeout || c.isShuttingDown.Load() {
 			return total, err
 		}
 	}

@@ -32,6 +32,7 @@ const (
 func (s *Server) handleRequest(http *fasthttp.RequestCtx) {
 	// This makes fasthttp flush the response before it handles a pipelined request, which may write to the connection itself.
 	_ = http.SetWriteDeadline(time.Time{})
+	getConnection(http).awaitsProxy = false
 	r := s.acquireRequest(http)
 	r.finishResponse(r.serveRequest())
 	s.releaseRequest(r)

@@ -41,7 +41,7 @@ func getObject(r *request) error {
 		if err != nil {
 			return err
 		}
-		r.http.SetBodyStream(&download{body: reader}, int(selected.length)) // fasthttp closes it.
+		r.http.SetBodyStream(r.newDownload(reader), int(selected.length)) // fasthttp closes it.
 	}
 	r.addObjectHeaders(&stored.Record, &selected)
 	return nil

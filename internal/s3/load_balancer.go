@@ -21,6 +21,8 @@ const (
 	headerRepeats503 = "x-epochstore-repeats-503"
 	// headerLimitsNames says that the load balancer refuses a response with a header name beyond maxRelayedNameLength.
 	headerLimitsNames = "x-epochstore-limits-names"
+	// headerTimesOutClients says that the load balancer closes the connection if its client stops reading a response.
+	headerTimesOutClients = "x-epochstore-times-out-clients"
 )
 
 // maxRelayedNameLength is HAProxy's fixed limit on a header name, in bytes.

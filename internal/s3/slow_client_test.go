@@ -3,11 +3,10 @@ package s3
 import (
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
 // fullSocket has a full send buffer. Like Linux, it accepts what fits when a write
@@ -60,15 +59,24 @@ func (s *proxySocket) Write(data []byte) (int, error) {
 }
 
 func TestSlowDownloadThroughAProxyContinues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		write := func(bytesPerSecond int) error {
-			socket := &proxySocket{fullSocket{bytesPerSecond: bytesPerSecond, filledAt: time.Now()}}
-			_, err := (&clientConnection{Conn: socket, set: new(connectionSet), timeout: defaultClientTimeout}).Write(make([]byte, 1<<20))
-			return err
-		}
-		if err := write(64 << 10); err != nil {
-			t.Fatalf("Write at 64 KiB/s = %v, expected no error", err)
-		}
-		knownbug.ExpectFailure(t, "client3-02", write(16<<10))
-	})
+	for name, test := range map[string]struct {
+		bytesPerSecond                              int
+		awaitsProxy, isShuttingDown, expectsTimeout bool
+	}{
+		"fast":                    {bytesPerSecond: 64 << 10},
+		"slow":                    {bytesPerSecond: 16 << 10, awaitsProxy: true},
+		"slowest":                 {bytesPerSecond: progressSize / 30, awaitsProxy: true},
+		"stalled":                 {bytesPerSecond: 1, awaitsProxy: true, expectsTimeout: true},
+		"slow without the header": {bytesPerSecond: 16 << 10, expectsTimeout: true},
+		"slow during a shutdown":  {bytesPerSecond: 16 << 10, awaitsProxy: true, isShuttingDown: true, expectsTimeout: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			socket := &proxySocket{fullSocket{bytesPerSecond: test.bytesPerSecond, filledAt: time.Now()}}
+			connection := &clientConnection{Conn: socket, set: new(connectionSet), timeout: defaultClientTimeout, awaitsProxy: test.awaitsProxy, isShuttingDown: new(atomic.Bool)}
+			connection.isShuttingDown.Store(test.isShuttingDown)
+			if _, err := connection.Write(make([]byte, 1<<20)); (err != nil) != test.expectsTimeout {
+				t.Errorf("%s: Write = %v, expected a timeout: %t", name, err, test.expectsTimeout)
+			}
+		})
+	}
 }

@@ -86,6 +86,7 @@ type Log struct {
 	pendingBytes    atomic.Int64
 	writtenBytes    atomic.Uint64
 	syncCount       atomic.Uint64
+	operationCount  atomic.Uint64 // See GetSyncState.
 	isSyncing       atomic.Bool
 	syncNanoseconds atomic.Int64
 

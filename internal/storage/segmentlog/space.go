@@ -136,6 +136,7 @@ func (l *Log) adjustBallastLocked(availableBytes, reserveBytes uint64) uint64 {
 // shouldRetryWrite reports whether a write that lacks space waits for some, which it does while the
 // log is open. Meanwhile the node acknowledges nothing, and serves reads.
 func (l *Log) shouldRetryWrite(time.Duration) bool {
+	l.operationCount.Add(1)
 	l.measureSpace()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

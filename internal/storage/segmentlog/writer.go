@@ -35,9 +35,10 @@ type writer struct {
 // SetCommitInterval sets the shortest time between the starts of two group commits, which is zero at first.
 func (l *Log) SetCommitInterval(interval time.Duration) { l.commitInterval.Store(int64(interval)) }
 
-// GetSyncState returns the number of completed group commits, and whether an fsync is in progress. It never blocks.
-func (l *Log) GetSyncState() (syncCount uint64, isSyncing bool) {
-	return l.syncCount.Load(), l.isSyncing.Load()
+// GetSyncState returns the number of the log's writes and fsyncs that have returned, including
+// writes that lacked space, and whether a group commit is in progress. It never blocks.
+func (l *Log) GetSyncState() (operationCount uint64, isSyncing bool) {
+	return l.operationCount.Load(), l.isSyncing.Load()
 }
 
 func (w *writer) run() {
@@ -120,6 +121,8 @@ func (w *writer) commitBatch() error {
 
 func (w *writer) writeExtents() error {
 	l := w.log
+	l.isSyncing.Store(true)
+	defer l.isSyncing.Store(false)
 	length := 0
 	for _, extent := range w.extents {
 		length += len(extent.data)
@@ -133,6 +136,7 @@ func (w *writer) writeExtents() error {
 		if _, err := w.file.WriteAt(extent.data, int64(offset)); err != nil {
 			return err
 		}
+		l.operationCount.Add(1)
 		l.segments.setSize(segment, offset+uint32(len(extent.data)))
 	}
 	if err := w.syncFile(); err != nil {
@@ -145,8 +149,7 @@ func (w *writer) writeExtents() error {
 }
 
 func (w *writer) syncFile() error {
-	w.log.isSyncing.Store(true)
-	defer w.log.isSyncing.Store(false)
+	defer w.log.operationCount.Add(1)
 	return w.file.SyncData()
 }
 

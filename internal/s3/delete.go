@@ -13,7 +13,7 @@ import (
 
 const maxDeletionCount = 1000
 
-var deleteSchema = s3xml.Schema{"Delete": {"Object", "Quiet"}, "Object": {"Key", "VersionId", "ETag"}}
+var deleteSchema = s3xml.Schema{"Delete": {"Object", "Quiet"}, "Object": {"Key", "VersionId", "ETag", "Size", "LastModifiedTime"}}
 
 func deleteObject(r *request) error {
 	condition, err := r.readWriteCondition(r.Headers)
@@ -142,6 +142,8 @@ func (r *request) parseDeletion(element *s3xml.Element) (gateway.Deletion, error
 		switch child := &element.Children[index]; {
 		case child.Name == "ETag" && deletion.Condition.IfMatch == "":
 			return deletion, s3error.New(s3error.InvalidArgument, "The ETag of key %q is empty.", deletion.Name)
+		case child.Name == "Size", child.Name == "LastModifiedTime":
+			return deletion, newNotImplementedError("A condition on <" + child.Name + ">")
 		case child.Name == "VersionId":
 			var err error
 			if deletion.VersionID, err = parseVersionID(r.bucket, deletion.Name, child.Text, true); err != nil {

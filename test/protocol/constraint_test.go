@@ -36,6 +36,9 @@ func checkNoConditionIsIgnored(c client) {
 	for _, condition := range []string{"<ETag/>", `<ETag>""</ETag>`, "<VersionId/>", "<ETag>" + etag + "</ETag><ETag>other</ETag>"} {
 		c.send("POST", "?delete", "<Delete><Object><Key>key</Key>"+condition+"</Object></Delete>").expectStatus(400)
 	}
+	for _, condition := range []string{"<Size>1</Size>", "<LastModifiedTime>Fri, 01 Jan 2027 00:00:00 GMT</LastModifiedTime>"} {
+		c.send("POST", "?delete", "<Delete><Object><Key>key</Key>"+condition+"</Object></Delete>").expectError(501, "NotImplemented")
+	}
 	for _, test := range []struct {
 		header, value string
 		expected      int

@@ -13,4 +13,4 @@ Small socket buffers in HAProxy also avoid that, but limit every download to abo
 
 HAProxy now sends `X-Epochstore-Times-Out-Clients`, and the node then leaves the timeout to HAProxy, whose own is 12 minutes instead of 5. The node writes such a download through a buffer of 64 KiB.
 When a write has blocked for 30 s, it frees the chunks that it has read ahead and later fetches them again, so paused downloads slow no others. During a shutdown the timeout is still 30 s.
-In the same run, none of 6 downloads at 8 to 32 KiB/s was cut.
+In the same run, none of 6 downloads at 8 to 32 KiB/s was cut. Nor was any of 10 that read at 2.25 to 32 KiB/s for 800 s.

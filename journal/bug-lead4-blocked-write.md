@@ -10,4 +10,4 @@ The log directory of follower `a2` was a mount of its own, on which one write hu
 
 The node watched only the log's fsyncs and a probe file. The write blocked before its fsync, and the probe was on the other disk.
 
-It now watches the whole group commit, including the creation of a segment. Every write that returns counts as progress, also one that lacks space.
+It now watches the whole group commit, including the creation of a segment. Every write that returns counts as progress, also one that lacks space. In the same run, `status` reported the node as down after a minute.

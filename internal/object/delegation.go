@@ -123,6 +123,18 @@ func (r *Record) reviewDelegations(sources ...*Record) {
 	}
 }
 
+// propagateCancellations merges r with itself until that cancels no further edit. An edit beneath a bound one is
+// also in r.Unbound, above other writes, and may have been cancelled in only one of the two.
+func (r *Record) propagateCancellations() {
+	const maxPassCount = 8 // It bounds the time of one merge. The next merge continues.
+	isChanged := r.Unbound != nil && r.Unbound.ACL.Delegation != nil
+	for pass := 0; pass < maxPassCount && isChanged; pass++ {
+		previous := *r
+		r.reviewDelegations(&previous)
+		isChanged = !r.HasSameDelegations(&previous)
+	}
+}
+
 // reviewDelegation returns a with the writes of sources merged beneath it, except the edits that are bound to a lower version than content.
 func (a ACL) reviewDelegation(content Version, sources []*Record) ACL {
 	if a.Delegation == nil {

@@ -164,3 +164,21 @@ func TestAlternatingBoundAndGranteeEditsKeepRecordSize(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "fix15-02", violation)
 }
+
+func TestMergeCancelsEditBeneathBoundOneInOneStep(t *testing.T) {
+	setAsGrantee := func(authority Registers, isBound bool, grants ...Grant) aclWrite {
+		return aclWrite{registers: ACLRegister, authority: ContentRegister | authority, isBound: isBound, grants: grants}
+	}
+	shipped := aclWrite{registers: AllRegisters, grants: Grants{guestGrant}}.applyTo(Record{}, Version{1, 1})
+	x := applyWrites(shipped, 1, setAsGrantee(0, false))
+	y := applyWrites(shipped, 2, setAsGrantee(ACLRegister, false, guestGrant))
+	x = applyWrites(x, 3, aclWrite{registers: ACLRegister, isBound: true, grants: Grants{guestGrant}})
+	y = applyWrites(y, 4, setAsGrantee(TagsRegister, true, guestGrant, publicGrant), setAsGrantee(ACLRegister, false, guestGrant, publicGrant))
+	x = applyWrites(x, 5, setAsGrantee(TagsRegister, true))
+	merged := Merge(x, y)
+	for name, actual := range map[string]Record{"x": Merge(merged, x), "y": Merge(merged, y), "itself": Merge(merged, merged)} {
+		if !bytes.Equal(codec.Append(nil, &actual), codec.Append(nil, &merged)) {
+			t.Errorf("a further merge with %s changes the ACL beneath the last edit from %+v to %+v", name, merged.ACL.Delegation.Base, actual.ACL.Delegation.Base)
+		}
+	}
+}

@@ -74,6 +74,7 @@ func Merge(local, remote Record) Record {
 	if local.Unbound != nil || remote.Unbound != nil || local.ACL.Delegation != nil || remote.ACL.Delegation != nil {
 		merged := mergeBoundEdits(&local, &remote)
 		merged.reviewDelegations(&local, &remote)
+		merged.propagateCancellations()
 		return merged
 	}
 	local.raiseRegisters(&remote)

@@ -47,7 +47,7 @@ func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, st
 	}
 	addTargets := func(write object.Version) {
 		ranges = append(ranges, historyRange{object.VersionID{Version: write}, func(past *pastVersion) bool {
-			return !isChanged[past.position] && past.existedAt(write)
+			return !isChanged[past.position] && !past.isNull() && past.existedAt(write) // orderNullVersions may end a null version earlier.
 		}})
 	}
 	for _, position := range c.positions {
@@ -88,13 +88,20 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 	if err != nil {
 		return keyHistory{}, err
 	}
-	if slices.ContainsFunc(named, (*pastVersion).isNull) { // Its end depends on rows outside of the ranges.
+	if slices.ContainsFunc(named, edits.needsRowsOutsideRanges) {
 		return v.loadHistory(key, edits, nil)
 	}
 	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
 	versions, err := v.addPendingVersions(key, slices.Insert(named, 0, nullRow), purge)
 	slices.SortStableFunc(versions, compareHighestFirst)
 	return keyHistory{versions: versions, nullRow: nullRow}, err
+}
+
+// needsRowsOutsideRanges reports whether past is the tombstone of a null version, and listAffectedRanges may omit a row that decides whether it existed.
+// The range of an edit's targets has every null version between the two, so that holds only for an implicit marker and the source of a self-copy.
+func (edits keyEdits) needsRowsOutsideRanges(past *pastVersion) bool {
+	return past.isNull() && (past.record.Content.Flags&object.ContentIsImplicitMarker != 0 ||
+		slices.ContainsFunc(edits, func(edit *keyEdit) bool { return edit.isSelfCopy() && edit.Found == past.position }))
 }
 
 // scanHistoryRanges returns the past versions of key in ranges, which must be in descending order of start. It reads no row twice.

@@ -12,7 +12,6 @@ import (
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/storage/rowstore"
-	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -186,10 +185,14 @@ func TestSettledChangesEqualAFullSettlement(t *testing.T) {
 }
 
 // countAffectedVersions returns the number of rows that a merge of one version reads, after an edit of a key with versionCount versions.
-func countAffectedVersions(t *testing.T, versionCount int, removesNullVersion bool) int {
+// If hasNullVersion is set, the highest of them is a null version.
+func countAffectedVersions(t *testing.T, versionCount int, hasNullVersion, removesNullVersion bool) int {
 	link := newTestLink(t)
 	for range versionCount {
 		link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()})
+	}
+	if hasNullVersion {
+		link.a.write(&Write{Operation: OperationPut, Versioning: VersioningSuspended, Record: makePublicRecord()})
 	}
 	link.shipAll()
 	unshipped := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: makePublicRecord()}).Target.GetID()
@@ -207,14 +210,13 @@ func countAffectedVersions(t *testing.T, versionCount int, removesNullVersion bo
 
 func TestMergeReadsFewVersionsAfterRemovalOfNullVersion(t *testing.T) {
 	const versionCount, rowLimit = 40, 5
-	if rowCount := countAffectedVersions(t, versionCount, false); rowCount > rowLimit {
-		t.Fatalf("without the removal, a merge reads %d rows, expected at most %d", rowCount, rowLimit)
+	for _, hasNullVersion := range []bool{false, true} {
+		for _, removesNullVersion := range []bool{false, true} {
+			if rowCount := countAffectedVersions(t, versionCount, hasNullVersion, removesNullVersion); rowCount > rowLimit {
+				t.Errorf("with hasNullVersion = %t and removesNullVersion = %t, a merge reads %d rows, expected at most %d", hasNullVersion, removesNullVersion, rowCount, rowLimit)
+			}
+		}
 	}
-	var violation error
-	if rowCount := countAffectedVersions(t, versionCount, true); rowCount > rowLimit {
-		violation = fmt.Errorf("a merge reads %d rows, expected at most %d", rowCount, rowLimit)
-	}
-	knownbug.ExpectFailure(t, "fix15-01", violation)
 }
 
 func TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge(t *testing.T) {

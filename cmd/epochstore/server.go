@@ -75,7 +75,7 @@ func runNode(ctx context.Context, options node.Options) error {
 		options.Logger.Error("fatal error", "error", err)
 		os.Exit(1)
 	}
-	running, err := node.Start(options)
+	running, err := startNodeWithStopTimeout(ctx, func() (*node.Node, error) { return node.Start(options) })
 	if errors.Is(err, controlrpc.ErrRetired) { // A service manager would restart the node after a failure.
 		options.Logger.Warn("not starting", "reason", err)
 		return nil
@@ -85,6 +85,29 @@ func runNode(ctx context.Context, options node.Options) error {
 	}
 	<-ctx.Done()
 	return shutDownNode(context.WithoutCancel(ctx), running)
+}
+
+// startNodeWithStopTimeout returns the result of start, which cannot be interrupted. If start still
+// runs closeTimeout after the end of ctx, it returns errShutdownTimeout, and the process must exit.
+func startNodeWithStopTimeout(ctx context.Context, start func() (*node.Node, error)) (*node.Node, error) {
+	var running *node.Node
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		running, err = start()
+		result <- err
+	}()
+	var timeout <-chan time.Time
+	for stop := ctx.Done(); ; {
+		select {
+		case err := <-result:
+			return running, err
+		case <-stop:
+			stop, timeout = nil, time.After(closeTimeout)
+		case <-timeout:
+			return nil, errShutdownTimeout
+		}
+	}
 }
 
 // stoppableNode is the part of node.Node that shutDownNode uses.

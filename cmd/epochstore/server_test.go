@@ -55,3 +55,27 @@ func TestShutdownEndsWhenCloseBlocks(t *testing.T) {
 		})
 	}
 }
+
+func TestStopEndsABlockedStart(t *testing.T) {
+	const stopDelay = 10 * time.Minute
+	for name, test := range map[string]struct {
+		startDuration, expectedDuration time.Duration
+		expectedError                   error
+	}{
+		"slow start":           {5 * time.Minute, 5 * time.Minute, nil},
+		"start after the stop": {stopDelay + time.Second, stopDelay + time.Second, nil},
+		"blocked start":        {time.Hour, stopDelay + closeTimeout, errShutdownTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), stopDelay)
+				defer cancel()
+				startedAt := time.Now()
+				_, err := startNodeWithStopTimeout(ctx, func() (*node.Node, error) { return nil, wait.Sleep(t.Context(), test.startDuration) })
+				if elapsed := time.Since(startedAt); !errors.Is(err, test.expectedError) || elapsed != test.expectedDuration {
+					t.Errorf("returned %v after %v, expected %v after %v", err, elapsed, test.expectedError, test.expectedDuration)
+				}
+			})
+		})
+	}
+}

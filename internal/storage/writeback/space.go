@@ -18,7 +18,12 @@ const compactionRetryDelay = 5 * time.Second
 
 // getWaitingFS returns the file system of flushes and of the manifest.
 func (s *Store) getWaitingFS() vfs.FS {
-	return retryfs.FS{FS: s.options.FS, ShouldRetry: func(time.Duration) bool { return s.lifetime.Err() == nil }}
+	return retryfs.FS{FS: s.options.FS, ShouldRetry: func(waited time.Duration) bool {
+		if waited == 0 {
+			s.options.Logger.Warn("a write of the index waits for free space", "directory", s.options.Directory)
+		}
+		return s.lifetime.Err() == nil
+	}}
 }
 
 // yieldingFile fails a write of a compaction once Options.MayCompact is false.

@@ -45,12 +45,15 @@ type ShardPacks struct {
 	Totals shard.PackTotals
 	Counts fragments.PackCounts
 	Disks  []topology.DiskID // See shard.Shard.ListPackDisks.
+	// IsUnscanned means that Counts is zero for lack of a scan.
+	IsUnscanned bool `json:",omitempty"`
 }
 
 func (s *Server) describePacks(led ledShard) (ShardPacks, error) {
 	totals, totalsError := led.GetPackTotals()
 	disks, disksError := led.ListPackDisks()
-	return ShardPacks{totals, s.options.Fragments.GetPackCounts(led.id), disks}, errors.Join(totalsError, disksError)
+	counts, isScanned := s.options.Fragments.GetPackCounts(led.id)
+	return ShardPacks{totals, counts, disks, !isScanned}, errors.Join(totalsError, disksError)
 }
 
 // buildPackStatus describes the packs of those shards of cluster that have reported.

@@ -89,16 +89,24 @@ func (c *Cluster) addLostResults(shard topology.ShardID, epochs EpochRange) {
 func (c *Configuration) revertDrainResults(site topology.Site, shard topology.ShardID, seed ReplicaState, writeOff bool) error {
 	cluster := c.Clusters[site]
 	if count := cluster.CopyCounts[shard]; count > seed.CopyCount && !writeOff {
-		return fmt.Errorf("%w: shard %d of cluster %s had %d and would keep %d; start its nodes on their disks, or give the copies up with --write-off",
+		return fmt.Errorf("%w: shard %d of cluster %s had %d, and its surviving replica is known to have %d of them; start its nodes on their disks, or give the copies up with --write-off",
 			ErrRetainedCopies, shard, site, count, seed.CopyCount)
 	}
 	cluster.setCopyCount(shard, seed.CopyCount)
-	for _, record := range c.Epochs {
-		if record.State == EpochDrained && topology.GetOwner(record.Epoch) == site && record.Epoch.GetEndVersion().After(seed.Shipped) {
-			cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
-		}
+	for _, epoch := range c.ListDrainedSince(site, seed.Shipped) {
+		cluster.addLostResults(shard, EpochRange{First: epoch, Last: epoch})
 	}
 	return nil
+}
+
+// ListDrainedSince returns the drained epochs of site that end after the version shipped.
+func (c *Configuration) ListDrainedSince(site topology.Site, shipped object.Version) (epochs []object.Epoch) {
+	for _, record := range c.Epochs {
+		if record.State == EpochDrained && topology.GetOwner(record.Epoch) == site && record.Epoch.GetEndVersion().After(shipped) {
+			epochs = append(epochs, record.Epoch)
+		}
+	}
+	return epochs
 }
 
 // mergeDrainResults adds what other, the same cluster in a replaced control group, knows.

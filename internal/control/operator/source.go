@@ -33,7 +33,10 @@ type sourceReport struct {
 	LostBodyGroups []uint32
 	Shards         []struct {
 		ID    topology.ShardID
-		Packs struct{ Counts fragments.PackCounts }
+		Packs struct {
+			Counts      fragments.PackCounts
+			IsUnscanned bool
+		}
 	}
 }
 
@@ -81,8 +84,8 @@ func (o *Operator) writeOffBodies(ctx context.Context, cluster topology.Site, sh
 	return nil
 }
 
-// findIncompleteSources returns those of shards that, in cluster, lack a reachable leader with a quorum, or have an
-// unreadable pack or a lost body. Every replica counts, because only one that has read a body knows that it is lost.
+// findIncompleteSources returns those of shards that, in cluster, lack a reachable leader that has a quorum and has scanned its packs,
+// or have an unreadable pack or a lost body. Every replica counts, because only one that has read a body knows that it is lost.
 func (o *Operator) findIncompleteSources(ctx context.Context, cluster topology.Site, shards []topology.ShardID) []topology.ShardID {
 	ctx, cancel := context.WithTimeout(ctx, sourceReportTimeout)
 	defer cancel()
@@ -93,7 +96,7 @@ func (o *Operator) findIncompleteSources(ctx context.Context, cluster topology.S
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, shard := range report.Shards {
-			hasReadablePacks[shard.ID] = shard.Packs.Counts.UnreadablePacks == 0
+			hasReadablePacks[shard.ID] = !shard.Packs.IsUnscanned && shard.Packs.Counts.UnreadablePacks == 0
 		}
 		for _, shard := range shards {
 			hasLostBodies[shard] = hasLostBodies[shard] || report.hasLostBodies(shard)

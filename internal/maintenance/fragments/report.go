@@ -41,10 +41,11 @@ func (c *PackCounts) addPack(layout *pack.Layout, spareCount int) {
 	c.DegradedBytes += layout.Size
 }
 
-// GetPackCounts returns the result of the last scan of a shard that the node leads, or zero counts.
-func (s *Service) GetPackCounts(id topology.ShardID) PackCounts {
+// GetPackCounts returns the result of the last scan of a shard that the node leads. Before the first
+// scan of its term, and while the shard is being restored, isScanned is false and the counts are zero.
+func (s *Service) GetPackCounts(id topology.ShardID) (counts PackCounts, isScanned bool) {
 	if w := s.runner.GetWorker(id); w != nil && w.counts.Load() != nil {
-		return *w.counts.Load()
+		return *w.counts.Load(), true
 	}
-	return PackCounts{}
+	return PackCounts{}, false
 }

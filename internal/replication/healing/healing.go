@@ -88,7 +88,7 @@ func (h *packHealer) Run(ctx context.Context) {
 // healIfDue scans the rows at the second consecutive check that finds an unreadable pack, and then at doubling intervals.
 // The manifest that lists a pack's rows is unreadable too.
 func (h *packHealer) healIfDue(ctx context.Context) (err error) {
-	if h.options.Fragments.GetPackCounts(h.ID).UnreadablePacks == 0 {
+	if counts, _ := h.options.Fragments.GetPackCounts(h.ID); counts.UnreadablePacks == 0 {
 		h.unreadableCount = 0
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/epochstore/epochstore/internal/storage/bodystore"
-	"github.com/epochstore/epochstore/internal/storage/scrub"
 	"github.com/epochstore/epochstore/internal/storage/segmentlog"
 	"github.com/epochstore/epochstore/internal/storage/snapshot"
 )
@@ -29,10 +28,7 @@ func (t *Table) repairBody(key []byte, row Row, readError error) ([]byte, error)
 		data, message = s.sources.FetchRemoteCopy(s.lifetime, t.id, describeRow(key, row)), "repaired a corrupt body from the other cluster"
 	}
 	if data == nil {
-		if !s.scrubber.HasRecordedLostBodies() {
-			scrub.RecordLostBodies(s)
-			s.trees.RequestFlush() // A shutdown does not flush.
-		}
+		s.requestScrubAtNextStart()
 		if t.lostBodies.AddBody(key, row.Body) {
 			logger.Error("no replica or cluster supplied a copy of a corrupt body")
 		}
@@ -71,5 +67,10 @@ func (t *Table) ServeBody(request []byte, findUnapplied func(length, crc uint32)
 	if !t.store.matchesDescription(row, &requested) {
 		return findUnapplied(requested.BodyLength, requested.BodyCRC), nil
 	}
-	return t.store.readVerified(row.Body, nil)
+	data, err := t.store.readVerified(row.Body, nil)
+	if err != nil && !errors.Is(err, segmentlog.ErrClosed) { // A repair from here would send the request back to its sender.
+		t.suspectBodies.AddBody(requested.Key, row.Body)
+		t.store.requestScrubAtNextStart()
+	}
+	return data, err
 }

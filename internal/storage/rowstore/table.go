@@ -22,6 +22,8 @@ type Table struct {
 	// active is replaced before the previous tree is closed.
 	active     atomic.Pointer[writeback.Tree]
 	lostBodies bodystore.LostSet[Body]
+	// suspectBodies failed to read for another replica. The next retry repairs them or moves them to lostBodies.
+	suspectBodies bodystore.LostSet[Body]
 
 	// pruneLock is a semaphore that is held to remove entries from the body lists, before writeLock.
 	pruneLock chan struct{}

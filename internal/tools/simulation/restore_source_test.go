@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,6 +100,38 @@ func TestRestoreRefusesALostBodyAfterARestartOfItsSource(t *testing.T) {
 	})
 }
 
+func TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{AutomaticFailover: new(false)}))
+		f.putResource("key", "", strings.Repeat("k", packedBodySize))
+		require.NoError(f.t, f.waitUntilReplicated())
+		require.Value(f.operator.Compact(f.t.Context()))
+		sources := f.listMachines(topology.ClusterA)
+		for _, m := range sources {
+			m.failPackDisk(m.listPackDirectories()[0])
+		}
+		f.waitForProblem(problem.PacksUnreadable, true)
+		wipeMachines(f.listMachines(topology.ClusterB)[1:])
+		f.startStoppedMachines()
+		time.Sleep(pastLease)
+		ctx, cancel := context.WithCancel(f.t.Context())
+		var elections sync.WaitGroup
+		elections.Go(func() {
+			for index := 0; ctx.Err() == nil; index++ {
+				heal := (&injector{deployment: f.deployment}).isolate([]*machine{sources[index%len(sources)]})
+				time.Sleep(2 * time.Second)
+				heal()
+				time.Sleep(time.Second)
+			}
+		})
+		_, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterB, nil, false)
+		cancel()
+		if elections.Wait(); !errors.Is(err, operator.ErrIncompleteSource) {
+			f.t.Errorf("RestoreShards returned %v, expected ErrIncompleteSource", err)
+		}
+	})
+}
+
 func TestRestoreFromARestoredPeerKeepsCollectedDeletes(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		p := packTest{f.deployment, f.newDriver(drawBodySize), f.listMachines(topology.ClusterA)}
@@ -117,13 +152,18 @@ func TestRestoreFromARestoredPeerKeepsCollectedDeletes(t *testing.T) {
 
 // createRetainedCopy makes b the primary, and leaves a superseded upload under "ann/" on a.
 func (f *erasureFixture) createRetainedCopy() {
+	f.supersedeUpload("ann/" + rand.Text())
+	require.NoError(f.t, f.checkRetainedCount(1))
+}
+
+// supersedeUpload uploads key to a, fails over before it ships, deletes it on b, and waits for the drain.
+func (f *erasureFixture) supersedeUpload(key string) {
 	heal := f.cutRoutes(isBetweenClusters)
-	superseded := f.putObject("ann/"+rand.Text(), 1<<10)
+	superseded := f.putObject(key, 1<<10)
 	require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
 	f.sendRequest(topology.ClusterB, s3client.Request{Method: http.MethodDelete, Key: superseded.name})
 	heal()
 	require.Value(f.admin.Verify(f.t.Context(), admin.VerifyOptions{ShippingTimeout: recoveryTimeout}))
-	require.NoError(f.t, f.checkRetainedCount(1))
 }
 
 func (f *erasureFixture) checkRetainedCount(expected int) error {
@@ -159,6 +199,30 @@ func TestRestoreWithoutWriteOffKeepsRetainedCopies(t *testing.T) {
 		require.Value(f.operator.WaitUntilRestored(newRecoveryContext(f.t), topology.ClusterA))
 		if report := require.Value(f.admin.GetDrainReport(f.t.Context(), 1, 1)); len(report.LostShards) == 0 {
 			f.t.Errorf("the report is %+v, expected lost shards", report)
+		}
+	})
+}
+
+func TestExpiredCopiesOfABackupDoNotCountAsRetained(t *testing.T) {
+	runErasureTest(t, func(f *erasureFixture) {
+		f.supersedeUpload("key")
+		time.Sleep(pastLease)
+		backup := f.copyDisks(topology.ClusterA)
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{Retention: new(time.Second)}))
+		require.NoError(f.t, f.waitForStatus(func(*admin.Status) error {
+			if counts := require.Value(f.operator.Refresh(f.t.Context())).Clusters[topology.ClusterA].CopyCounts; len(counts) > 0 {
+				return fmt.Errorf("the shards retain %v copies, expected none", counts)
+			}
+			return nil
+		}))
+		require.Value(f.operator.Submit(f.t.Context(), control.ChangeSettings{Retention: new(control.DefaultRetention)}))
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterA))
+		require.NoError(f.t, f.waitUntilReplicated())
+		f.supersedeUpload("key")
+		time.Sleep(pastLease)
+		f.restartMachines(topology.ClusterA, backup)
+		if _, err := f.operator.RestoreShards(newRecoveryContext(f.t), topology.ClusterA, nil, false); !errors.Is(err, control.ErrRetainedCopies) {
+			f.t.Errorf("RestoreShards returned %v, expected ErrRetainedCopies", err)
 		}
 	})
 }

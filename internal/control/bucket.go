@@ -28,7 +28,7 @@ type Bucket struct {
 	LifecycleRevision uint64            `json:"lifecycle_revision,omitempty"` // The CatalogRevision that set Lifecycle.
 
 	Revisions SettingRevisions `json:"revisions,omitzero"`
-	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if all precede this bucket's.
+	// PredecessorDate, in Unix seconds, bounds the dates that a deleted bucket of this name gave. It is zero if there was none.
 	PredecessorDate int64 `json:"predecessor_date,omitempty"`
 	// CreationEpoch is zero unless the bucket was created while an epoch was undrained. No earlier epoch has written to the bucket.
 	CreationEpoch object.Epoch `json:"creation_epoch,omitempty"`

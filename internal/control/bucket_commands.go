@@ -63,7 +63,7 @@ func (b CreateBucket) apply(c *Configuration, now time.Time) error {
 	}
 	bucket := Bucket{
 		ID: object.BucketID(c.CatalogRevision + 1), Name: b.Name, Owner: b.Owner, CreatedAt: now, Grants: b.Grants, Ownership: b.Ownership,
-		PredecessorDate: c.RecentDeletions.findLastDate(b.Name, now),
+		PredecessorDate: c.RecentDeletions.findLastDate(b.Name),
 	}
 	if b.StoresEpoch && c.HasUndrainedEpoch() {
 		bucket.CreationEpoch = c.Epoch
@@ -139,6 +139,8 @@ type DeleteBucket struct {
 	Bucket           BucketReference
 	DeletionRevision uint64
 	Unfenced         topology.Site `json:",omitempty"`
+	// LatestDate is the latest date that the primary's shards have seen, in Unix seconds. It is zero before release.VersionKeyUnits.
+	LatestDate int64 `json:",omitempty"`
 }
 
 func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
@@ -151,7 +153,11 @@ func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
 	if c.ClusterVersion >= release.VersionKeyUnits {
-		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, now)
+		latestDate := d.LatestDate
+		for _, epoch := range c.Epochs { // A copied shard has not seen all of their dates.
+			latestDate = max(latestDate, epoch.LatestDate)
+		}
+		c.RecentDeletions = c.RecentDeletions.addBucket(bucket.Name, latestDate, now)
 	}
 	c.removeRevived(bucket.ID)
 	if cluster := c.Clusters[d.Unfenced]; cluster != nil {

@@ -107,9 +107,30 @@ func (c *Configuration) mayHaveIssued(index int, date time.Time) bool {
 // mayLackCollectedDate reports whether the owner of epoch may not know that a deleted object had date.
 // A cluster or shard that was copied from the peer lacks the dates of the tombstones that the peer had collected.
 func (c *Configuration) mayLackCollectedDate(epoch object.Epoch, date time.Time) bool {
-	return c.Clusters[topology.GetOwner(epoch)].hasCopiedShards() && slices.ContainsFunc(c.Epochs, func(record EpochRecord) bool {
-		return record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin))
-	})
+	if !c.Clusters[topology.GetOwner(epoch)].hasCopiedShards() {
+		return false
+	}
+	for index, record := range c.Epochs {
+		if record.Epoch == epoch && !date.After(record.ActivatedAt.Add(clockOffsetMargin)) || c.mayRepeatDate(index, epoch, date) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayRepeatDate reports whether Epochs[index] precedes issuer, and may have had date. Until its drain, it may have had any
+// date, and issuer knows those only if it has the same shards.
+func (c *Configuration) mayRepeatDate(index int, issuer object.Epoch, date time.Time) bool {
+	switch epoch := &c.Epochs[index]; {
+	case epoch.Epoch >= issuer:
+		return false
+	case epoch.State == EpochActive:
+		return true
+	case epoch.State == EpochUndrained:
+		return topology.GetOwner(epoch.Epoch) != topology.GetOwner(issuer) || epoch.Reason == ReasonSkipped || c.Epochs[index+1].Reason == ReasonRestore
+	default:
+		return date.Unix() <= epoch.LatestDate
+	}
 }
 
 func haveSameContentAndDate(record, other *object.Record) bool {
@@ -125,7 +146,15 @@ func (v *DateValidator) mayBelongToOtherVersion(record *object.Record, date time
 	if record.ExplicitDate != nil && record.GetVersionID() == object.NullVersionID { // A merge may have issued it, at any time.
 		return true
 	}
-	return !v.IsEpochActive || slices.ContainsFunc(v.Configuration.Epochs[1:], func(epoch EpochRecord) bool {
-		return epoch.Reason != ReasonSwitchover && epoch.Reason != ReasonAborted && epoch.isNearActivation(date)
-	})
+	c, issuer := v.Configuration, record.GetDate().Epoch
+	for previous, epoch := range c.Epochs[1:] {
+		if epoch.Reason == ReasonSwitchover || epoch.Reason == ReasonAborted {
+			continue
+		}
+		isAfterEnd := epoch.Epoch > issuer && epoch.Reason != ReasonSkipped && date.After(epoch.ActivatedAt) // The issuer's clock was ahead.
+		if isAfterEnd || epoch.isNearActivation(date) || c.mayRepeatDate(previous, issuer, date) {
+			return true
+		}
+	}
+	return !v.IsEpochActive
 }

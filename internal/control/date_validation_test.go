@@ -132,3 +132,16 @@ func TestReplacedDateDoesNotValidateTheNullVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryDrainStoresTheLatestDate(t *testing.T) {
+	const latestDate = 5000
+	for name, commands := range map[string][]Command{
+		"switchover": {BeginEpoch{Cluster: b, Reason: ReasonSwitchover}, ActivateEpoch{Epoch: 2, IsDrained: true, LatestDate: latestDate}},
+		"failover":   {BeginEpoch{Cluster: b, Reason: ReasonFailover}, ActivateEpoch{Epoch: 2}, RecordShipped{Cluster: a, Through: 1, LatestDate: latestDate}},
+	} {
+		s := newTestState(t)
+		if s.applyCommands(commands...); s.Epochs[0].LatestDate != latestDate {
+			t.Errorf("%s: LatestDate = %d, expected %d", name, s.Epochs[0].LatestDate, latestDate)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type EpochRecord struct {
 	DrainedAt   time.Time    `json:"drained_at,omitzero"`
 	// WrittenOffShards lists the shards that were restored while the epoch was undrained.
 	WrittenOffShards []topology.ShardID `json:"written_off_shards,omitempty"`
+	// LatestDate, in Unix seconds, bounds the dates that the owner had seen by the end of the epoch. The drain sets it, from release.VersionKeyUnits.
+	LatestDate int64 `json:"latest_date,omitempty"`
 }
 
 // HasUndrainedEpoch reports whether an epoch before Epoch is still undrained.
@@ -126,8 +128,9 @@ func (c *Configuration) getLastCoveredEpoch(index int) object.Epoch {
 }
 
 // settleEpochs gives the epochs of ListDrainable their final state.
-func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, now time.Time) {
+func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, latestDate int64, now time.Time) {
 	for _, index := range c.ListDrainable(cluster, through) {
+		c.Epochs[index].LatestDate = latestDate
 		if record := &c.Epochs[index]; state == EpochDrained && len(record.WrittenOffShards) == 0 {
 			record.State, record.DrainedAt = EpochDrained, now
 		} else {
@@ -199,7 +202,8 @@ func (b BeginEpoch) apply(c *Configuration, now time.Time) error {
 type ActivateEpoch struct {
 	Epoch object.Epoch
 	// IsDrained states that the old primary has shipped through its seals.
-	IsDrained bool
+	IsDrained  bool
+	LatestDate int64 `json:",omitempty"` // See EpochRecord. It is set only with IsDrained.
 }
 
 func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
@@ -212,7 +216,7 @@ func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
 	}
 	c.activateEpoch(a.Epoch, reason, now)
 	if a.IsDrained {
-		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, now)
+		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, a.LatestDate, now)
 		c.Forwarding = true
 	}
 	return nil
@@ -243,12 +247,13 @@ func (e EndForwarding) apply(c *Configuration, _ time.Time) error {
 
 // RecordShipped states that every shard of a cluster has shipped through the end of an epoch.
 type RecordShipped struct {
-	Cluster topology.Site
-	Through object.Epoch
+	Cluster    topology.Site
+	Through    object.Epoch
+	LatestDate int64 `json:",omitempty"` // See EpochRecord.
 }
 
 func (r RecordShipped) apply(c *Configuration, now time.Time) error {
-	c.settleEpochs(r.Cluster, r.Through, EpochDrained, now)
+	c.settleEpochs(r.Cluster, r.Through, EpochDrained, r.LatestDate, now)
 	return nil
 }
 

@@ -22,25 +22,23 @@ type recentDeletion struct {
 	LastDate int64  `json:"date"` // In Unix seconds. No object of the bucket had a later date.
 }
 
-// addBucket returns r with a bucket that was deleted at now. It does not modify r.
-func (r RecentDeletions) addBucket(name string, now time.Time) RecentDeletions {
+// addBucket returns r with a bucket that was deleted at now, when the latest known date was latestDate. It does not modify r.
+func (r RecentDeletions) addBucket(name string, latestDate int64, now time.Time) RecentDeletions {
 	for len(r.Buckets) >= maxRecentDeletions || len(r.Buckets) > 0 && hasEveryClockPassed(r.Buckets[0].LastDate, now) {
 		r.EvictedDate, r.Buckets = max(r.EvictedDate, r.Buckets[0].LastDate), r.Buckets[1:]
 	}
-	r.Buckets = append(slices.Clip(r.Buckets), recentDeletion{NameHash: crc32.ChecksumIEEE([]byte(name)), LastDate: now.Add(lateDateMargin).Unix()})
+	lastDate := max(latestDate, now.Add(lateDateMargin).Unix()) // The margin is for dates that no shard has recorded.
+	r.Buckets = append(slices.Clip(r.Buckets), recentDeletion{NameHash: crc32.ChecksumIEEE([]byte(name)), LastDate: lastDate})
 	return r
 }
 
-// findLastDate returns Bucket.PredecessorDate for a bucket that is created at now.
-func (r RecentDeletions) findLastDate(name string, now time.Time) int64 {
+// findLastDate returns Bucket.PredecessorDate for a new bucket, even if that date has passed, because a clock can return to it.
+func (r RecentDeletions) findLastDate(name string) int64 {
 	lastDate, nameHash := r.EvictedDate, crc32.ChecksumIEEE([]byte(name))
 	for _, deletion := range r.Buckets {
 		if deletion.NameHash == nameHash {
 			lastDate = max(lastDate, deletion.LastDate)
 		}
-	}
-	if hasEveryClockPassed(lastDate, now) {
-		return 0
 	}
 	return lastDate
 }

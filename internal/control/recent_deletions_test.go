@@ -30,16 +30,38 @@ func TestDateOfADeletedBucketDoesNotValidateInItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestDateFarAheadOfADeletedBucketDoesNotValidateInItsSuccessor(t *testing.T) {
+	const deletedAt, date = failoverAt, failoverAt + 86_400
+	for name, test := range map[string]struct{ shardDate, epochDate, createdAt int64 }{
+		"date that a shard has seen":     {date, 0, deletedAt + 1},
+		"date that a copied shard lacks": {0, date, deletedAt + 1},
+		"creation under a fast clock":    {date, 0, date + 86_400},
+	} {
+		s := newTestState(t)
+		s.ClusterVersion, s.Epochs[0].LatestDate = release.VersionKeyUnits, test.epochDate
+		deleted := s.createBucket("photos")
+		s.expectResult(BeginBucketDeletion{deleted.GetReference()}, nil)
+		c := require.Value(s.Apply(DeleteBucket{Bucket: deleted.GetReference(), DeletionRevision: s.CatalogRevision, LatestDate: test.shardDate}, time.Unix(deletedAt, 0)))
+		c = require.Value(c.Apply(CreateBucket{Name: "photos", Owner: deleted.Owner}, time.Unix(test.createdAt, 0)))
+		validator := newDateValidator(topology.ClusterB, EpochDrained)
+		validator.PredecessorDate = c.GetBucket("photos").PredecessorDate
+		if same, next := validator.IdentifiesContent(newDatedRecord(2, date), date), validator.IdentifiesContent(newDatedRecord(2, date+1), date+1); same || !next {
+			t.Errorf("%s: IdentifiesContent = %t for the deleted bucket's date and %t for the next second, expected false and true", name, same, next)
+		}
+	}
+}
+
 func TestEvictedDeletionStillBoundsDates(t *testing.T) {
 	var deletions RecentDeletions
 	now := time.Unix(failoverAt, 0)
 	for index := range maxRecentDeletions + 1 {
-		deletions = deletions.addBucket(strconv.Itoa(index), now)
+		deletions = deletions.addBucket(strconv.Itoa(index), 0, now)
 	}
-	if count, date := len(deletions.Buckets), deletions.findLastDate("0", now); count != maxRecentDeletions || date != now.Add(lateDateMargin).Unix() {
+	if count, date := len(deletions.Buckets), deletions.findLastDate("0"); count != maxRecentDeletions || date != now.Add(lateDateMargin).Unix() {
 		t.Errorf("%d deletions are kept and the first has the date %d, expected %d and the end of its margin", count, date, maxRecentDeletions)
 	}
-	if date := deletions.findLastDate("1", now.Add(time.Hour)); date != 0 {
-		t.Errorf("the last date is %d after an hour, expected 0", date)
+	deletions = deletions.addBucket("later", 0, now.Add(time.Hour))
+	if count, date := len(deletions.Buckets), deletions.findLastDate("1"); count != 1 || date != now.Add(lateDateMargin).Unix() {
+		t.Errorf("after an hour, %d deletions are kept and an evicted one has the date %d, expected 1 and the end of its margin", count, date)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -129,51 +130,61 @@ func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
 	if err != nil {
 		return convertError(err)
 	}
-	unfenced, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: deleting, revision: deleting.DeletionRevision})
+	unfenced, latestDate, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: deleting, revision: deleting.DeletionRevision})
 	if err != nil {
 		// If the abort fails, the coordinator clears Deleting after a timeout.
 		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), deleting)
 		return err
 	}
-	return convertError(g.control.FinishBucketDeletion(ctx, deleting, unfenced))
+	return convertError(g.control.FinishBucketDeletion(ctx, deleting, unfenced, latestDate))
 }
 
 // fenceEmptyBucket succeeds if the bucket is empty and stays empty. Every
 // epoch after the one read here starts with Deleting set, so it gets no write.
 // unfenced is the standby if that could not be fenced too, and otherwise zero.
-func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenced topology.Site, err error) {
+// latestDate, in Unix seconds, bounds the dates that the primary has seen in the bucket.
+func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenced topology.Site, latestDate int64, err error) {
 	configuration, err := g.control.Refresh(ctx)
 	if err != nil {
-		return 0, newUnavailableError(err)
+		return 0, 0, newUnavailableError(err)
 	}
 	if configuration.IsBucketUndrained(deleting.GetReference()) {
-		return 0, ErrUndrained
+		return 0, 0, ErrUndrained
 	}
 	primary := configuration.GetPrimary()
-	if err := g.fenceBucket(ctx, primary, deleting.ID, deleting.DeletionRevision); err != nil {
-		return 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", deleting.Name, err))
+	if latestDate, err = g.fenceBucket(ctx, primary, deleting.ID, deleting.DeletionRevision); err != nil {
+		return 0, 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", deleting.Name, err))
 	}
 	if err := g.checkEmpty(ctx, primary, deleting); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	// The standby takes no writes, and fenceDeletions can add its fence later, so
 	// an outage there does not block the deletion.
 	ctx, cancel := context.WithTimeout(ctx, standbyFenceTimeout)
 	defer cancel()
-	if g.fenceBucket(ctx, primary.GetPeer(), deleting.ID, deleting.DeletionRevision) != nil {
+	if _, err := g.fenceBucket(ctx, primary.GetPeer(), deleting.ID, deleting.DeletionRevision); err != nil {
 		unfenced = primary.GetPeer()
 	}
-	return unfenced, nil
+	return unfenced, latestDate, nil
 }
 
-func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket object.BucketID, revision uint64) error {
+// fenceBucket returns the latest date that any shard of cluster has seen, in Unix seconds.
+func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket object.BucketID, revision uint64) (latestDate int64, err error) {
 	fences, ctx := errgroup.WithContext(ctx)
 	fences.SetLimit(maxConcurrentCommands)
 	command := &shard.FenceBucket{Bucket: bucket, Revision: revision}
+	dates := make([]int64, g.shardCount)
 	for id := range topology.ShardID(g.shardCount) {
-		fences.Go(func() error { return g.router.Propose(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, command) })
+		fences.Go(func() error {
+			result, err := g.router.FenceBucket(ctx, shardrpc.Address{Cluster: cluster, Shard: id}, command)
+			dates[id] = result.LatestDate / 1000
+			return err
+		})
 	}
-	return fences.Wait()
+	if err := fences.Wait(); err != nil {
+		return 0, err
+	}
+	return slices.Max(dates), nil
 }
 
 func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -17,6 +18,22 @@ func TestDeleteBucketSeesWriteThatRacesItsStart(t *testing.T) {
 		h.control.afterDeletionBegins = func() { require.Value(h.putData("raced", nil, Condition{})) }
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
 		require.Value(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
+	})
+}
+
+func TestDeleteBucketReportsTheLatestDateOfItsObjects(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.control.update(func(next *control.Configuration) { next.ClusterVersion = release.VersionKeyUnits })
+		require.Value(h.control.Refresh(h.ctx))
+		require.Value(h.putData("key", nil, Condition{}))
+		time.Sleep(5 * time.Second)
+		require.Value(h.DeleteObject(h.ctx, h.bucket, "key", Condition{}))
+		expected := time.Now().Unix()
+		time.Sleep(5 * time.Second)
+		h.requireError(h.DeleteBucket(h.ctx, h.bucket), nil)
+		if date := h.control.deletionDate.Load(); date != expected {
+			t.Errorf("latestDate = %d, expected %d", date, expected)
+		}
 	})
 }
 

@@ -47,7 +47,7 @@ func (g *Gateway) fenceDeletions(ctx context.Context, configuration *control.Con
 		}
 		_, err, _ := g.deletionFences.Do(fmt.Sprint(cluster, unfenced.Last), func() (any, error) {
 			// No bucket has the ID zero, so this fence only raises the revision.
-			if err := g.fenceBucket(ctx, cluster, 0, unfenced.Last); err != nil {
+			if _, err := g.fenceBucket(ctx, cluster, 0, unfenced.Last); err != nil {
 				return nil, err
 			}
 			g.fencedRevisions[cluster].Store(unfenced.Last)

@@ -137,6 +137,8 @@ func (h *harness) startNode(node topology.NodeID, placement [][]topology.NodeID)
 
 // scriptedControl is a control client whose state a test sets.
 type scriptedControl struct {
+	deletionDate atomic.Int64 // The latestDate of the last FinishBucketDeletion.
+
 	mutex               sync.Mutex
 	latest, known       *control.Configuration // In the control group and on the node.
 	afterDeletionBegins func()                 // Runs within BeginBucketDeletion.
@@ -210,7 +212,8 @@ func (c *scriptedControl) BeginBucketDeletion(_ context.Context, bucket *control
 	return deleting, nil
 }
 
-func (c *scriptedControl) FinishBucketDeletion(_ context.Context, deleting *control.Bucket, unfenced topology.Site) error {
+func (c *scriptedControl) FinishBucketDeletion(_ context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error {
+	c.deletionDate.Store(latestDate)
 	if c.setBucket(nil); unfenced != 0 {
 		c.latest.Clusters[unfenced].UnfencedDeletions = control.DeletionRange{First: deleting.DeletionRevision, Last: deleting.DeletionRevision}
 	}

@@ -27,7 +27,7 @@ func (*DeleteMarkerError) Unwrap() error { return ErrNoSuchKey }
 // FenceSettings makes every later write follow the settings that bucket has in configuration. Otherwise a node that has
 // yet to learn of them would overwrite an object although versioning is enabled, or apply a deleted lifecycle rule.
 func (g *Gateway) FenceSettings(ctx context.Context, bucket Bucket, configuration *control.Configuration) error {
-	if err := g.fenceBucket(ctx, configuration.GetPrimary(), bucket.ID, configuration.CatalogRevision-1); err != nil {
+	if _, err := g.fenceBucket(ctx, configuration.GetPrimary(), bucket.ID, configuration.CatalogRevision-1); err != nil {
 		return fmt.Errorf("%w: the setting did not reach every shard: %s", ErrOutcomeUnknown, err.Error())
 	}
 	return nil

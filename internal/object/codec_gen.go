@@ -737,12 +737,13 @@ func (z *ContentWithoutSource) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Date) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Time)
 	o = msgp.AppendUint32(o, uint32(z.Epoch))
 	o = msgp.AppendInt64(o, z.Conflict)
 	o = msgp.AppendBool(o, z.IsShared)
+	o = msgp.AppendBool(o, z.IsConflictFinal)
 	return
 }
 
@@ -791,6 +792,14 @@ func (z *Date) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsConflictFinal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConflictFinal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -805,7 +814,7 @@ func (z *Date) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Date) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

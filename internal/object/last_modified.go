@@ -24,6 +24,9 @@ type Date struct {
 	Conflict int64
 	// IsShared is set, from cluster version 3, if other contents may get the second of Time, or of Conflict in a purged record.
 	IsShared bool
+	// IsConflictFinal is set, from cluster version 3, if Conflict was over MaxDateLead after Time when the issuer's epoch learned of it.
+	// No merge resolves it, because a new date would change the age of an unchanged object.
+	IsConflictFinal bool
 }
 
 // ClockReading is a reading of a shard leader's wall clock.
@@ -47,7 +50,7 @@ func (r *Record) GetLastModified() int64 { return r.GetDate().Time }
 // SetDate sets the date of r, whose headers must be final.
 func (r *Record) SetDate(date Date) {
 	if GetNextSecond(date.Conflict) <= date.Time {
-		date.Conflict = 0
+		date.Conflict, date.IsConflictFinal = 0, false
 	}
 	if r.ExplicitDate = nil; date != r.GetDate() && max(date.GetLatest(), r.Headers.ModifiedAt) != 0 {
 		r.ExplicitDate = new(date)
@@ -60,6 +63,14 @@ func (d Date) GetLatest() int64 { return max(d.Time, d.Conflict) }
 // IsAhead reports whether a write at now needs d to get a date in a later second.
 func (d Date) IsAhead(now int64) bool {
 	return now < GetNextSecond(d.GetLatest()) && !ExceedsDateLead(d.GetLatest(), now)
+}
+
+// DelaysCollection reports whether a tombstone with d stays until the clock, which shows now, has advanced.
+func (d Date) DelaysCollection(now int64) bool {
+	if d.IsConflictFinal {
+		d.Conflict = 0
+	}
+	return d.IsAhead(now)
 }
 
 // ExceedsDateLead reports whether the second after date is more than MaxDateLead ahead of now.
@@ -119,6 +130,11 @@ func (r *Record) MergeDates(local, remote *Record) {
 	if merged.Time == 0 { // A prefix tombstone has no date of its own.
 		merged.Conflict = max(local.GetDate().GetLatest(), remote.GetDate().GetLatest())
 		merged.IsShared = merged.Conflict != 0 && local.GetDate().mayShareSecond(merged.Conflict) && remote.GetDate().mayShareSecond(merged.Conflict)
+	}
+	for _, source := range [...]*Record{local, remote} {
+		if date := source.GetDate(); date.IsConflictFinal && date.Conflict == merged.Conflict {
+			merged.IsConflictFinal = merged.IsConflictFinal || merged.Time == 0 || source.Content.Version == r.Content.Version
+		}
 	}
 	r.SetDate(merged)
 }

@@ -16,7 +16,8 @@ import (
 
 // dateSlot is shared by the objects whose hashes end in the same 16 bits.
 type dateSlot struct {
-	Latest int64 // In Unix milliseconds.
+	Latest   int64     // In Unix milliseconds.
+	Repeated dateRange // See recordRepeatedDate.
 }
 
 func makeDateSlotKey(key object.Key) []byte {
@@ -41,7 +42,8 @@ func (tx *transaction) recordCollectedDate(row *recordRow, now int64, clusterVer
 		return err
 	}
 	dates.LatestSlot = max(dates.LatestSlot, latest)
-	tx.setValue(rowKey, &dateSlot{Latest: latest})
+	slot.Latest = latest
+	tx.setValue(rowKey, &slot)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -85,24 +84,86 @@ func TestPeerDoesNotValidateADateThatASlowClockRepeats(t *testing.T) {
 	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
 }
 
-func TestTagEditKeepsTheDateAfterAFastClockWasCorrected(t *testing.T) {
-	k := newTestDatedKey(t, 0, VersioningOff, true)
-	k.offsets = []int64{millisecondsPerHour, millisecondsPerHour, millisecondsPerHour, millisecondsPerHour}
-	k.sendWrite(Write{Operation: OperationPut})()
-	k.sendWrite(Write{Operation: OperationDelete})()
-	k.now += 2000
-	k.drainAndCollect(k.getPrimary())
-	clear(k.offsets)
-	k.sendWrite(Write{Operation: OperationPut})()
-	k.drainBacklogs()
-	uploadDate := k.readRecord(k.getPrimary()).GetLastModified()
-	k.now += millisecondsPerHour - 60_000
-	k.failOver()
-	k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()
-	k.drainBacklogs()
-	var violation error
-	if date := k.readRecord(k.getPrimary()).GetLastModified(); date != uploadDate {
-		violation = fmt.Errorf("a tag edit moved the date from %d to %d", uploadDate, date)
+// listFastClockHistories returns ways in which a key gets content with a conflict that is one hour ahead.
+func listFastClockHistories() map[string]func(*testDatedKey) {
+	return map[string]func(*testDatedKey){
+		"collected tombstone": func(k *testDatedKey) {
+			k.setClockOffset(millisecondsPerHour)
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.sendWrite(Write{Operation: OperationDelete})()
+			k.now += 2000
+			k.drainAndCollect(k.getPrimary())
+			k.putUnderFastClock(0)
+		},
+		"overwritten content": func(k *testDatedKey) {
+			k.putUnderFastClock(millisecondsPerHour)
+			k.putUnderFastClock(0)
+		},
+		"drained content": func(k *testDatedKey) {
+			k.putUnderFastClock(millisecondsPerHour)
+			k.failOver()
+			k.putUnderFastClock(0)
+		},
 	}
-	knownbug.ExpectFailure(t, "fix6-04", violation)
+}
+
+func TestTagEditKeepsTheDateAfterAFastClockWasCorrected(t *testing.T) {
+	for name, runHistory := range listFastClockHistories() {
+		for _, delay := range []int64{millisecondsPerHour - 60_000, millisecondsPerYear} {
+			k := newTestDatedKey(t, 0, VersioningOff, true)
+			runHistory(k)
+			k.drainBacklogs()
+			uploadDate := k.readRecord(k.getPrimary()).GetLastModified()
+			k.now += delay
+			for range 2 {
+				k.failOver()
+				k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()
+				k.drainEpochs()
+				if date := k.readRecord(k.getPrimary()).GetLastModified(); date != uploadDate {
+					t.Errorf("%s: after %d ms, a tag edit moved the date from %d to %d", name, delay, uploadDate, date)
+				}
+			}
+		}
+	}
+}
+
+func TestCollectionDoesNotWaitForTheDateOfACorrectedClock(t *testing.T) {
+	for name, runHistory := range listFastClockHistories() {
+		for _, removal := range []Operation{OperationDelete, OperationDeletePrefix} {
+			k := newTestDatedKey(t, 0, VersioningOff, true)
+			runHistory(k)
+			k.drainEpochs()
+			conflict := k.readRecord(k.getPrimary()).GetDate().Conflict
+			k.now = conflict - 60_000
+			k.sendWrite(Write{Operation: removal})()
+			for _, c := range k.clusters {
+				if k.drainAndCollect(c); len(c.listStoredKeys()) > 0 {
+					t.Errorf("%s, operation %d: cluster %s still has %v", name, removal, c.cluster, c.listStoredKeys())
+				}
+			}
+			if date := k.putUnderFastClock(0); date/1000 <= conflict/1000 {
+				t.Errorf("%s, operation %d: the next upload has the date %d, expected one after %d", name, removal, date, conflict)
+			}
+		}
+	}
+}
+
+func TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.putUnderFastClock(millisecondsPerHour)
+	k.sendWrite(Write{Operation: OperationDelete})()
+	for _, c := range k.clusters {
+		k.drainAndCollect(c)
+	}
+	k.now += millisecondsPerHour - 10*60_000
+	for range 3 {
+		k.putUnderFastClock(0) // Its date is 10 minutes ahead.
+		k.checkRevalidation()
+		k.sendWrite(Write{Operation: OperationDelete})()
+		for _, c := range k.clusters {
+			if k.drainAndCollect(c); len(c.listStoredKeys()) > 0 {
+				t.Fatalf("cluster %s still has %v", c.cluster, c.listStoredKeys())
+			}
+		}
+	}
 }

@@ -169,10 +169,17 @@ type StageChunk struct {
 }
 
 // FenceBucket makes the shard reject writes to Bucket from gateways whose
-// catalog revision is at most Revision. Offers still merge. It has no result.
+// catalog revision is at most Revision. Offers still merge. Its result is a FenceResult.
 type FenceBucket struct {
 	Bucket   object.BucketID
 	Revision uint64
+}
+
+// FenceResult is the result of FenceBucket.
+//
+//msgp:vartuple FenceResult
+type FenceResult struct {
+	LatestDate int64 // See Status.
 }
 
 // AdvanceEpoch seals every epoch below Epoch. It has no result.

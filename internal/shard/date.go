@@ -20,6 +20,10 @@ type dateState struct {
 	// StaleContent is, from cluster version 3, the latest date of content of an earlier epoch than the date. Other versions can drain in above it.
 	StaleContent int64
 	LatestSlot   int64 // The latest date in any dateSlot.
+	// Latest is, from cluster version 3, the latest date that the shard has issued or merged.
+	Latest            int64
+	LatestBeforeEpoch int64     // Latest when the shard entered its epoch.
+	Repeated          dateRange // It includes that of every dateSlot.
 }
 
 // A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.
@@ -75,7 +79,7 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 		}
 	}
 	if w.hasKeyUnits() {
-		defer dates.recordStaleContent(record)
+		defer func() { err = cmp.Or(err, tx.recordDate(w.Key, record)) }()
 	}
 	last := previous.GetDate()
 	isWithinSecond := !dates.ClockSince.After(previous.Headers.Version) && record.IsWithinSecond(previous)
@@ -93,21 +97,35 @@ func (w *Write) setDate(tx *transaction, record, previous *object.Record) (err e
 	if err != nil {
 		return err
 	}
+	if w.hasKeyUnits() && record.Content.Deleted { // With a lead from these dates, the tombstone would delay erasure.
+		if last.IsConflictFinal {
+			latest, beyondLead = last.Time, max(beyondLead, last.Conflict)
+		}
+		if withinLead > clock.Time {
+			withinLead, beyondLead = 0, max(beyondLead, withinLead)
+		}
+	}
 	record.IssueDate(version.Epoch, clock.Time, max(latest, withinLead))
 	if w.hasKeyUnits() {
 		date := record.GetDate()
-		date.Conflict = max(date.Conflict, beyondLead)
+		date.Conflict, date.IsConflictFinal = max(date.Conflict, beyondLead), true
 		date.IsShared = isWithinSecond || (last.IsShared || wasPurged) && last.IsAhead(clock.Time) // The lead of a hot key stays at one second.
 		record.SetDate(date)
 	}
 	return nil
 }
 
-// recordStaleContent includes the date of record in StaleContent if it belongs there.
-func (d *dateState) recordStaleContent(record *object.Record) {
-	if date := record.GetDate(); date.Epoch > record.Content.GetOrigin().Epoch {
+// recordDate includes the date of record in Latest, and in StaleContent and Repeated if it belongs there.
+func (tx *transaction) recordDate(key object.Key, record *object.Record) error {
+	d, date := &tx.state.Dates, record.GetDate()
+	d.Latest = max(d.Latest, date.GetLatest())
+	if date.Epoch > record.Content.GetOrigin().Epoch {
 		d.StaleContent = max(d.StaleContent, date.Time)
 	}
+	if date.IsConflictFinal && record.HasContent() && record.Content.Flags&(object.ContentHasVersionID|object.ContentMayCoverVersions) != 0 {
+		return tx.recordRepeatedDate(key, date.Time)
+	}
+	return nil
 }
 
 // findLastDatedVersion returns the first record to get the latest second, among current and the deleted versions of key above it.
@@ -140,18 +158,22 @@ func (tx *transaction) findLastDatedVersion(key object.Key, current *object.Reco
 //
 // A conflict leaves the object without a date that validates. The shard that holds the epoch issues a new one.
 // The other returns a conflict to its sender, which may have gained the epoch since its own merge. A conflict beyond
-// object.MaxDateLead stays. Returning it too would give the standby a backlog for as long as users write the key.
+// object.MaxDateLead stays, and so does a final one. Returning it too would give the standby a backlog for as long as users write the key.
 func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offered, merged *object.Record) (isChanged, mustShip bool) {
 	local := &row.Record
 	merged.MergeDates(local, offered)
 	date, now := merged.GetDate(), m.Time
 	if date.Epoch == max(source.Version.Epoch, m.Epoch) { // date.Time is within the epoch, so a late drain need not reset the object's age.
 		now = min(now, date.Time)
+		if m.HasUnits && merged.HasContent() && object.ExceedsDateLead(date.Conflict, date.Time) {
+			date.IsConflictFinal = true
+			merged.SetDate(date)
+		}
 	}
 	switch {
 	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.
 		return date.GetLatest() != 0 && date != local.GetDate() && (row.exists || local.Content.Version.After(source.Stable)), false
-	case date.Conflict == 0, object.ExceedsDateLead(date.Conflict, now):
+	case date.Conflict == 0, date.IsConflictFinal, object.ExceedsDateLead(date.Conflict, now):
 	case holdsEpoch:
 		merged.IssueDate(source.Version.Epoch, now, date.Conflict)
 		return true, true

@@ -106,8 +106,8 @@ func (k *testDatedKey) shipRecord(c *testDatedCluster) {
 func (k *testDatedKey) refreshConfiguration(c *testDatedCluster) {
 	k.current = &control.Configuration{Epoch: k.current.Epoch, Epochs: slices.Clone(k.current.Epochs)}
 	for index, epoch := range k.current.Epochs {
-		if epoch.State == control.EpochUndrained && !epoch.Epoch.GetEndVersion().After(k.clusters[1-epoch.Epoch%2].getStatus().Shipped) {
-			k.current.Epochs[index].State = control.EpochDrained
+		if status := k.clusters[1-epoch.Epoch%2].getStatus(); epoch.State == control.EpochUndrained && !epoch.Epoch.GetEndVersion().After(status.Shipped) {
+			k.current.Epochs[index].State, k.current.Epochs[index].LatestDate = control.EpochDrained, status.LatestDateBeforeEpoch/1000
 		}
 	}
 	c.configuration = k.current

@@ -253,7 +253,9 @@ func (m *Merge) mergeOffer(tx *transaction, offer *Offer, body rowstore.Body) (O
 		}
 	}
 	if m.HasUnits {
-		tx.state.Dates.recordStaleContent(&merged)
+		if err := tx.recordDate(offer.Key, &merged); err != nil {
+			return 0, err
+		}
 	}
 	if effect.mustShip { // Like an entry of MarkForCopy, this one stands for no version.
 		if err := tx.enqueueDirty(DirtyEntry{Key: offer.Key, OldestChange: ChangeStamp{Time: m.Time}}); err != nil {

@@ -66,7 +66,7 @@ func (s *state) clone() *state {
 // observeEpochAndRevision records the epoch and catalog revision that a command carries.
 func (s *state) observeEpochAndRevision(epoch object.Epoch, revision uint64) {
 	if epoch > s.Version.Epoch {
-		s.Version = object.Version{Epoch: epoch}
+		s.Version, s.Dates.LatestBeforeEpoch = object.Version{Epoch: epoch}, s.Dates.Latest
 	}
 	s.Revision = max(s.Revision, revision)
 }

@@ -28,6 +28,10 @@ type Status struct {
 	// ships to. That cluster holds a complete copy unless IsCopying is set.
 	PeerIncarnation uint64
 	IsCopying       bool
+
+	// LatestDate is the latest Last-Modified that the shard has seen, in Unix milliseconds. It is zero before release.VersionKeyUnits.
+	LatestDate            int64
+	LatestDateBeforeEpoch int64 // LatestDate when the shard entered Version.Epoch.
 }
 
 // GetStatus returns the status of the applied state.
@@ -42,6 +46,9 @@ func (s *Shard) GetStatus() (Status, error) {
 		Counters:        state.Counters,
 		Tombstones:      int64(s.GetTombstoneCount()),
 		PeerIncarnation: state.Copy.PeerIncarnation,
+
+		LatestDate:            state.Dates.Latest,
+		LatestDateBeforeEpoch: state.Dates.LatestBeforeEpoch,
 	}
 	for _, counters := range state.Counters {
 		status.BacklogObjects += counters.BacklogObjects

@@ -91,7 +91,7 @@ func (tx *transaction) sweepRow(rowKey []byte, now int64, clusterVersion release
 			return err
 		}
 		fallthrough
-	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().IsAhead(now):
+	case row.Record.GetLatestVersion().After(tx.state.Stable), row.Record.GetDate().DelaysCollection(now):
 		return tx.replaceRecord(row, &row.Record, rowstore.Body{})
 	}
 	if err := tx.recordCollectedDate(row, now, clusterVersion); err != nil {

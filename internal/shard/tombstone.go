@@ -64,7 +64,7 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 		if c.mustWaitFor(state, &entry, row) {
 			break
 		}
-		if !c.isDateAhead(&row.Record) {
+		if !c.isDateAhead(state, &row.Record) {
 			if err := tx.collectTombstone(row, c); err != nil {
 				return nil, err
 			}
@@ -84,11 +84,16 @@ func (c *CollectTombstones) apply(tx *transaction) (any, error) {
 // mustWaitFor reports false for an outdated entry, or a key that is deleted every second would stop the collection for good.
 func (c *CollectTombstones) mustWaitFor(current *state, entry *tombstoneEntry, row *recordRow) bool {
 	isUnshipped := row.DirtyPosition >= current.Dirty.Head && row.isSelfCopy() && !row.Record.IsVisible() // See sweepRow.
-	return isUnshipped || c.isDateAhead(&row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
+	return isUnshipped || c.isDateAhead(current, &row.Record) && !row.Record.GetLatestVersion().After(entry.Version)
 }
 
-func (c *CollectTombstones) isDateAhead(record *object.Record) bool {
-	return record.Content.Deleted && c.Time != 0 && record.GetDate().IsAhead(c.Time)
+// isDateAhead reports whether record is a tombstone that must wait for its date. While a collected date is
+// far ahead, it gives new objects their lead, so such dates go to their slots instead of delaying erasure.
+func (c *CollectTombstones) isDateAhead(current *state, record *object.Record) bool {
+	date := record.GetDate()
+	lead := min(date.GetLatest(), max(current.Dates.Collected, current.Dates.LatestSlot)) - c.Time
+	followsCollectedDate := c.ClusterVersion >= release.VersionKeyUnits && lead > maxGatewayOffset
+	return record.Content.Deleted && c.Time != 0 && date.DelaysCollection(c.Time) && !followsCollectedDate
 }
 
 // collectTombstone removes row if it is a tombstone at or below the stable version.

@@ -36,7 +36,10 @@ func (s *Shard) loadForRead(row *recordRow, key object.Key) error {
 		return err
 	}
 	defer release()
-	return s.loadCurrentVersion(source, row, key.GetObjectKey())
+	if err := s.loadCurrentVersion(source, row, key.GetObjectKey()); err != nil {
+		return err
+	}
+	return source.markRepeatedDate(key, &row.Record)
 }
 
 // loadCurrentVersion loads the current version of an object, which may be a delete marker.

@@ -203,7 +203,7 @@ func (f *FenceBucket) apply(tx *transaction) (any, error) {
 		tx.fences[f.Bucket] = f.Revision
 		tx.setValue(tx.makePositionKey(prefixFence, uint64(f.Bucket)), f)
 	}
-	return nil, nil
+	return FenceResult{LatestDate: tx.state.Dates.Latest}, nil
 }
 
 func (s *Shard) loadFences() error {

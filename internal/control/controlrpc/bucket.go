@@ -50,9 +50,9 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *control.Bucket
 
 // FinishBucketDeletion deletes the bucket that BeginBucketDeletion returned. It
 // returns ErrConflict if Deleting has been cleared since. unfenced is the cluster
-// in which some shard may lack the fence, or zero.
-func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site) error {
-	_, err := c.Submit(ctx, control.DeleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced})
+// in which some shard may lack the fence, or zero. See control.DeleteBucket for latestDate.
+func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error {
+	_, err := c.Submit(ctx, control.DeleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced, LatestDate: latestDate})
 	return err
 }
 

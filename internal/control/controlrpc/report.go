@@ -55,6 +55,18 @@ type ShardReport struct {
 	CopiedIncarnation uint64 `json:"copied_incarnation"`
 	// BacklogSummary is nil unless the shard's drain has stalled.
 	BacklogSummary *object.BacklogSummary `json:"backlog_summary,omitempty"`
+
+	// These are the fields of shard.Status, in Unix seconds.
+	LatestDate            int64 `json:"latest_date,omitempty"`
+	LatestDateBeforeEpoch int64 `json:"latest_date_before_epoch,omitempty"`
+}
+
+// GetLatestDate bounds, in Unix seconds, the dates that the shard has seen in the epochs up to through.
+func (r ShardReport) GetLatestDate(through object.Epoch) int64 {
+	if r.Version.Epoch > through {
+		return r.LatestDateBeforeEpoch
+	}
+	return r.LatestDate
 }
 
 // ShardReports holds the latest report on each shard of one cluster that has a leader.
@@ -90,6 +102,14 @@ func (r ShardReports) GetShippedThrough(shardCount int) object.Epoch {
 		through = min(through, report.Shipped.GetLastEndedEpoch())
 	}
 	return through
+}
+
+// GetLatestDate returns the highest ShardReport.GetLatestDate.
+func (r ShardReports) GetLatestDate(through object.Epoch) (latestDate int64) {
+	for _, report := range r {
+		latestDate = max(latestDate, report.GetLatestDate(through))
+	}
+	return latestDate
 }
 
 // GetReport returns the current report of node. If sealEpoch is not zero, the

@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/controlrpc"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -28,7 +29,9 @@ func planBookkeeping(v *view) control.Command {
 	}
 	for _, site := range topology.Clusters {
 		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 && v.hasCopiedToForcedPeer(site) {
-			return control.RecordShipped{Cluster: site, Through: through}
+			if latestDate, isKnown := v.findLatestDate(site, through); isKnown {
+				return control.RecordShipped{Cluster: site, Through: through, LatestDate: latestDate}
+			}
 		}
 		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
 			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
@@ -53,6 +56,26 @@ func planBookkeeping(v *view) control.Command {
 		return copies
 	}
 	return planClusterVersion(v)
+}
+
+// findLatestDate returns EpochRecord.LatestDate for the undrained epochs of cluster up to through.
+// If a restore has ended one of them, only the peer's replicas of the restored shards have its dates.
+func (v *view) findLatestDate(cluster topology.Site, through object.Epoch) (latestDate int64, isKnown bool) {
+	c := v.configuration
+	latestDate = v.getShards(cluster).GetLatestDate(through)
+	isEndedByRestore := func(index int) bool { return c.Epochs[index+1].Reason == control.ReasonRestore }
+	if c.ClusterVersion < release.VersionKeyUnits || !slices.ContainsFunc(c.ListDrainable(cluster, through), isEndedByRestore) {
+		return latestDate, true
+	}
+	peerReports := v.getShards(cluster.GetPeer())
+	for shard := range c.Clusters[cluster].Restores {
+		report, found := peerReports[shard]
+		if !found {
+			return 0, false
+		}
+		latestDate = max(latestDate, report.GetLatestDate(through))
+	}
+	return latestDate, true
 }
 
 // needsForwarding reports whether the forwarding period is still running, or the old primary is still receiving slow uploads.

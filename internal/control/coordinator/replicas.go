@@ -56,6 +56,9 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			BacklogSummary:      replica.GetBacklogSummary(),
 			TargetVoters:        raftStatus.TargetVoters,
 			RestoredIncarnation: raftStatus.GetIncarnation(),
+
+			LatestDate:            status.LatestDate / 1000,
+			LatestDateBeforeEpoch: status.LatestDateBeforeEpoch / 1000,
 		}
 		if !status.IsCopying {
 			report.CopiedIncarnation = status.PeerIncarnation

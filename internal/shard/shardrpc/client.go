@@ -78,6 +78,15 @@ func (r *Router) callForPackResult(ctx context.Context, address Address, method 
 	return result, err
 }
 
+// FenceBucket commits command. Releases up to 1.1.0 return an empty result.
+func (r *Router) FenceBucket(ctx context.Context, address Address, command *shard.FenceBucket) (result shard.FenceResult, err error) {
+	reply, err := r.Call(ctx, address, transport.LaneRequest, methodPropose, shard.EncodeCommand(command))
+	if err == nil && len(reply) > 0 {
+		_, err = result.UnmarshalMsg(reply)
+	}
+	return result, err
+}
+
 // Propose commits an idempotent command that has no body and no result.
 func (r *Router) Propose(ctx context.Context, address Address, command shard.Command) error {
 	_, err := r.Call(ctx, address, transport.LaneRequest, methodPropose, shard.EncodeCommand(command))

@@ -28,6 +28,8 @@ func (r Request) replyToProposal(result any, err error) {
 		r.replyToWrite(&writeResult)
 	} else if packResult, isPack := result.(shard.PackResult); isPack {
 		r.Reply(codec.Encode(&packResult))
+	} else if fenceResult, isFence := result.(shard.FenceResult); isFence {
+		r.Reply(codec.Encode(&fenceResult))
 	} else {
 		r.Reply()
 	}

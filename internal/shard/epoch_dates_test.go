@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/topology"
+)
+
+func (k *testDatedKey) setClockOffset(offset int64) {
+	k.offsets = []int64{offset, offset, offset, offset}
+}
+
+// putUnderFastClock uploads under clocks that are ahead by offset, corrects them, and returns the date.
+func (k *testDatedKey) putUnderFastClock(offset int64) int64 {
+	k.setClockOffset(offset)
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.setClockOffset(0)
+	return k.readRecord(k.getPrimary()).GetLastModified()
+}
+
+func (k *testDatedKey) deleteLastVersion() {
+	last := len(k.versions) - 1
+	k.sendWrite(Write{Operation: OperationDelete, Versioning: VersioningExact, Key: k.versions[last]})()
+	k.versions = k.versions[:last]
+}
+
+// drainEpochs drains both backlogs, and checks the dates before and after each cluster has learned that.
+func (k *testDatedKey) drainEpochs() {
+	k.drainBacklogs()
+	k.checkDates()
+	for _, c := range k.clusters {
+		k.refreshConfiguration(c)
+		k.checkDates()
+	}
+}
+
+func TestCopiedShardDoesNotValidateADateThatItsPeerCollected(t *testing.T) {
+	for _, offset := range []int64{millisecondsPerHour, millisecondsPerYear} {
+		k := newTestDatedKey(t, 0, VersioningOff, true)
+		date := k.putUnderFastClock(offset)
+		k.sendWrite(Write{Operation: OperationDelete})()
+		k.drainAndCollect(k.getPrimary())
+		k.b.testReplica = newTestReplica(t, topology.ClusterB) // The copy is empty.
+		k.failOver()
+		clusters := map[topology.Site]*control.Cluster{topology.ClusterB: {Incarnation: 2}}
+		checkDates := func() {
+			for _, c := range k.clusters {
+				c.configuration.Clusters = clusters
+			}
+			k.checkDates()
+		}
+		k.now = date
+		k.sendWrite(Write{Operation: OperationPut})()
+		k.shipRecord(k.getPrimary())
+		checkDates()
+		k.drainBacklogs()
+		for _, c := range k.clusters {
+			k.refreshConfiguration(c)
+			checkDates()
+		}
+		k.now += 2000
+		k.sendWrite(Write{Operation: OperationPut})()
+		if record := k.readRecord(k.getPrimary()); !k.newValidator(k.getPrimary()).IdentifiesContent(record, k.now/1000) {
+			t.Errorf("with a clock offset of %d ms, the date %+v does not validate, although it follows the collected one", offset, record.GetDate())
+		}
+	}
+}
+
+func TestDateOfAVersionFromTheOtherSideOfAFailoverNeverValidates(t *testing.T) {
+	for name, drainsFirst := range map[string]bool{"upload during the outage": false, "upload after the drain": true} {
+		t.Run(name, func(t *testing.T) {
+			k := newTestDatedKey(t, 0, VersioningEnabled, true)
+			date := k.putUnderFastClock(millisecondsPerHour)
+			k.failOver()
+			k.sendWrite(Write{Operation: OperationPut})()
+			if drainsFirst {
+				k.drainEpochs()
+			}
+			k.now = date
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.checkDates()
+			k.drainEpochs()
+			k.deleteLastVersion()
+			k.deleteLastVersion() // The first version is current again, and the third had its date.
+			k.drainEpochs()
+			k.now += 5000
+			k.sendWrite(Write{Operation: OperationPut})()
+			k.checkRevalidation()
+		})
+	}
+}
+
+func TestVersionsOfAnOutageValidateAfterTheDrain(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningEnabled, true)
+	k.putUnderFastClock(0)
+	k.failOver()
+	k.now += millisecondsPerHour
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainEpochs()
+	k.checkRevalidation()
+}
+
+func TestUncoveredVersionDoesNotValidateADateThatASlowClockRepeated(t *testing.T) {
+	for _, lastVersioning := range []Versioning{VersioningEnabled, VersioningSuspended} {
+		k := newTestDatedKey(t, 0, VersioningEnabled, true)
+		other := makeNamedKey("other")
+		k.putUnderFastClock(0)
+		k.sendWrite(Write{Operation: OperationPut, Key: other})()
+		k.versions = k.versions[:1]
+		k.putUnderFastClock(millisecondsPerHour)
+		k.sendWrite(Write{Operation: OperationPut, Versioning: lastVersioning})()
+		k.drainEpochs()
+		k.deleteLastVersion()
+		k.deleteLastVersion()
+		k.drainEpochs()
+		for _, c := range k.clusters {
+			k.drainAndCollect(c)
+			if record, _ := c.read(other.MakeVersionKey(object.CurrentVersionID)); !k.newValidator(c).IdentifiesContent(record, record.GetLastModified()/1000) {
+				t.Errorf("cluster %s does not validate another key by its date %+v", c.cluster, record.GetDate())
+			}
+		}
+		k.checkDates()
+	}
+}
+
+func TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningEnabled, true)
+	k.setClockOffset(millisecondsPerHour)
+	k.sendWrite(Write{Operation: OperationPut})()
+	date := k.readRecord(k.getPrimary()).GetLastModified()
+	k.now += millisecondsPerHour / 2
+	k.failOver() // A fast clock also records the activation.
+	k.setClockOffset(0)
+	k.now = date
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainEpochs()
+	k.deleteLastVersion()
+	var violation error
+	if k.newValidator(k.getPrimary()).IdentifiesContent(k.readRecord(k.getPrimary()), date/1000) {
+		violation = errors.New("with a clock offset of one hour, the date of a deleted version validates a version from before the failover")
+	}
+	knownbug.ExpectFailure(t, "record-19-lost-dates", violation)
+}
+
+func TestIssuerValidatesNoOtherVersionAtLargeClockOffsets(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		k := newTestDatedKey(t, seed, []Versioning{VersioningEnabled, VersioningSuspended}[seed%2], true)
+		k.offsets[1], k.checksOnlyIssuer = millisecondsPerHour, true
+		for range 500 {
+			k.runRandomStep()
+			k.checkDates()
+		}
+	}
+}

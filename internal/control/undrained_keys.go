@@ -62,6 +62,11 @@ func (c *Configuration) IsBucketUndrained(reference BucketReference) bool {
 	if err != nil {
 		return c.HasUndrainedEpoch()
 	}
+	if c.HasUndrainedSkippedEpoch() {
+		// The replaced control group may hold another bucket of this name, and its merge hides that
+		// bucket only while the name is taken. A backlog summary proves that the merge has happened.
+		bucket = &Bucket{ID: bucket.ID}
+	}
 	return !c.FindUndrainedKeys(bucket).IsEmpty()
 }
 

@@ -90,7 +90,11 @@ func TestSkippedEpochsHoldUpEveryOlderBucket(t *testing.T) {
 	s.createBucketWithEpoch("newer")
 	s.expectResult(RecordShipped{Cluster: b, Through: s.Epoch - 1}, nil)
 	s.expectDeletionResult("older", ErrUndrained)
-	s.expectDeletionResult("newer", nil)
+	if keys := s.FindUndrainedKeys(s.GetBucket("newer")); !keys.IsEmpty() {
+		t.Errorf("the undrained keys of the newer bucket are %+v, expected none", keys)
+	}
+	s.expectDeletionResult("newer", ErrUndrained) // The replaced group may have a bucket of its name.
 	s.recordSummary(a, s.Epoch-1)
 	s.expectDeletionResult("older", nil)
+	s.expectDeletionResult("newer", nil)
 }

@@ -99,6 +99,22 @@ func (c *Configuration) revertDrainResults(site topology.Site, shard topology.Sh
 	return nil
 }
 
+// CheckUncountedCopies stands in for revertDrainResults before release.VersionKeyUnits, which records no counts. It returns
+// ErrRetainedCopies if site may still retain copies from a drain that a replica with the version shipped has not completed.
+func (c *Configuration) CheckUncountedCopies(site topology.Site, shipped object.Version, now time.Time) error {
+	if c.ClusterVersion >= release.VersionKeyUnits {
+		return nil
+	}
+	missed := c.ListDrainedSince(site, shipped)
+	for _, record := range c.Epochs {
+		if slices.Contains(missed, record.Epoch) && (c.HasUndrainedEpoch() || now.Sub(record.DrainedAt) < c.Settings.GetRetention()) {
+			return fmt.Errorf("%w: cluster %s may retain some from the drain of epoch %d, and cluster version %d does not count them; start its nodes on their disks, or give the copies up with --write-off",
+				ErrRetainedCopies, site, record.Epoch, c.ClusterVersion)
+		}
+	}
+	return nil
+}
+
 // ListDrainedSince returns the drained epochs of site that end after the version shipped.
 func (c *Configuration) ListDrainedSince(site topology.Site, shipped object.Version) (epochs []object.Epoch) {
 	for _, record := range c.Epochs {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/control/placement"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -126,6 +128,9 @@ func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, node
 		return fmt.Errorf("cluster %s serves all of its shards, so it needs no rebuild; use node replace", cluster)
 	}
 	if !writeOff {
+		if err := configuration.CheckUncountedCopies(cluster, object.Version{}, time.Now()); err != nil {
+			return err
+		}
 		if err := o.checkSource(ctx, cluster, listShards(configuration.ShardCount)); err != nil {
 			return err
 		}

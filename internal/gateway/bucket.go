@@ -118,19 +118,31 @@ func (g *Gateway) checkRevision(ctx context.Context, bucket Bucket, revision uin
 // DeleteBucket deletes an empty bucket. It sets Deleting, fences its writes
 // on every shard, and only then trusts a listing that finds no object.
 func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
+	return g.deleteBucket(ctx, bucket, g.checkEmpty)
+}
+
+// DeleteUnusedBucket is DeleteBucket, except that an open upload counts as an object.
+func (g *Gateway) DeleteUnusedBucket(ctx context.Context, bucket Bucket) error {
+	return g.deleteBucket(ctx, bucket, g.checkUnused)
+}
+
+// emptinessCheck returns ErrBucketNotEmpty if bucket holds something in cluster that prevents its deletion.
+type emptinessCheck func(ctx context.Context, cluster topology.Site, bucket Bucket) error
+
+func (g *Gateway) deleteBucket(ctx context.Context, bucket Bucket, checkEmpty emptinessCheck) error {
 	cluster, err := g.findWritableCluster(ctx)
 	if err != nil {
 		return err
 	}
 	// This listing only spares the writers of a bucket that is plainly in use.
-	if err := g.checkEmpty(ctx, cluster, bucket); err != nil {
+	if err := checkEmpty(ctx, cluster, bucket); err != nil {
 		return err
 	}
 	deleting, err := g.control.BeginBucketDeletion(ctx, bucket.Bucket)
 	if err != nil {
 		return convertError(err)
 	}
-	unfenced, latestDate, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: deleting, revision: deleting.DeletionRevision})
+	unfenced, latestDate, err := g.fenceEmptyBucket(ctx, Bucket{Bucket: deleting, revision: deleting.DeletionRevision}, checkEmpty)
 	if err != nil {
 		// If the abort fails, the coordinator clears Deleting after a timeout.
 		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), deleting)
@@ -143,7 +155,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
 // epoch after the one read here starts with Deleting set, so it gets no write.
 // unfenced is the standby if that could not be fenced too, and otherwise zero.
 // latestDate, in Unix seconds, bounds the dates that the primary has seen in the bucket.
-func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenced topology.Site, latestDate int64, err error) {
+func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket, checkEmpty emptinessCheck) (unfenced topology.Site, latestDate int64, err error) {
 	configuration, err := g.control.Refresh(ctx)
 	if err != nil {
 		return 0, 0, newUnavailableError(err)
@@ -155,7 +167,7 @@ func (g *Gateway) fenceEmptyBucket(ctx context.Context, deleting Bucket) (unfenc
 	if latestDate, err = g.fenceBucket(ctx, primary, deleting.ID, deleting.DeletionRevision); err != nil {
 		return 0, 0, newUnavailableError(fmt.Errorf("fence bucket %q: %w", deleting.Name, err))
 	}
-	if err := g.checkEmpty(ctx, primary, deleting); err != nil {
+	if err := checkEmpty(ctx, primary, deleting); err != nil {
 		return 0, 0, err
 	}
 	// The standby takes no writes, and fenceDeletions can add its fence later, so
@@ -185,6 +197,18 @@ func (g *Gateway) fenceBucket(ctx context.Context, cluster topology.Site, bucket
 		return 0, err
 	}
 	return slices.Max(dates), nil
+}
+
+func (g *Gateway) checkUnused(ctx context.Context, cluster topology.Site, bucket Bucket) error {
+	bucket.Cluster = cluster
+	page, err := g.ListUploads(ctx, bucket, ListQuery{Limit: 1})
+	if err != nil {
+		return err
+	}
+	if len(page.Uploads) > 0 {
+		return ErrBucketNotEmpty
+	}
+	return g.checkEmpty(ctx, cluster, bucket)
 }
 
 func (g *Gateway) checkEmpty(ctx context.Context, cluster topology.Site, bucket Bucket) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/shard/shardrpc"
 	"github.com/epochstore/epochstore/internal/tools/require"
@@ -18,6 +19,17 @@ func TestDeleteBucketSeesWriteThatRacesItsStart(t *testing.T) {
 		h.control.afterDeletionBegins = func() { require.Value(h.putData("raced", nil, Condition{})) }
 		h.requireError(h.DeleteBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
 		require.Value(h.DeleteObject(h.ctx, h.bucket, "raced", Condition{})) // The fence no longer applies.
+	})
+}
+
+func TestDeleteUnusedBucketSeesUploadThatRacesItsStart(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var upload WriteResult
+		h.control.afterDeletionBegins = func() {
+			upload = require.Value(h.CreateUpload(h.ctx, h.bucket, "raced", Metadata{}, object.Checksum{}, Condition{}))
+		}
+		h.requireError(h.DeleteUnusedBucket(h.ctx, h.bucket), ErrBucketNotEmpty)
+		require.Value(h.GetUpload(h.ctx, h.bucket, "raced", upload.UploadID))
 	})
 }
 

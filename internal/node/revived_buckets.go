@@ -37,7 +37,7 @@ func (n *Node) startRevivedBucketDeletion() error {
 func (n *Node) deleteRevivedBucket(ctx context.Context, drained *control.Configuration, revived *control.Bucket) error {
 	bucket, err := n.gateway.ResolveBucket(ctx, revived.Name)
 	if err == nil && bucket.ID == revived.ID {
-		err = n.deleteUnusedBucket(ctx, bucket)
+		err = n.gateway.DeleteUnusedBucket(ctx, bucket) // An open upload may be later than the original deletion.
 	}
 	switch {
 	case errors.Is(err, gateway.ErrNoSuchBucket): // Another voter has deleted it.
@@ -46,16 +46,4 @@ func (n *Node) deleteRevivedBucket(ctx context.Context, drained *control.Configu
 		_, err = n.control.Submit(ctx, control.KeepRevivedBucket{ID: revived.ID, Epoch: drained.Epoch})
 	}
 	return err
-}
-
-// deleteUnusedBucket is DeleteBucket, except that an open upload, which may be later than the bucket's deletion, counts as an object.
-func (n *Node) deleteUnusedBucket(ctx context.Context, bucket gateway.Bucket) error {
-	page, err := n.gateway.ListUploads(ctx, bucket, gateway.ListQuery{Limit: 1})
-	if err != nil {
-		return err
-	}
-	if len(page.Uploads) > 0 {
-		return gateway.ErrBucketNotEmpty
-	}
-	return n.gateway.DeleteBucket(ctx, bucket)
 }

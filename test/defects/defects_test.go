@@ -66,7 +66,7 @@ func TestChaosCatchesDefects(t *testing.T) {
 		}, []string{"jump-clock"}},
 		"no listing after the bucket fence": {patch{
 			"internal/gateway/bucket.go",
-			"err := g.checkEmpty(ctx, primary, deleting);",
+			"err := checkEmpty(ctx, primary, deleting);",
 			"err := error(nil);",
 		}, []string{"jump-clock"}},
 	} {

@@ -261,6 +261,16 @@ func (d *deployment) waitForStatus(check func(*admin.Status) error) error {
 
 func (d *deployment) waitUntilReplicated() error { return d.waitForStatus(chaos.CheckReplicated) }
 
+// waitUntilDrained is waitUntilReplicated, and also waits for the drain of every earlier epoch.
+func (d *deployment) waitUntilDrained() error {
+	return d.waitForStatus(func(status *admin.Status) error {
+		if len(status.UndrainedEpochs) > 0 {
+			return fmt.Errorf("epochs %v are undrained", status.UndrainedEpochs)
+		}
+		return chaos.CheckReplicated(status)
+	})
+}
+
 // findPrimary returns the owner of the latest epoch, or any cluster if no node answers.
 func (d *deployment) findPrimary() topology.Site {
 	status, err := d.admin.GetStatus(context.Background())

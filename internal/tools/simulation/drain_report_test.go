@@ -49,7 +49,7 @@ func TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew(t *testing.T) {
 			f.requireStatus(site, s3client.Request{Method: http.MethodPut, Key: "key"}, http.StatusOK, "a PUT")
 		}
 		f.startStoppedMachines()
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		if covered := require.Value(f.admin.GetDrainReport(f.t.Context(), skippedEpoch, 1)).CoveredEpochs; !slices.Equal(covered, []object.Epoch{unknownEpoch}) {
 			f.t.Errorf("the report of epoch %d names the epochs %v, expected %d", skippedEpoch, covered, unknownEpoch)
 		}

@@ -34,7 +34,7 @@ func (d *deployment) forceAlone(site topology.Site) {
 
 // checkStatusAfterDrain returns an error unless a GET of key on cluster b has the expected status after the drain.
 func (f bucketFixture) checkStatusAfterDrain(key string, expected int) error {
-	require.NoError(f.t, f.waitUntilReplicated())
+	require.NoError(f.t, f.waitUntilDrained())
 	client := require.Value(s3client.New(f.config.GetEndpoints(topology.ClusterB)[0], f.makeWorkloadOptions("", nil).Client))
 	defer client.CloseIdleConnections()
 	var response s3client.Response

@@ -98,3 +98,24 @@ func TestSkippedEpochsHoldUpEveryOlderBucket(t *testing.T) {
 	s.expectDeletionResult("older", nil)
 	s.expectDeletionResult("newer", nil)
 }
+
+// The record of epoch 1 also stands for the epochs of cluster a that the forced failover skipped.
+func TestUndrainedEpochCoversTheEpochsSkippedAfterIt(t *testing.T) {
+	s := newTestState(t)
+	s.createBucket("empty")
+	forced, err := s.ForceFailover(b, s.ListNodes(b))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Configuration = forced
+	s.expectResult(ActivateEpoch{Epoch: s.Pending.Epoch}, nil)
+	s.expectResult(RecordShipped{Cluster: b, Through: s.Epoch - 1}, nil)
+	s.expectEpochs(EpochUndrained, 1)
+	if keys := s.FindUndrainedKeys(&Bucket{ID: 99, CreationEpoch: 3}); !keys.IsWholeBucket {
+		t.Errorf("a bucket from skipped epoch 3 has the undrained keys %+v, expected the whole bucket", keys)
+	}
+	s.BacklogSummaries = map[topology.Site]object.BacklogSummary{a: {Through: s.Epoch - 2}}
+	s.expectDeletionResult("empty", ErrUndrained)
+	s.recordSummary(a, s.Epoch-1)
+	s.expectDeletionResult("empty", nil)
+}

@@ -53,3 +53,23 @@ func TestOnlyALaggingClusterMayServeARevokedVersion(t *testing.T) {
 		t.Error("the cluster that acknowledged the revocation gives no error")
 	}
 }
+
+// Cluster b revokes the key while it has only version 1, and then serves the versions that drain in as public.
+func TestRevokedVersionThatDrainsInIsReportedAsPublished(t *testing.T) {
+	var key VersionedKey
+	inA, inB := &Operation{Cluster: topology.ClusterA}, &Operation{Cluster: topology.ClusterB}
+	versions := []ObjectVersion{{ID: "1"}, {ID: "2"}, {ID: "3"}}
+	for _, version := range versions {
+		key.RecordAddition(inA, version, PublicACL)
+	}
+	key.RecordEdit(inB, VersionEdit{Register: ACLIndex, Value: PrivateACL, FoundID: "1"})
+	for _, version := range versions {
+		expected := "cluster b publishes the private version " + version.ID
+		if err := key.CheckValue(inB, version, ACLIndex, PublicACL); err == nil || err.Error() != expected {
+			t.Errorf("a public read during the drain gives the error %v, expected %q", err, expected)
+		}
+		if err := key.CheckValue(inB, version, ACLIndex, PrivateACL); err != nil {
+			t.Errorf("a private read of version %s gives the error %v, expected nil", version.ID, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/epochstore/epochstore/internal/node"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -146,6 +148,44 @@ func TestUploadLimitFollowsTheFullestReplica(t *testing.T) {
 				break
 			}
 			time.Sleep(250 * time.Millisecond)
+		}
+		for _, m := range machines {
+			m.process.trap.Store(nil)
+			m.logAvailableBytes.Store(0)
+		}
+	})
+}
+
+// The load is that of TestUploadsBeyondTheRateOfPackingGetSlowDown, on log disks whose free space shrinks as the log grows.
+func TestSustainedOverloadGetsSlowDownBeforeTheLogFillsItsDisk(t *testing.T) {
+	runPackingTest(t, func(f packingFixture) {
+		// Without a limit, these uploads would exceed capacityBytes.
+		const capacityBytes, uploadCount = 4 << 20, 1000
+		machines, isUploadAccepted := f.listMachines(topology.ClusterA), f.startSlowPacking(reserveBytes+capacityBytes)
+		var firstRefusal, refusalCount int
+		var maxLogBytes int64
+		for index := range uploadCount {
+			for _, m := range machines {
+				var logBytes int64
+				for _, path := range m.listFiles(node.LogDirectory, ".log") {
+					if info, err := m.disk.Stat(path); err == nil { // The log may have removed the segment.
+						logBytes += info.Size()
+					}
+				}
+				maxLogBytes = max(maxLogBytes, logBytes)
+				m.logAvailableBytes.Store(uint64(reserveBytes + capacityBytes - logBytes))
+			}
+			if !isUploadAccepted(fmt.Sprint("upload", index)) { // A 507 fails the test.
+				firstRefusal, refusalCount = cmp.Or(firstRefusal, index+1), refusalCount+1
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		f.t.Logf("%d refusals from upload %d, and at most %d bytes of log", refusalCount, firstRefusal, maxLogBytes)
+		if minFirstRefusal := capacityBytes / 4 / packedBodySize; firstRefusal < minFirstRefusal {
+			f.t.Errorf("the first of %d refusals was of upload %d, expected one from upload %d on", refusalCount, firstRefusal, minFirstRefusal)
+		}
+		if maxLogBytes >= capacityBytes {
+			f.t.Errorf("the log reached %d bytes, expected less than the capacity of %d", maxLogBytes, capacityBytes)
 		}
 		for _, m := range machines {
 			m.process.trap.Store(nil)

@@ -51,12 +51,25 @@ type lifecycleScanner struct {
 	completedRevisions scanRevisions                   // Of a configuration whose buckets have all been scanned on day.
 }
 
-// scanRevisions changes with the buckets' rules and with their undrained keys.
-type scanRevisions struct{ catalog, configuration uint64 }
+// scanRevisions changes with the buckets' rules, their undrained keys and the shard's reconciliation.
+type scanRevisions struct {
+	catalog, configuration uint64
+	unreconciledEpoch      object.Epoch
+}
 
-// holdsActiveEpoch reports whether the shard may issue versions in the epoch of configuration.
+// holdsActiveEpoch reports whether the shard may issue versions in the epoch of configuration. A restored shard must be reconciled first.
 func (w *worker) holdsActiveEpoch(configuration *control.Configuration) bool {
-	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch
+	return w.Shard.HoldsEpoch() && w.Shard.GetEpoch() == configuration.Epoch && w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation())
+}
+
+// findUnreconciledEpoch returns the epoch of the primary's forced failover while the shard may
+// hold older versions whose tombstones the peer has collected. Otherwise it returns zero.
+func (w *worker) findUnreconciledEpoch(configuration *control.Configuration) object.Epoch {
+	primary, peer := configuration.Clusters[configuration.GetPrimary()], configuration.Clusters[configuration.GetPrimary().GetPeer()]
+	if primary == nil || w.Shard.IsReconciled(primary.ForcedIncarnation) || peer.Rebuilding { // A rebuild discards the peer's deletes.
+		return 0
+	}
+	return object.Epoch(primary.ForcedIncarnation) // At least the forced epoch: see RequestCompleteCopy.
 }
 
 func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
@@ -74,7 +87,7 @@ func (l *lifecycleScanner) expireVersions(ctx context.Context) error {
 		l.startDay(day)
 		l.epoch = configuration.Epoch
 	}
-	revisions := scanRevisions{catalog: configuration.CatalogRevision, configuration: configuration.Revision}
+	revisions := scanRevisions{catalog: configuration.CatalogRevision, configuration: configuration.Revision, unreconciledEpoch: l.findUnreconciledEpoch(configuration)}
 	if l.completedRevisions == revisions {
 		return nil
 	}
@@ -99,7 +112,8 @@ func (l *lifecycleScanner) scanBucket(ctx context.Context, id object.BucketID) e
 			return control.ErrNotPrimary
 		}
 		bucket := configuration.FindBucketByID(id)
-		if bucket == nil {
+		// A stale version would make the one beneath it noncurrent. Without versioning, expiring a stale object only repeats its delete.
+		if bucket == nil || bucket.Versioning != "" && bucket.CreationEpoch < l.findUnreconciledEpoch(configuration) {
 			return nil
 		}
 		if undrainedKeys := configuration.FindUndrainedKeys(bucket); l.scans[id] == nil || l.scans[id].isOutdated(bucket, undrainedKeys) {

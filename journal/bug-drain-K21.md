@@ -14,7 +14,7 @@ Dropping the entry would report a lost write as drained, and a stable version ab
 are unchanged, and the epoch stays undrained. DeleteBucket and expiry need less than a drain: that no unshipped change exists for one bucket or one key.
 
 A shard whose drain has stalled now scans its backlog and reports the buckets and key hashes in it. An ended epoch gains no changes, so a late report is still a superset.
-The control group records the union on the same evidence as a drain: a report from every shard, and no complete copy outstanding. DeleteBucket waits only for a bucket in
+The control group records the union on the same evidence as a drain: a report from every shard, and no complete copy outstanding (narrowed by [drain-K21-forced](bug-drain-K21-forced.md)). DeleteBucket waits only for a bucket in
 that summary, and expiry only for a key in it (`TestLostBodyDoesNotBlockTheExpiryOfAnotherKey`). The summary is [bounded](../docs/replication.md#what-waits-for-a-drain); beyond its bounds, more waits.
 Only new commands and fields have this effect, so a refused DeleteBucket in an older log is still refused at replay.
 

@@ -10,7 +10,7 @@ import (
 )
 
 // RevivedBucket is a bucket that a replaced control group had deleted. The primary
-// deletes it again once every epoch has drained, unless it has objects or open uploads by then,
+// deletes it again once no undrained epoch can have changed it, unless it has objects or open uploads by then,
 // or that group has created another bucket of its name.
 type RevivedBucket struct {
 	ID object.BucketID `json:"id"`

@@ -86,4 +86,6 @@ func (s *KeySummary) setHashes(bucket BucketID, hashes []uint32) {
 type BacklogSummary struct {
 	Through Epoch      `json:"through"`
 	Keys    KeySummary `json:"keys"`
+	// PeerIncarnation is set in the summary of one shard. Keys includes every record that the copy to that incarnation has yet to ship.
+	PeerIncarnation uint64 `json:"peer_incarnation,omitempty"`
 }

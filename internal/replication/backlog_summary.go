@@ -22,7 +22,7 @@ const (
 // group can permit DeleteBucket and expiry for all others. A drain that advances is not scanned.
 type backlogSummarizer struct {
 	*worker
-	previousCount int64 // Of the entries of ended epochs, at the previous call of summarizeStalledBacklog.
+	previousCount int64 // Of the entries of ended epochs and of a complete copy, at the previous call of summarizeStalledBacklog.
 	nextScanAt    time.Time
 }
 
@@ -33,7 +33,7 @@ func (s *backlogSummarizer) summarizeStalledBacklog(ctx context.Context) error {
 	}
 	var entryCount int64
 	for _, counters := range status.Counters {
-		if counters.Epoch > 0 && counters.Epoch < status.Version.Epoch {
+		if (counters.Epoch > 0 || status.IsCopying) && counters.Epoch < status.Version.Epoch {
 			entryCount += counters.BacklogObjects
 		}
 	}
@@ -43,7 +43,7 @@ func (s *backlogSummarizer) summarizeStalledBacklog(ctx context.Context) error {
 	switch {
 	case !configuration.HasUndrainedEpoch() || status.Shipped.GetLastEndedEpoch()+1 >= status.Version.Epoch:
 		s.Shard.SetBacklogSummary(nil)
-	case isStalled && !status.IsCopying && s.isReconciled() && configuration.ClusterVersion >= release.VersionKeyUnits && time.Now().After(s.nextScanAt):
+	case isStalled && s.isReconciled() && configuration.ClusterVersion >= release.VersionKeyUnits && time.Now().After(s.nextScanAt):
 		return s.scanBacklog(scheduler.WithClass(ctx, scheduler.ClassDrain), status.Version.Epoch-1)
 	}
 	return nil
@@ -51,13 +51,17 @@ func (s *backlogSummarizer) summarizeStalledBacklog(ctx context.Context) error {
 
 // scanBacklog publishes the summary of the epochs up to through. The shard must have logged a later epoch.
 func (s *backlogSummarizer) scanBacklog(ctx context.Context, through object.Epoch) error {
+	copyProgress := s.Shard.GetCopyProgress() // Before the cursor opens, so that the cursor has every entry of this copy.
+	if copyProgress.IsScanning {
+		return nil // The peer may lack records that have no entry yet.
+	}
 	cursor, err := s.Shard.OpenBacklogCursor()
 	if err != nil {
 		return err
 	}
-	summary := &object.BacklogSummary{Through: through}
+	summary := &object.BacklogSummary{Through: through, PeerIncarnation: copyProgress.PeerIncarnation}
 	addEntry := func(entry *shard.DirtyEntry) {
-		if entry.GetEpoch() <= through {
+		if entry.GetEpoch() <= through { // The entries of a copy have epoch 0.
 			summary.Keys.AddKey(entry.Key)
 		}
 	}

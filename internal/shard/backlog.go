@@ -12,6 +12,9 @@ func (s *Shard) SetBacklogSummary(summary *object.BacklogSummary) { s.backlogSum
 // GetBacklogSummary returns the argument of the last SetBacklogSummary, or nil.
 func (s *Shard) GetBacklogSummary() *object.BacklogSummary { return s.backlogSummary.Load() }
 
+// GetCopyProgress returns the state of the shard's last complete copy.
+func (s *Shard) GetCopyProgress() CopyProgress { return s.published.Load().Copy }
+
 // GetBacklogAge returns the age of the oldest unshipped change, or zero if there is none.
 // now must be a wall clock of the shard's own cluster, because the clusters' clocks may differ.
 func (s *Status) GetBacklogAge(now time.Time) time.Duration {

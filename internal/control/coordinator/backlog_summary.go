@@ -20,8 +20,13 @@ func (v *view) planBacklogSummary(cluster topology.Site) control.Command {
 	}
 	reports, peer := v.getShards(cluster), c.Clusters[cluster.GetPeer()]
 	for shard := range topology.ShardID(c.ShardCount) {
-		switch report, found := reports[shard]; {
-		case !found || report.CopiedIncarnation < uint64(peer.GetShardIncarnation(shard)): // The peer may lack any record.
+		report, found := reports[shard]
+		coveredIncarnation := report.CopiedIncarnation
+		if report.BacklogSummary != nil { // During a copy, Shipped is zero and the summary has the remaining keys.
+			coveredIncarnation = max(coveredIncarnation, report.BacklogSummary.PeerIncarnation)
+		}
+		switch {
+		case !found || coveredIncarnation < uint64(peer.GetShardIncarnation(shard)): // The peer may lack any record.
 			return nil
 		case report.Shipped.GetLastEndedEpoch() >= summary.Through:
 		case report.BacklogSummary == nil || report.BacklogSummary.Through < summary.Through:

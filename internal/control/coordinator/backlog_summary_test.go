@@ -37,6 +37,15 @@ func TestBacklogSummaryNeedsEvidenceFromEveryShard(t *testing.T) {
 	if command.Summary.Through != 1 || !command.Summary.Keys.ContainsBucket(7) {
 		t.Fatalf("the command is %+v, expected a summary of epoch 1 with bucket 7", command)
 	}
+	stallCopy := func(summaryIncarnation uint64) change {
+		return func(c *control.Configuration, r *controlrpc.NodeReport) {
+			c.Clusters[topology.ClusterB].ForcedIncarnation = 2
+			r.Shards[0].CopiedIncarnation, r.Shards[0].BacklogSummary.PeerIncarnation, r.Shards[1].CopiedIncarnation = 0, summaryIncarnation, 2
+		}
+	}
+	if planned, _ := planAfter(stallCopy(2)).(control.RecordBacklogSummary); !planned.Summary.Keys.ContainsBucket(7) {
+		t.Errorf("the command for a stalled copy is %+v, expected a summary with bucket 7", planned)
+	}
 	for name, applyChange := range map[string]change{
 		"silent shard":    func(_ *control.Configuration, r *controlrpc.NodeReport) { r.Shards = r.Shards[:1] },
 		"unscanned shard": func(_ *control.Configuration, r *controlrpc.NodeReport) { r.Shards[1].Shipped = object.Version{} },
@@ -45,6 +54,7 @@ func TestBacklogSummaryNeedsEvidenceFromEveryShard(t *testing.T) {
 		"copy not started": func(c *control.Configuration, _ *controlrpc.NodeReport) {
 			c.Clusters[topology.ClusterB].ForcedIncarnation = 2
 		},
+		"summary before copy":   stallCopy(1),
 		"older cluster version": func(c *control.Configuration, _ *controlrpc.NodeReport) { c.ClusterVersion-- },
 		"already recorded": func(c *control.Configuration, _ *controlrpc.NodeReport) {
 			c.BacklogSummaries = map[topology.Site]object.BacklogSummary{topology.ClusterA: command.Summary}

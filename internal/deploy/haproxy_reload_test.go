@@ -36,21 +36,26 @@ func runReloadTest(t *testing.T, test func(*testing.T, reloadFixture)) {
 			t.Parallel()
 			f := reloadFixture{primary: new(mockNode), standby: new(mockNode)}
 			f.primary.isPrimary.Store(true)
-			nodes := []*mockNode{f.primary, f.standby}
-			for _, node := range nodes {
+			for _, node := range []*mockNode{f.primary, f.standby} {
 				node.Server = startServer(node)
 				t.Cleanup(node.Close)
 			}
-			var settings config.S3
-			authorityPath := filepath.Join(t.TempDir(), "ca.crt")
-			if certificate := f.primary.Certificate(); certificate != nil {
-				settings = config.S3{CertificateFile: "node.crt", Domain: certificate.DNSNames[0]}
-				require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), 0o600))
-			}
-			f.address, f.process = startHAProxyProcess(t, nodes, settings, "@system-ca", authorityPath, " ssl crt certificates/s3.crt alpn http/1.1", "")
+			f.startProcess(t)
 			test(t, f)
 		})
 	}
+}
+
+// startProcess starts HAProxy in front of the two nodes. Its clients use HTTP even if the nodes serve HTTPS.
+func (f *reloadFixture) startProcess(t *testing.T, replacements ...string) {
+	var settings config.S3
+	authorityPath := filepath.Join(t.TempDir(), "ca.crt")
+	if certificate := f.primary.Certificate(); certificate != nil {
+		settings = config.S3{CertificateFile: "node.crt", Domain: certificate.DNSNames[0]}
+		require.NoError(t, os.WriteFile(authorityPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), 0o600))
+	}
+	replacements = append(replacements, "@system-ca", authorityPath, " ssl crt certificates/s3.crt alpn http/1.1", "")
+	f.address, f.process = startHAProxyProcess(t, []*mockNode{f.primary, f.standby}, settings, replacements...)
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

@@ -3,8 +3,9 @@ local hold_timeout_milliseconds = 30000
 local poll_milliseconds = 100
 -- A node is frozen once its health checks have timed out for this long.
 local frozen_timeout_seconds = 5
--- These are "inter", "timeout check" and "fall" of haproxy.cfg.
+-- These are "inter", "timeout connect", "timeout check" and "fall" of haproxy.cfg.
 local check_interval_milliseconds = 250
+local connect_timeout_seconds = 1
 local check_timeout_seconds = 1
 local check_failure_limit = 2
 local uses_https = {{.UsesHTTPS}}
@@ -41,41 +42,55 @@ end
 
 -- Returns the status line of a health check, or nil. The check does not verify the node's certificate, but requests do.
 local function request_health(socket, address)
-    socket:settimeout(check_timeout_seconds)
+    socket:settimeout(connect_timeout_seconds)
     local connect = uses_https and socket.connect_ssl or socket.connect
     local host, port = address:match("^(.*):(%d+)$")
-    return host
-        and connect(socket, host, tonumber(port))
-        and socket:send("GET /_epochstore/health/primary HTTP/1.0\r\n\r\n")
-        and socket:receive("*l")
+    if not host or not connect(socket, host, tonumber(port)) then
+        return nil
+    end
+    socket:settimeout(check_timeout_seconds)
+    return socket:send("GET /_epochstore/health/primary HTTP/1.0\r\n\r\n") and socket:receive("*l")
 end
 
 local has_timed_out_by_server = {}
 
--- Checks one node until the last client has gone. Further checks would keep the process from exiting.
+-- Checks one node whenever HAProxy cannot. HAProxy ends its checks in a process that a reload has replaced. It also
+-- allows a check only "inter" for the TCP and TLS handshakes, which is too short for a distant or busy node.
 local function run_health_checks(name, server)
-    local failure_count = 0
-    while core.get_info().CurrConns > 0 do
-        local socket, started_at = core.tcp(), get_time_seconds()
-        local has_returned, status_line = pcall(request_health, socket, server:get_addr())
-        socket:close()
-        status_line = has_returned and status_line or ""
-        has_timed_out_by_server[name] = status_line == "" and get_time_seconds() - started_at > 0.9 * check_timeout_seconds
-        failure_count = status_line:find("^HTTP/1%.%d 200") and 0 or failure_count + 1
-        if failure_count == 0 then
-            server:check_force_up()
-        elseif failure_count >= check_failure_limit then
-            server:check_force_down()
+    local failure_count, is_slow = 0, false
+    local info = core.get_info()
+    -- Checks after the last client has gone would keep a replaced process from exiting.
+    while info.Stopping == 0 or info.CurrConns > 0 do
+        if info.Stopping ~= 0 or is_slow or (server:get_stats().check_status or ""):find("L[46]TOUT") then
+            local socket, started_at = core.tcp(), get_time_seconds()
+            local has_returned, status_line = pcall(request_health, socket, server:get_addr())
+            socket:close()
+            local elapsed_seconds = get_time_seconds() - started_at
+            status_line = has_returned and status_line or ""
+            has_timed_out_by_server[name] = status_line == "" and elapsed_seconds > 0.9 * check_timeout_seconds
+            failure_count = status_line:find("^HTTP/1%.%d 200") and 0 or failure_count + 1
+            if status_line ~= "" then
+                is_slow = elapsed_seconds * 1000 >= check_interval_milliseconds
+            end
+            if is_slow or info.Stopping ~= 0 then
+                server:check_disable()
+                if failure_count == 0 then
+                    server:check_force_up()
+                elseif failure_count >= check_failure_limit then
+                    server:check_force_down()
+                end
+            else
+                server:check_enable()
+            end
+        else
+            failure_count, has_timed_out_by_server[name] = 0, nil
         end
         core.msleep(check_interval_milliseconds)
+        info = core.get_info()
     end
 end
 
--- A process that a reload has replaced keeps its connections, but HAProxy ends its health checks. This continues them.
 core.register_task(function()
-    while core.get_info().Stopping == 0 do
-        core.msleep(poll_milliseconds)
-    end
     for name, server in pairs(core.backends["primary"].servers) do
         if name ~= "hold" then
             core.register_task(function() run_health_checks(name, server) end)

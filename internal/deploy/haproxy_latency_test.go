@@ -1,0 +1,97 @@
+//go:build interop
+
+package deploy
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochstore/epochstore/internal/tools/require"
+)
+
+// startTLSNode starts a standby that calls beforeHandshake for each connection, and beforeResponse for each request.
+func startTLSNode(t *testing.T, beforeHandshake, beforeResponse func()) *mockNode {
+	node := new(mockNode)
+	node.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		beforeResponse()
+		node.ServeHTTP(writer, request)
+	}))
+	node.Config.ErrorLog = log.New(io.Discard, "", 0) // HAProxy resets the connections of its checks.
+	node.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		beforeHandshake()
+		return nil, nil
+	}}
+	node.StartTLS()
+	t.Cleanup(node.Close)
+	return node
+}
+
+// startDistantFixture has a near primary, and a standby that delays each handshake and each response while isDistant is set.
+// Each delay exceeds "inter", and their sum exceeds "timeout check".
+func startDistantFixture(t *testing.T) (f reloadFixture, isDistant *atomic.Bool) {
+	isDistant = new(atomic.Bool)
+	isDistant.Store(true)
+	addDelay := func() {
+		if isDistant.Load() {
+			time.Sleep(510 * time.Millisecond)
+		}
+	}
+	f.primary, f.standby = startTLSNode(t, func() {}, func() {}), startTLSNode(t, addDelay, addDelay)
+	f.primary.isPrimary.Store(true)
+	// This header distinguishes HAProxy's own checks from those of haproxy.lua.
+	f.startProcess(t, "http-check expect", "http-check send-state\n    http-check expect")
+	return f, isDistant
+}
+
+// switchPrimary returns once HAProxy has applied the result of two health checks of each node.
+func switchPrimary(t *testing.T, previous, next *mockNode) {
+	previous.isPrimary.Store(false)
+	next.isPrimary.Store(true)
+	failedCount, passedCount := countHealthChecks(previous), countHealthChecks(next)
+	waitUntil(t, "both nodes have been checked again", func() bool { return failedCount.Load() > 2 && passedCount.Load() > 2 })
+}
+
+func TestDistantClusterIsFollowed(t *testing.T) {
+	t.Parallel()
+	f, _ := startDistantFixture(t)
+	switchPrimary(t, f.primary, f.standby)
+	requireStatus(t, sendRequest(t, f.address, "PUT /photos/key", 100), http.StatusOK)
+	switchPrimary(t, f.standby, f.primary)
+	for range 2 { // HAProxy does not repeat a body of this size.
+		requireStatus(t, sendRequest(t, f.address, "PUT /photos/key", 60_000), http.StatusOK)
+	}
+}
+
+func TestReplacedProcessFollowsADistantCluster(t *testing.T) {
+	t.Parallel()
+	f, _ := startDistantFixture(t)
+	connection := sendUploadHead(t, f.address)
+	requireStatus(t, sendRequest(t, f.address, "GET /photos/key", 0), http.StatusOK) // HAProxy accepts in order.
+	f.replaceProcess(t)
+	switchPrimary(t, f.primary, f.standby)
+	_, err := fmt.Fprint(connection, "body")
+	require.NoError(t, err)
+	requireStatus(t, connection, http.StatusOK)
+}
+
+func TestBuiltInChecksResumeOnceANodeIsFast(t *testing.T) {
+	t.Parallel()
+	f, isDistant := startDistantFixture(t)
+	switchPrimary(t, f.primary, f.standby)
+	var hasBuiltInCheck atomic.Bool
+	f.standby.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
+		if request.Header.Get("x-haproxy-server-state") != "" {
+			hasBuiltInCheck.Store(true)
+		}
+		return false
+	}))
+	isDistant.Store(false)
+	waitUntil(t, "HAProxy's own check has reached the node", hasBuiltInCheck.Load)
+}

@@ -20,11 +20,14 @@ import (
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
-// startHoldingHAProxy sends every request to the server "hold", as after a connection failure on each node.
+// holdServerReplacements send every request to the server "hold", as after a connection failure on each node.
+var holdServerReplacements = []string{
+	"acl is_health_check path_beg /_epochstore/health/", "acl is_health_check always_true",
+	"    server hold ", "    use-server hold if TRUE\n    server hold ",
+}
+
 func startHoldingHAProxy(t *testing.T, successor *mockNode, replacements ...string) string {
-	return startHAProxy(t, []*mockNode{successor}, config.S3{}, append(replacements,
-		"acl lacks_primary nbsrv(primary_nodes) eq 0", "acl lacks_primary always_false",
-		"    server hold ", "    use-server hold if TRUE\n    server hold ")...)
+	return startHAProxy(t, []*mockNode{successor}, config.S3{}, append(replacements, holdServerReplacements...)...)
 }
 
 func TestHoldServerDeliversUploadsOfAnySize(t *testing.T) {

@@ -173,3 +173,28 @@ func TestReplacedProcessKeepsRequestToStoppingNode(t *testing.T) {
 		requireStatus(t, connection, http.StatusOK)
 	})
 }
+
+func TestReplacedProcessKeepsHoldingRequests(t *testing.T) {
+	t.Parallel()
+	for frontend, replacements := range map[string][]string{"s3": nil, "hold": holdServerReplacements} {
+		t.Run(frontend, func(t *testing.T) {
+			t.Parallel()
+			f := reloadFixture{primary: startMockNode(t, false), standby: startMockNode(t, false)}
+			f.startProcess(t, replacements...)
+			connections := []net.Conn{sendRequest(t, f.address, "GET /photos/key", 0), sendRequest(t, f.address, "PUT /photos/key", 60_000)}
+			requireStatus(t, sendRequest(t, f.address, "GET /_epochstore/health/primary", 0), http.StatusServiceUnavailable) // HAProxy accepts in order.
+			waitForHealthChecks(t, f.standby)
+			f.replaceProcess(t)
+			waitForHealthChecks(t, f.standby)
+			f.standby.isPrimary.Store(true)
+			for _, connection := range connections {
+				requireStatus(t, connection, http.StatusOK)
+			}
+		})
+	}
+}
+
+func waitForHealthChecks(t *testing.T, node *mockNode) {
+	count := countHealthChecks(node)
+	waitUntil(t, "the node has been checked 4 times", func() bool { return count.Load() >= 4 })
+}

@@ -10,22 +10,38 @@ local check_timeout_seconds = 1
 local check_failure_limit = 2
 local uses_https = {{.UsesHTTPS}}
 
+local node_servers = {}
+
 -- HAProxy starts with every server up, including those of the standby.
 core.register_init(function()
     for name, server in pairs(core.backends["primary"].servers) do
         if name ~= "hold" then
+            node_servers[name] = server
             server:check_force_down()
         end
     end
 end)
 
--- Holds a request until a node is primary or a reload replaces this process. Sets txn.may_be_abandoned
+-- This is the ACL "has_primary" of haproxy.cfg.
+local function has_primary(fetches)
+    if fetches:stopping() == 0 then
+        return fetches:nbsrv("primary_nodes") > 0
+    end
+    for name in pairs(node_servers) do
+        if fetches:srv_is_up("primary/" .. name) == 1 then
+            return true
+        end
+    end
+    return false
+end
+
+-- Holds a request until a node is primary. Sets txn.may_be_abandoned
 -- if a part of the body is still in the socket, where it would hide that the client has closed it.
 core.register_action("wait_for_primary", { "http-req" }, function(transaction)
     local fetches = transaction.f
     for _ = 1, hold_timeout_milliseconds // poll_milliseconds do
         core.msleep(poll_milliseconds)
-        if fetches:nbsrv("primary_nodes") > 0 or fetches:stopping() == 1 then
+        if has_primary(fetches) then
             break
         end
     end
@@ -91,10 +107,8 @@ local function run_health_checks(name, server)
 end
 
 core.register_task(function()
-    for name, server in pairs(core.backends["primary"].servers) do
-        if name ~= "hold" then
-            core.register_task(function() run_health_checks(name, server) end)
-        end
+    for name, server in pairs(node_servers) do
+        core.register_task(function() run_health_checks(name, server) end)
     end
 end)
 

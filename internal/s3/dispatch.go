@@ -34,6 +34,7 @@ func (s *Server) handleRequest(http *fasthttp.RequestCtx) {
 	_ = http.SetWriteDeadline(time.Time{})
 	getConnection(http).awaitsProxy = false
 	r := s.acquireRequest(http)
+	r.hasSentContinue = http.Request.MayContinue()
 	r.finishResponse(r.serveRequest())
 	s.releaseRequest(r)
 }

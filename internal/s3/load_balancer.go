@@ -40,6 +40,9 @@ func (r *request) regulateRepetition(err error) {
 		return
 	}
 	switch {
+	case r.hasSentContinue:
+		// HAProxy frees its copy of a request at an interim response, and would repeat an empty request.
+		r.http.SetStatusCode(fasthttp.StatusTooManyRequests)
 	case errors.Is(err, gateway.ErrOverloaded), errors.Is(err, gateway.ErrUnavailable):
 		// Repetitions would multiply the overload, or the wait for an unavailable shard.
 		r.http.SetStatusCode(fasthttp.StatusTooManyRequests)

@@ -26,10 +26,12 @@ func (r *request) startInterimResponses() (stop func()) {
 	}
 	connection, stopped := r.http.Conn(), make(chan struct{})
 	var sender sync.WaitGroup
+	var hasSent bool
 	sender.Go(func() {
 		for {
 			select {
 			case <-time.After(interimResponseInterval - time.Since(r.startedAt)%interimResponseInterval):
+				hasSent = true
 				_, _ = io.WriteString(connection, "HTTP/1.1 100 Continue\r\n\r\n") // If it fails, so does the next probe.
 			case <-stopped:
 				return
@@ -39,6 +41,7 @@ func (r *request) startInterimResponses() (stop func()) {
 	return func() {
 		close(stopped)
 		sender.Wait()
+		r.hasSentContinue = r.hasSentContinue || hasSent
 	}
 }
 

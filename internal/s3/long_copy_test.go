@@ -71,3 +71,28 @@ func TestLongCopyOutlastsTheHeaderTimeoutOfItsClient(t *testing.T) {
 		knownbug.ExpectFailure(t, "clients-06-header-timeout", clientError)
 	})
 }
+
+func TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition(t *testing.T) {
+	for duration, expected := range map[time.Duration]int{time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusTooManyRequests} {
+		synctest.Test(t, func(t *testing.T) {
+			clientEnd, serverEnd := net.Pipe()
+			server := fasthttp.Server{NoDefaultDate: true, Handler: func(http *fasthttp.RequestCtx) {
+				r := &request{server: &Server{ctx: t.Context()}, http: http, startedAt: time.Now()}
+				r.Headers = r.Headers.Add(headerRepeats503, "true")
+				err := r.copyRange(new(gateway.Object), byteRange{}, checksumClaim{}, func(gateway.Body) error {
+					time.Sleep(duration)
+					return gateway.ErrNotPrimary
+				})
+				http.SetStatusCode(fasthttp.StatusServiceUnavailable)
+				r.regulateRepetition(err)
+			}}
+			go func() { _ = server.ServeConn(serverEnd) }() // If it fails, so does the client.
+			transport := http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return clientEnd, nil }}
+			response, err := transport.RoundTrip(require.Value(http.NewRequestWithContext(t.Context(), http.MethodPut, "http://node/bucket/copy", nil)))
+			require.NoError(t, err)
+			if _ = response.Body.Close(); response.StatusCode != expected {
+				t.Errorf("a copy refused after %s has status %d, expected %d", duration, response.StatusCode, expected)
+			}
+		})
+	}
+}

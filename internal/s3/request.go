@@ -49,6 +49,8 @@ type request struct {
 	sawUndrained bool
 	presence     clientPresence
 	hidesPulls   bool // Set by denyRead.
+	// hasSentContinue is set once the node has sent "100 Continue" for this request.
+	hasSentContinue bool
 	// changeOrigin is the configuration against which the request's bucket change was last submitted.
 	changeOrigin *control.Configuration
 

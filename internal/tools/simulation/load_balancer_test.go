@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"bufio"
+	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -82,5 +85,33 @@ func TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted(t *testing.T) {
 		}
 		requireMetadata(nil, "relayed", "long", "")
 		requireMetadata([]s3client.Header{{Name: "x-epochstore-limits-names", Value: "true"}}, "relayed", "", "1")
+	})
+}
+
+func TestRefusalAfterContinueAsksForNoRepetition(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Query: "acl=", Headers: []s3client.Header{{Name: "x-amz-acl", Value: "public-read-write"}}}, http.StatusOK, "the ACL")
+		sendHead := func() (net.Conn, func(expected int)) {
+			connection := require.Value(f.dialS3(f.t.Context(), f.config.GetEndpoints(topology.ClusterA)[0][len("http://"):]))
+			require.Value(io.WriteString(connection, "PUT /simulation/key HTTP/1.1\r\nHost: host\r\nContent-Length: 4\r\nExpect: 100-continue\r\nX-Epochstore-Repeats-503: true\r\n\r\n"))
+			reader := bufio.NewReader(connection)
+			return connection, func(expected int) {
+				response, err := http.ReadResponse(reader, nil)
+				require.NoError(f.t, err)
+				if _ = response.Body.Close(); response.StatusCode != expected {
+					f.t.Errorf("the status is %d, expected %d", response.StatusCode, expected)
+				}
+			}
+		}
+		accepted, expectStatus := sendHead()
+		defer accepted.Close()
+		expectStatus(http.StatusContinue)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterB))
+		require.Value(io.WriteString(accepted, "body"))
+		expectStatus(http.StatusTooManyRequests)
+
+		refused, expectStatus := sendHead()
+		defer refused.Close()
+		expectStatus(http.StatusServiceUnavailable)
 	})
 }

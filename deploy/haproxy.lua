@@ -1,6 +1,8 @@
 -- The hold covers an automatic failover, and is below the 60 s after which the AWS SDKs give up on a response.
-local hold_timeout_milliseconds = 30000
+local hold_timeout_seconds = 30
 local poll_milliseconds = 100
+-- Each released request needs a TLS handshake. Thousands at once exceed "timeout connect", which marks a healthy node down.
+local release_interval_seconds = 0.002
 -- A node is frozen once its health checks have timed out for this long.
 local frozen_timeout_seconds = 5
 -- These are "inter", "timeout connect", "timeout check" and "fall" of haproxy.cfg.
@@ -35,14 +37,35 @@ local function has_primary(fetches)
     return false
 end
 
+local function get_time_seconds()
+    local now = core.now()
+    return now.sec + now.usec / 1e6
+end
+
+local next_release_at = 0
+
+-- Returns release_interval_seconds after the previous call at the earliest.
+local function wait_for_release()
+    local now = get_time_seconds()
+    local release_at = math.max(now, next_release_at)
+    next_release_at = release_at + release_interval_seconds
+    if release_at > now then
+        core.msleep(math.ceil((release_at - now) * 1000))
+    end
+end
+
 -- Holds a request until a node is primary. Sets txn.may_be_abandoned
 -- if a part of the body is still in the socket, where it would hide that the client has closed it.
 core.register_action("wait_for_primary", { "http-req" }, function(transaction)
     local fetches = transaction.f
-    for _ = 1, hold_timeout_milliseconds // poll_milliseconds do
+    local expires_at = get_time_seconds() + hold_timeout_seconds
+    while get_time_seconds() < expires_at do
         core.msleep(poll_milliseconds)
         if has_primary(fetches) then
-            break
+            wait_for_release()
+            if has_primary(fetches) then
+                break
+            end
         end
     end
     local buffered_size = fetches:req_body_len() or 0
@@ -50,11 +73,6 @@ core.register_action("wait_for_primary", { "http-req" }, function(transaction)
         transaction:set_var("txn.may_be_abandoned", true)
     end
 end)
-
-local function get_time_seconds()
-    local now = core.now()
-    return now.sec + now.usec / 1e6
-end
 
 -- Returns the status line of a health check, or nil. The check does not verify the node's certificate, but requests do.
 local function request_health(socket, address)
@@ -77,7 +95,7 @@ local function run_health_checks(name, server)
     local info = core.get_info()
     -- Checks after the last client has gone would keep a replaced process from exiting.
     while info.Stopping == 0 or info.CurrConns > 0 do
-        if info.Stopping ~= 0 or is_slow or (server:get_stats().check_status or ""):find("L[46]TOUT") then
+        if info.Stopping ~= 0 or is_slow or (server:get_stats().check_status or ""):find("TOUT") then
             local socket, started_at = core.tcp(), get_time_seconds()
             local has_returned, status_line = pcall(request_health, socket, server:get_addr())
             socket:close()
@@ -121,7 +139,8 @@ core.register_task(function()
         for name, server in pairs(core.backends["primary"].servers) do
             local has_timed_out = has_timed_out_by_server[name]
             if has_timed_out == nil then
-                has_timed_out = (server:get_stats().check_status or ""):find("TOUT")
+                -- A timeout of the handshakes counts only once run_health_checks has confirmed it.
+                has_timed_out = (server:get_stats().check_status or ""):find("L7TOUT")
             end
             timeout_seconds_by_server[name] = has_timed_out and (timeout_seconds_by_server[name] or 0) + 1 or 0
             if timeout_seconds_by_server[name] >= frozen_timeout_seconds then

@@ -10,5 +10,5 @@ Over HTTPS, with a round trip of 130 ms or more to the standby, every request af
 
 HAProxy allows a check only its interval, 250 ms, for the TCP and TLS handshakes. A longer interval would delay the detection of every failover.
 
-After such a timeout, `haproxy.lua` now checks the node itself, with 1 s for the handshakes and 1 s for the answer. If the node answers, but takes 250 ms or more, those checks replace HAProxy's until it is faster. The checks of near nodes are unchanged.
+After a check has timed out, `haproxy.lua` now checks the node itself, with 1 s for the handshakes and 1 s for the answer. If the node answers, but takes 250 ms or more, those checks replace HAProxy's until it is faster. The checks of near nodes are unchanged.
 On real processes behind a delaying relay, 10 of 10 uploads succeeded at each of 300 and 450 ms. `timeout connect` limits the round trip to under 500 ms.

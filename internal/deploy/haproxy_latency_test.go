@@ -3,16 +3,20 @@
 package deploy
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 )
 
@@ -94,4 +98,61 @@ func TestBuiltInChecksResumeOnceANodeIsFast(t *testing.T) {
 	}))
 	isDistant.Store(false)
 	waitUntil(t, "HAProxy's own check has reached the node", hasBuiltInCheck.Load)
+}
+
+func TestRequestToNodeWithSlowHandshakesContinues(t *testing.T) {
+	t.Parallel()
+	var hasRequest atomic.Bool
+	f := reloadFixture{standby: startTLSNode(t, func() {}, func() {})}
+	f.primary = startTLSNode(t, func() {
+		if hasRequest.Load() {
+			time.Sleep(300 * time.Millisecond) // It exceeds "inter".
+		}
+	}, func() {})
+	f.primary.isPrimary.Store(true)
+	f.primary.intercept.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
+		if !isHealthCheck(request) {
+			hasRequest.Store(true)
+			time.Sleep(8 * time.Second) // It exceeds frozen_timeout_seconds.
+		}
+		return false
+	}))
+	f.startProcess(t)
+	requireStatus(t, sendRequest(t, f.address, "DELETE /photos/key", 0), http.StatusOK)
+}
+
+func TestHeldRequestsAreReleasedGradually(t *testing.T) {
+	t.Parallel()
+	const requestCount, releaseInterval = 10, 300 * time.Millisecond
+	f := reloadFixture{primary: startTLSNode(t, func() {}, func() {}), standby: startTLSNode(t, func() {}, func() {})}
+	f.startProcess(t, "release_interval_seconds = 0.002", fmt.Sprint("release_interval_seconds = ", releaseInterval.Seconds()))
+	var connections []net.Conn
+	for range requestCount {
+		connections = append(connections, sendRequest(t, f.address, "GET /photos/key", 0))
+	}
+	requireStatus(t, sendRequest(t, f.address, "GET /_epochstore/health/primary", 0), http.StatusServiceUnavailable) // HAProxy accepts in order.
+	waitForHealthChecks(t, f.standby)
+	promotedAt := time.Now()
+	f.standby.isPrimary.Store(true)
+	for _, connection := range connections {
+		requireStatus(t, connection, http.StatusOK)
+	}
+	// A busy machine only lengthens the release.
+	if elapsed, minimum := time.Since(promotedAt), (requestCount-2)*releaseInterval; elapsed < minimum {
+		t.Errorf("%d requests were released in %s, expected at least %s", requestCount, elapsed, minimum)
+	}
+}
+
+func TestNodeWithSaturatedHandshakesStaysUp(t *testing.T) {
+	t.Parallel()
+	f := reloadFixture{standby: startTLSNode(t, func() {}, func() {})}
+	f.primary = startTLSNode(t, func() { time.Sleep(3 * time.Second) }, func() {})
+	f.primary.isPrimary.Store(true)
+	f.startProcess(t, "hold_timeout_seconds = 30", "hold_timeout_seconds = 5")
+	statusLine, err := bufio.NewReader(sendRequest(t, f.address, "GET /photos/key", 0)).ReadString('\n')
+	require.NoError(t, err)
+	if !strings.HasPrefix(statusLine, "HTTP/1.1 200") {
+		err = fmt.Errorf("the response starts with %q, expected status 200", statusLine)
+	}
+	knownbug.ExpectFailure(t, "client4-04-saturated", err)
 }

@@ -98,9 +98,10 @@ func startHAProxyProcess(t *testing.T, nodes []*mockNode, settings config.S3, re
 	}
 	require.NoError(t, WriteFiles(file, directory))
 	edits := strings.NewReplacer(append(replacements, "user haproxy", "", "group haproxy", "")...)
-	path := filepath.Join(directory, HAProxyFileName)
-	require.NoError(t, os.WriteFile(path, []byte(edits.Replace(readFile(t, directory, HAProxyFileName))), 0o600))
-	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", path)
+	for _, name := range []string{HAProxyFileName, "haproxy.lua"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(edits.Replace(readFile(t, directory, name))), 0o600))
+	}
+	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(directory, HAProxyFileName))
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })

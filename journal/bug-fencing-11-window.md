@@ -1,26 +1,27 @@
 # fencing-11-window: A rollback loses writes if the other two replicas failed within seconds of each other
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: a review of the fix for fencing-11
-- Test: `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica` (internal/multiraft)
-- Cost: none
-- Known issue: If two replicas of a shard fail within about three seconds of each other, the third is rolled back, and the one that failed last stays down while the others start, the writes of those seconds are lost. So are those of the first seconds after a graceful restart, if that replica is rolled back to its stop while another has been stopped gracefully in an idle shard. If the one that failed last returns within minutes, it keeps its data and `status` reports it.
+- Test: `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (internal/tools/simulation)
+- Cost: a write waits for the slowest of three syncs. When a follower fails or stalls, its shards' writes wait once for 0.1 to 0.2 s and a round trip to the control voters, or 0.3 s more if those do not answer. A shard that restarts with two replicas waits for the third if one of the two was excluded, which now takes 0.1 s of missed writes instead of seconds, and applies to a slow node under load
 
-The fix for [fencing-11](bug-fencing-11.md) records an absence through the watermarks, which takes up to about three seconds. Before that, the two replicas that start and the control group hold exactly
-what they would hold after a power loss with no further write, from which a cluster must return one node short. No rule at the start can separate the two.
+The fix for [fencing-11](bug-fencing-11.md) records an absence through the watermarks, which takes up to about three seconds. If the other two replicas failed within that time and one was rolled back, it and the
+absent one formed a quorum without the writes of those seconds. So did a replica that was rolled back to its graceful stop [directly after its restart](bug-fix2-03.md).
 
-Only the write path can, so that was built: a leader committed a command only once all three replicas had it, or the control group had stored the missing one's exclusion.
-On real processes the loss went from 20 of 20 objects to none, in two runs each. **The change was not kept,** because it blocks users after faults that the store now survives, none of them a rollback.
-An independent test of it showed the first three:
+No rule at the start can separate that from a power loss with no further write, from which a cluster must return one node short. Only the write path can. A leader now commits a command once all three replicas
+have it, or once it has [excluded](../docs/replicas.md#excluded-replicas) the missing one, and a bare quorum needs a peer that is not excluded.
 
-- While one cluster is down, one stalled disk of a control voter fails every write, because the exclusion needs that disk. This is inherent in storing it in the control group.
-- After a node was marked slow, a cluster that returned one node short served no shard (3 of 3 runs). This may be fixable.
-- Without the control group, a shard that elects a leader refuses reads (4 of 4). This may be fixable too.
-- A silent control leader held writes for 1.3 to 1.9 s instead of 0.6 s, which fails `TestSilentNodeDelaysNoRequestForOneSecond`.
-- One of three runs of `bench failback` on 2 x 20 nodes had 222 failed requests, with the attempt for [fencing-12-return](bug-fencing-12-return.md) included. Their cause was not traced. Three runs without both had none.
+A first attempt committed each exclusion in the control group before it took effect. It was not kept, because it blocked users after faults that the store survived. The second differs in these points:
 
-An exclusion that any third node can store without the control group's leader might avoid the first and the fourth. That was not tried.
+| First attempt | Now |
+|---|---|
+| While one cluster was down, one stalled disk of a control voter failed every write | The voters acknowledge an exclusion from memory, and commit it afterwards. The longest write took 0.2 s |
+| A silent control leader held writes for 1.3 to 1.9 s | No leader is needed, and a shard's new leader excludes its silent predecessor at once |
+| Without the control group, a shard that elected a leader refused reads | The wait ends after 0.3 s |
+| A cluster with a slow node could not return one node short, even when idle | A slow replica is included again once it has every command. A replica without a mark counts as included |
 
-The loss is detected instead. A replica that receives an append which contradicts one of its committed entries used to acknowledge it and never catch up. It now stops, keeps its data and reports it
-(`TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost`). It cannot notice the loss of entries that it did not know to be committed, nor once a snapshot or a move replaces it.
+On real processes, 40 rounds of rollbacks amid random faults lost none of 13,755 acknowledged objects. An exclusion that reaches no control voter remains: see [fencing-11-unrecorded](bug-fencing-11-unrecorded.md).
+
+`TestReplicaThatKnowsItsLastEntryRecoversWithABareQuorum`, `TestFollowerCatchesUpPastBodyWithoutIntactCopy` and `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` require a leader from
+a bare quorum whose peer has missed writes. They now run with the control voters unreachable for exclusions, and are otherwise unchanged.

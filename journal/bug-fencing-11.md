@@ -12,6 +12,6 @@ A bare quorum and the watermark confirmed the rolled-back replica, although its 
 
 A bare quorum now counts only peers whose logs reach the replica's watermark. A leader appends an empty entry when a voter falls silent, so the watermarks record the absence in
 the control group even if the shard is idle. A cluster whose replicas were current still returns one node short, also after [graceful stops](bug-fix2-03.md). The vote floor no longer lapses.
-The seconds before the absence is recorded remain: see [fencing-11-window](bug-fencing-11-window.md).
+For the seconds before the absence is recorded, see [fencing-11-window](bug-fencing-11-window.md).
 
 `TestFollowerCatchesUpPastBodyWithoutIntactCopy` started exactly such a pair of replicas and required a leader. It now stops its nodes before they report the watermark.

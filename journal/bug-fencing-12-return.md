@@ -20,4 +20,4 @@ Refusing the commits instead was built: a voter that heard only a bare quorum re
 These follow from the rule itself. An independent test also found that it lost the quorum if a voter was replaced during an outage, which could be fixed.
 The attempt showed that the loss also occurs if a single voter returns unseen, or if the rollback comes within a second of a partition.
 
-Nothing reports this loss unless the returning voters meet an append that contradicts their committed entries, as in [fencing-11-window](bug-fencing-11-window.md).
+Nothing reports this loss unless the returning voters meet an append that contradicts their committed entries, as in [fencing-11-unrecorded](bug-fencing-11-unrecorded.md).

@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: an independent test of the unreleased fixes
 - Test: `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft)
-- Cost: one log sync at shutdown, and one more trigger of fencing-11-window: a rollback to a graceful stop within seconds of the restart
+- Cost: one log sync at shutdown
 
 This was a regression of the fix for [fencing-11](bug-fencing-11.md), and was never released. Two intact replicas with every write answered 503 until the third started.
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -62,12 +63,14 @@ type testCluster struct {
 	assignment Assignment
 	// isControlReachable makes start call ConfirmWatermarks instead of SkipWatermarks.
 	isControlReachable bool
+	isMarkStoreStalled atomic.Bool
 	clusterVersion     atomic.Uint32 // Zero means release.MaxClusterVersion.
 
 	mutex        sync.Mutex
 	nextItem     int
 	acknowledged map[uint64]string // By list index.
 	refused      map[string]bool
+	voterMarks   VoterMarks // What the control group would hold.
 }
 
 // runCluster starts group id on voters and runs scenario in virtual time.
@@ -78,7 +81,7 @@ func runCluster(t *testing.T, id GroupID, voters []topology.NodeID, scenario fun
 		c := &testCluster{
 			Network: transporttest.NewNetwork(t, ids...), t: t, nodes: map[topology.NodeID]*testNode{},
 			assignment: Assignment{ID: id, Replicas: voters, InitialReplicas: voters}, isControlReachable: true,
-			acknowledged: map[uint64]string{}, refused: map[string]bool{},
+			acknowledged: map[uint64]string{}, refused: map[string]bool{}, voterMarks: VoterMarks{},
 		}
 		for _, node := range ids {
 			c.nodes[node] = &testNode{disk: vfs.NewCrashableMem(), watermarks: Watermarks{}}
@@ -126,6 +129,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		host, err := Open(Options{
 			Node: id, Log: log, Store: store, Transport: endpoint, OnFatal: onFatal, CheckpointBytes: testSegmentBytes,
 			Logger:          slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", id),
+			StoreVoterMarks: c.storeVoterMarks,
 			ListBodies:      listItemBodies,
 			NewStateMachine: func(GroupID) StateMachine { return &listMachine{isStalled: &node.isApplyStalled} },
 			GetClusterVersion: func() release.ClusterVersion {
@@ -134,6 +138,7 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		})
 		c.check(err)
 		host.SetGroups([]Assignment{c.assignment})
+		host.ConfirmVoterMarks(c.getVoterMarks())
 		if c.isControlReachable {
 			host.ConfirmWatermarks(node.watermarks)
 		} else {
@@ -142,6 +147,22 @@ func (c *testCluster) start(ids ...topology.NodeID) {
 		c.check(endpoint.Listen(id.String()))
 		node.host.Store(host)
 	}
+}
+
+func (c *testCluster) storeVoterMarks(_ context.Context, marks VoterMarks) error {
+	if c.isMarkStoreStalled.Load() {
+		return errors.New("isMarkStoreStalled is true")
+	}
+	c.mutex.Lock()
+	c.voterMarks.MergeMarks(marks)
+	c.mutex.Unlock()
+	return nil
+}
+
+func (c *testCluster) getVoterMarks() VoterMarks {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return SelectVoterMarks(c.voterMarks, topology.ClusterA)
 }
 
 // crash stops the nodes as a power loss does.

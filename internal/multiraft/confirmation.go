@@ -182,6 +182,9 @@ func (r *replica) hasLostEntries(peer topology.NodeID, last EntryID) bool {
 			matchIndex = progress.Match
 		}
 	})
+	if r.isLeading() {
+		matchIndex = max(matchIndex, r.getGate(peer).acknowledgedIndex)
+	}
 	isPrefix := last.Term == r.node.BasicStatus().Term || r.log.contains(last)
 	return matchIndex > 0 && (last.Index < matchIndex || !isPrefix)
 }
@@ -301,7 +304,7 @@ func (r *replica) confirmIfPossible() {
 		isConfirmed = true
 	default:
 		hasEvidence := r.hasCurrentQuorum(summary.membership, watermark) && (!r.group.id.IsControl() || r.hasControlEvidence(summary.membership))
-		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && c.ageTicks >= absentVoterTicks
+		isConfirmed = knowsLastEntry && isWatermarkKnown && hasEvidence && r.hasIncludedPeer(summary.membership) && c.ageTicks >= absentVoterTicks
 	}
 	if isConfirmed {
 		r.completeConfirmation(summary, isBehind)

@@ -63,13 +63,14 @@ func (r *replica) isSyncingVote() bool {
 
 // leaderContact describes the latest message from a leader.
 type leaderContact struct {
+	node topology.NodeID
 	term uint64
 	tick int
 }
 
-func (r *replica) recordLeaderContact(term uint64) {
+func (r *replica) recordLeaderContact(from topology.NodeID, term uint64) {
 	if term >= r.leaderContact.term {
-		r.leaderContact = leaderContact{term, r.loop.tick}
+		r.leaderContact = leaderContact{from, term, r.loop.tick}
 	}
 }
 

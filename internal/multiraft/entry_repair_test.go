@@ -51,6 +51,7 @@ func TestFollowerRepairsDamagedBodyFromTheLeader(t *testing.T) {
 
 func TestFollowerCatchesUpPastBodyWithoutIntactCopy(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.isMarkStoreStalled.Store(true) // A bare quorum with node2, which misses writes, would otherwise wait for the third replica.
 		c.crashWhenIdle(node2)
 		c.write(3)
 		time.Sleep(2 * time.Second)

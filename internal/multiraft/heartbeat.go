@@ -60,5 +60,6 @@ func (r *replica) recordHeartbeatResponse(from topology.NodeID, term uint64, fie
 		r.loop.latencies.addRoundTrip(from, r.group.host.getUptime()-fields.sendTime)
 		peer.leaseExpiry = fields.sendTime + readLeaseDuration
 		r.renewReadLease()
+		r.applyExclusions()
 	}
 }

@@ -44,6 +44,9 @@ type Options struct {
 	ValidateCommand func(id GroupID, data []byte) error
 	// GetClusterVersion runs on the Raft loop and must not block. The default returns release.MaxClusterVersion.
 	GetClusterVersion func() release.ClusterVersion
+	// StoreVoterMarks returns nil once a majority of the control voters have received marks, and must not modify them.
+	// If it is nil, a shard commits on any quorum and only watermarks protect a bare quorum from a rollback.
+	StoreVoterMarks func(ctx context.Context, marks VoterMarks) error
 	// OnLeadershipChange runs on the Raft loop and must not block. It may be nil.
 	OnLeadershipChange func(id GroupID, isLeader bool)
 	// OnFatal receives the first error after which the node must stop. It must
@@ -85,6 +88,8 @@ type Host struct {
 	areWatermarksChecked atomic.Bool
 	watermarksMutex      sync.Mutex
 	watermarks           Watermarks
+	unsentVoterMarks     VoterMarks // Guarded by watermarksMutex.
+	onVoterMarks         chan struct{}
 }
 
 // Open replays the log, starts the replicas that it describes and registers the
@@ -98,6 +103,7 @@ func Open(options Options) (*Host, error) {
 		options.GetClusterVersion = func() release.ClusterVersion { return release.MaxClusterVersion }
 	}
 	host := &Host{options: options, startTime: time.Now(), startID: rand.Uint64(), watermarks: Watermarks{}, groupsLock: make(chan struct{}, 1)}
+	host.unsentVoterMarks, host.onVoterMarks = VoterMarks{}, make(chan struct{}, 1)
 	host.groups.Store(&map[GroupID]*Group{})
 
 	replayStart, err := loadReplayStart(options.Log, options.Store)
@@ -129,6 +135,7 @@ func Open(options Options) (*Host, error) {
 	options.Store.GetBodySources().SetReplicaFetcher(host.fetchBody)
 	host.workers.start(host.loop.run)
 	host.workers.start(host.loop.backfiller.run)
+	host.workers.start(host.storeVoterMarks)
 	return host, nil
 }
 

@@ -31,6 +31,7 @@ type leadership struct {
 	lastIndex uint64
 	followers map[topology.NodeID]*follower
 	window    writeWindow
+	gate      commitGate
 
 	isReadLeaseRevoked bool
 	readSequence       uint64
@@ -56,6 +57,7 @@ type follower struct {
 	heartbeatTick    int              // When the last heartbeat response arrived.
 	wasAbsent        bool             // An earlier leader reported it absent, and it has not answered this one.
 	leaseExpiry      time.Duration    // The read lease that its last response supports.
+	gate             voterGate
 	lastAppendTick   int
 	lastMatch        uint64 // progress.Match as of updateGroupProgress.
 	streamingEndTick int
@@ -82,6 +84,9 @@ func (r *replica) updateLeadership() {
 	}
 	if isLeader && r.leader == nil {
 		r.leader = &leadership{term: status.Term, startTick: r.loop.tick, followers: map[topology.NodeID]*follower{}}
+		if r.loop.tick-r.leaderContact.tick >= shardElectionTicks {
+			r.leader.gate.failedLeader = r.leaderContact.node
+		}
 		r.group.setLeaderTerm(status.Term)
 		r.group.host.counters.electionsWon.Add(1)
 		r.announceLeadership()
@@ -151,6 +156,7 @@ func (r *replica) tickLeadership() {
 	leader.followerShortage = r.findFollowerShortage()
 	r.group.isFollowerFillingDisk.Store(r.hasFollowerFillingDisk())
 	r.recordAbsences()
+	r.updateExclusions()
 	r.observeCommitDelay()
 	leader.window.advanceTick()
 	r.group.refuseExpiredProposals()

@@ -90,6 +90,7 @@ type loop struct {
 	followerCursor   int
 	nextFollowerWake time.Duration
 
+	storedVoterMarks         VoterMarks // Nil until ConfirmVoterMarks.
 	storedWatermarks         Watermarks
 	hasStoredWatermarks      bool
 	areWatermarksUnavailable bool

@@ -34,6 +34,10 @@ func (d *decoder) readMembership() membership {
 
 func (m membership) isVoter(node topology.NodeID) bool { return slices.Contains(m.voters, node) }
 
+func (m membership) isMember(node topology.NodeID) bool {
+	return m.isVoter(node) || slices.Contains(m.learners, node)
+}
+
 func (m membership) isJoint() bool { return m.incoming != 0 }
 
 // getVoterSets returns the voters before and after a joint configuration. Otherwise both sets are the voters.

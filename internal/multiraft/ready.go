@@ -146,6 +146,7 @@ func (r *replica) finishApply(applied appliedState, changes []raftpb.ConfChangeV
 	if len(changes) > 0 {
 		if r.leader != nil {
 			r.leader.hasUnrecordedChange = true
+			r.resetGatesOfNonMembers()
 		}
 		r.group.readLeaseExpiry.Store(0) // The next response renews it from the new voters.
 		r.logger.Info("membership changed", "voters", applied.membership.voters, "learners", applied.membership.learners)

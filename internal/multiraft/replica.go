@@ -146,7 +146,11 @@ func (r *replica) saveState() {
 }
 
 // stepMessage passes message to Raft, whose errors only mean that it ignored the message.
-func (r *replica) stepMessage(message *raftpb.Message) { _ = r.node.Step(*message) }
+func (r *replica) stepMessage(message *raftpb.Message) {
+	if !r.gateAcknowledgement(message) {
+		_ = r.node.Step(*message)
+	}
+}
 
 // raiseTerm makes the replica a follower in term, if that is above its own.
 func (r *replica) raiseTerm(term uint64) {
@@ -165,10 +169,10 @@ func (r *replica) handleMessage(from topology.NodeID, message *raftpb.Message, h
 		r.startSnapshotImport(from)
 		return
 	case message.Type == raftpb.MsgHeartbeat:
-		r.recordLeaderContact(message.Term)
+		r.recordLeaderContact(from, message.Term)
 		r.recordHeartbeat(message.Term, heartbeat)
 	case message.Type == raftpb.MsgApp:
-		r.recordLeaderContact(message.Term)
+		r.recordLeaderContact(from, message.Term)
 		if r.stopIfDiverged(message) || r.repairAppendIfNeeded(message) {
 			return
 		}

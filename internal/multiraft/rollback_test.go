@@ -178,12 +178,23 @@ func (c *testCluster) rollBackBeforeTheAbsenceIsRecorded() {
 func TestRollbackWithoutWatermarkWaitsForTheAbsentReplica(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.rollBackBeforeTheAbsenceIsRecorded()
-		knownbug.ExpectFailure(c.t, "fencing-11-window", c.findLostItems())
+		c.check(c.findLostItems())
+		c.start(node0)
+		c.verify(threeNodes...)
+	})
+}
+
+func TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.isMarkStoreStalled.Store(true)
+		c.rollBackBeforeTheAbsenceIsRecorded()
+		knownbug.ExpectFailure(c.t, "fencing-11-unrecorded", c.findLostItems())
 	})
 }
 
 func TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.isMarkStoreStalled.Store(true)
 		c.rollBackBeforeTheAbsenceIsRecorded()
 		clear(c.acknowledged)
 		c.write(20)

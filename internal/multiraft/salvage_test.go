@@ -114,6 +114,7 @@ func checkDamagedReplicaWaits(t *testing.T, version release.ClusterVersion) {
 
 func TestReplicaThatKnowsItsLastEntryRecoversWithABareQuorum(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.isMarkStoreStalled.Store(true) // A bare quorum with node2, which misses writes, would otherwise wait for the third replica.
 		c.write(3)
 		c.crashWhenIdle(node2)
 		c.write(3)

@@ -63,6 +63,7 @@ func (n *Node) openRaftHost() error {
 		ListBodies:         listCommandBodies,
 		ValidateCommand:    n.validateCommand,
 		GetClusterVersion:  n.getClusterVersion,
+		StoreVoterMarks:    n.control.StoreVoterMarks,
 		OnLeadershipChange: n.handleLeadershipChange,
 		OnFatal:            options.OnFatal,
 		Logger:             options.Logger,

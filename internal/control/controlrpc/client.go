@@ -81,6 +81,7 @@ type Client struct {
 	onSuccessor         chan struct{}
 	lastMerge           completedMerge // Guarded by adoptLock.
 	inheritedWatermarks atomic.Pointer[control.NodeWatermarks]
+	voterMarks          receivedVoterMarks
 
 	renewalCount        atomic.Uint64
 	renewalFailureCount atomic.Uint64
@@ -106,6 +107,7 @@ func OpenClient(options ClientOptions) (*Client, error) {
 		onRenewal:   make(chan struct{}, 1),
 		renewNow:    make(chan struct{}, 1),
 		stop:        func() {},
+		voterMarks:  receivedVoterMarks{marks: multiraft.VoterMarks{}},
 	}
 	c.files = control.NewConfigurationStore(retryfs.FS{FS: options.FS, ShouldRetry: c.shouldRetryWrite}, options.Directory)
 	known, err := c.files.LoadConfiguration()
@@ -161,6 +163,7 @@ func (c *Client) Start(replicas LocalReplicas) {
 	transport.HandleJSON(c.transport, methodHoldUploads, transport.AccessOperator, c.handleHoldUploads)
 	transport.HandleJSON(c.transport, methodReadClock, transport.AccessNodes, c.handleReadClock)
 	transport.HandleJSON(c.transport, methodGetForkState, transport.AccessOperator, c.handleGetForkState)
+	transport.HandleJSON(c.transport, methodExchangeVoterMarks, transport.AccessNodes, c.handleExchangeVoterMarks)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.goroutines.Go(func() { c.adoptApplied(ctx) })

@@ -29,6 +29,7 @@ const (
 	methodHoldUploads
 	methodReadClock
 	methodGetForkState
+	methodExchangeVoterMarks // It needs release.VersionKeyUnits.
 )
 
 // readRequest asks for a linearizable read. One with a Report renews a lease.
@@ -39,6 +40,8 @@ type readRequest struct {
 	Watermarks multiraft.Watermarks `json:"marks"`
 	// InheritedWatermarks are those of a replaced control group. The leader commits them before it answers.
 	InheritedWatermarks *control.NodeWatermarks `json:"inherited_marks,omitempty"`
+	// VoterMarks are those that the sender, a control voter, has received and not seen committed.
+	VoterMarks multiraft.VoterMarks `json:"voter_marks,omitempty"`
 }
 
 type readResponse struct {
@@ -47,6 +50,8 @@ type readResponse struct {
 	StoredWatermarks multiraft.Watermarks   `json:"stored_marks,omitempty"`  // Set if the request had no Watermarks.
 	// AreWatermarksWithheld replaces StoredWatermarks while the sender's cluster waits for Configuration.AwaitedNodes.
 	AreWatermarksWithheld bool `json:"are_marks_withheld,omitempty"`
+	// VoterMarks are the committed ones of the sender's cluster. They accompany StoredWatermarks in a renewal.
+	VoterMarks multiraft.VoterMarks `json:"voter_marks,omitempty"`
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side
@@ -71,6 +76,7 @@ type LocalReplicas interface {
 	GetGroup(id multiraft.GroupID) *multiraft.Group
 	GetWatermarks() multiraft.Watermarks
 	ConfirmWatermarks(stored multiraft.Watermarks)
+	ConfirmVoterMarks(stored multiraft.VoterMarks)
 	SkipWatermarks()
 }
 

@@ -45,7 +45,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 			waitForRenewal()
 			continue
 		}
-		request := readRequest{Report: new(c.getReport()), InheritedWatermarks: c.inheritedWatermarks.Load()}
+		request := readRequest{Report: new(c.getReport()), InheritedWatermarks: c.inheritedWatermarks.Load(), VoterMarks: c.getUncommittedVoterMarks()}
 		if areWatermarksConfirmed {
 			request.Watermarks = c.replicas.GetWatermarks()
 		}
@@ -74,6 +74,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
+			c.goroutines.Go(func() { c.confirmVoterMarks(ctx, answer.response.VoterMarks) })
 			areWatermarksConfirmed = true
 		}
 		if c.extendLease(&answer); answer.response.Configuration != nil {

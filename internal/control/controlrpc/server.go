@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/multiraft"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -103,6 +104,9 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	response.AreWatermarksWithheld = len(state.Configuration.ListAwaitedNodes(from.GetSite())) > 0
 	if request.Watermarks == nil && !response.AreWatermarksWithheld {
 		response.StoredWatermarks = state.Watermarks[from]
+		if request.Report != nil && state.Configuration.ClusterVersion >= release.VersionKeyUnits {
+			response.VoterMarks = multiraft.SelectVoterMarks(state.Watermarks, from.GetSite())
+		}
 	}
 	return response, nil
 }
@@ -116,8 +120,9 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 	defer s.mutex.Unlock()
 	s.reports[from] = ReceivedReport{NodeReport: *request.Report, ReceivedAt: time.Now()}
 	if len(request.Watermarks) > 0 {
-		s.watermarks[from] = request.Watermarks
+		multiraft.VoterMarks(s.watermarks).MergeMarks(multiraft.VoterMarks{from: request.Watermarks})
 	}
+	multiraft.VoterMarks(s.watermarks).MergeMarks(request.VoterMarks)
 }
 
 func (s *Server) handleFindUser(ctx context.Context, _ topology.NodeID, name string) (object.UserID, error) {

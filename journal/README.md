@@ -108,31 +108,23 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
-| [fencing-11-window](bug-fencing-11-window.md) | LOSS | open | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica` (internal/multiraft) |
+| [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
-| [fix11-03](bug-fix11-03.md) | SECURITY | open | `TestEditWithDateConditionKeepsTagsOfSibling` (internal/tools/keysearch) |
-| [fix15-03-dated-copy](bug-fix15-03-dated-copy.md) | SECURITY | open | `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard) |
-| [history-05](bug-history-05.md) | SECURITY | open | `TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten` (internal/shard) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
-| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats` (internal/shard) |
-| [drain-K21](bug-drain-K21.md) | HANG | open | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
-| [fix15-01](bug-fix15-01.md) | HANG | open | `TestMergeReadsFewVersionsAfterRemovalOfNullVersion` (internal/shard) |
-| [fix15-04](bug-fix15-04.md) | HANG | open | `TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge` (internal/shard) |
-| [fix16-04](bug-fix16-04.md) | HANG | open | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation) |
+| [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard) |
+| [client4-04-saturated](bug-client4-04-saturated.md) | HANG | open | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
+| [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | open | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry` (internal/tools/simulation) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
-| [client3-02](bug-client3-02.md) | PROMISE | open | `TestSlowDownloadThroughAProxyContinues` (internal/s3) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
-| [fix16-02](bug-fix16-02.md) | PROMISE | open | `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation) |
-| [fix6-04](bug-fix6-04.md) | PROMISE | open | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
@@ -153,6 +145,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [22.8](bug-22.8.md) | LOSS | fixed | `TestReplay` (internal/tools/keysearch) |
 | [admin2-01](bug-admin2-01.md) | LOSS | fixed | `TestForcedFailoverRecoversTheChangesOfTheFirstRelease` (internal/control) |
 | [admin2-03](bug-admin2-03.md) | LOSS | fixed | `TestControlRecoveryDoesNotReviveRetiredNodes` (internal/tools/simulation) |
+| [admin4-01](bug-admin4-01.md) | LOSS | fixed | `TestRestoreRefusesAnUnreadablePackDuringAnElectionInItsSource` (internal/tools/simulation) |
+| [admin4-02](bug-admin4-02.md) | LOSS | fixed | `TestReplicaReportsABodyThatItCouldNotServe` (internal/storage/rowstore) |
+| [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation) |
+| [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
@@ -166,6 +162,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-01](bug-fencing-01.md) | LOSS | fixed | `TestReturningClusterKeepsItsMovedReplicas` (internal/control/coordinator) |
 | [fencing-08](bug-fencing-08.md) | LOSS | fixed | `TestUnmergedBucketDoesNotCountAsDeleted` (internal/control) |
 | [fencing-11](bug-fencing-11.md) | LOSS | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestVoteFloorOutlastsTheAbsenceOfItsSource` (internal/multiraft) |
+| [fencing-11-window](bug-fencing-11-window.md) | LOSS | fixed | `TestRollbackWithoutWatermarkWaitsForTheAbsentReplica`, `TestRollbackToAGracefulStopWaitsForTheOtherHolder` (internal/multiraft), `TestRollbackDirectlyAfterTheFailureOfAPeerLosesNoWrite` (internal/tools/simulation) |
 | [fencing-12](bug-fencing-12.md) | LOSS | fixed | `TestRestartedBareQuorumOfControlVotersWaitsForAnotherVoter` (internal/multiraft) |
 | [fencing-12-partition](bug-fencing-12-partition.md) | LOSS | fixed | `TestControlRollbackBesidePartitionedVotersLosesNothing` (internal/multiraft) |
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
@@ -176,6 +173,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix6-01](bug-fix6-01.md) | LOSS | fixed | `TestSupersededWitnessIsRetiredOnlyAfterItsTransferOrRemoval` (internal/control) |
 | [fix6-02](bug-fix6-02.md) | LOSS | fixed | `TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain` (internal/control/coordinator), `TestMergeDoesNotAwaitAWitnessThatHasTransferred` (internal/control) |
+| [lead4-unreconciled-expiry](bug-lead4-unreconciled-expiry.md) | LOSS | fixed | `TestStaleVersionDoesNotExpireTheVersionBeneathIt` (internal/maintenance) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
@@ -189,6 +187,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ops-04](bug-ops-04.md) | LOSS | fixed | `TestOldDisksThatReturnBeforeTheWitnessAreRejected`, `TestOldDisksThatReturnBeforeTheOnlyCurrentVoterAreRejected` (internal/tools/simulation) |
 | [ops-06](bug-ops-06.md) | LOSS | fixed | `TestControlRecoveryNeedsAMajorityOfThePrimary` (internal/tools/simulation) |
 | [record-12](bug-record-12.md) | LOSS | fixed | `TestMergeKeepsTheUsersAndKeysOfBothGroups` (internal/control) |
+| [record4-01](bug-record4-01.md) | LOSS | fixed | `TestDeleteUnusedBucketSeesUploadThatRacesItsStart` (internal/gateway) |
 | [recovery-02](bug-recovery-02.md) | LOSS | fixed | `TestMergeTakesEveryMergedField` (internal/control) |
 | [recovery-04](bug-recovery-04.md) | LOSS | fixed | `TestRepeatedForcedFailoversLoseNoBucketAndNoRevocation` (internal/control) |
 | [recovery-05](bug-recovery-05.md) | LOSS | fixed | `TestPurgeHistoryDistinguishesCollidingPrefixes` (internal/shard) |
@@ -217,8 +216,11 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix10-02](bug-fix10-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-tags` (internal/tools/keysearch) |
 | [fix11-01](bug-fix11-01.md) | SECURITY | fixed | `TestBoundEditOfMultipartUploadGrantsNothingOnSelfCopy` and `TestBoundEditDoesNotReachMultipartUploadWithSameMD5` (internal/shard) |
 | [fix11-02](bug-fix11-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/bound-copies` (internal/tools/keysearch) |
+| [fix11-03](bug-fix11-03.md) | SECURITY | fixed | `TestEditWithDateConditionKeepsTagsOfSibling` (internal/tools/keysearch), `TestPolicyMustAcceptEveryTagSet` (internal/policy) |
+| [fix15-03-dated-copy](bug-fix15-03-dated-copy.md) | SECURITY | fixed | `TestSelfCopyWithDateConditionKeepsTagsOfSibling` (internal/shard), `TestSearch/tagging-copies` (internal/tools/keysearch) |
 | [fix15-03-multipart](bug-fix15-03-multipart.md) | SECURITY | fixed | `TestBoundTagEditReachesMultipartUploadWithSameETag` (internal/shard) |
 | [fix15-sibling-order](bug-fix15-sibling-order.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [fix18-01](bug-fix18-01.md) | SECURITY | fixed | `TestSkippedEpochsHoldUpEveryOlderBucket` (internal/control) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
@@ -235,7 +237,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [guards-12](bug-guards-12.md) | SECURITY | fixed | `TestDrainPublishesNoObjectUnderADeletedPolicy` (internal/tools/simulation) |
 | [hist-09](bug-hist-09.md) | SECURITY | fixed | `TestGrantSparesAVersionBeneathAnUnreadTarget`, `TestPullGrantsNothingBeneathAnUnreadTarget`, `TestGrantWaitsForAnUnreadRemoval` (internal/replication) |
 | [history-04](bug-history-04.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsACollectedKeyEdit` (internal/shard) |
+| [history-05](bug-history-05.md) | SECURITY | fixed | `TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten` (internal/shard) |
 | [late-policy](bug-late-policy.md) | SECURITY | fixed | `TestDelayedChangeDoesNotReplaceALaterOne`, `TestDelayedChangeDoesNotCommitInALaterEpoch` (internal/control) |
+| [lead4-removed-source](bug-lead4-removed-source.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
+| [lead4-stable-edit](bug-lead4-stable-edit.md) | SECURITY | fixed | `TestSurvivorEditsNamedVersionAtTheStableVersion` (internal/shard) |
 | [leads2-01](bug-leads2-01.md) | SECURITY | fixed | `TestRenamedBucketBlocksPublicAccessAtClusterVersion2` (internal/control) |
 | [operator-08](bug-operator-08.md) | SECURITY | fixed | `TestRestoreFromARestoredPeerRevivesNoPurgedCopy` (internal/tools/simulation) |
 | [ops-01](bug-ops-01.md) | SECURITY | fixed | `TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets` (internal/tools/simulation) |
@@ -289,6 +294,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hist-10](bug-hist-10.md) | WRONG | fixed | `TestLegacySelfCopyConvergesWhenItsKeyEditMergesFirst` (internal/shard) |
 | [history-02](bug-history-02.md) | WRONG | fixed | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
 | [history-03](bug-history-03.md) | WRONG | fixed | `TestNullVersionStaysTheTargetWhenVersioningBegins` (internal/gateway) |
+| [lead4-idempotence](bug-lead4-idempotence.md) | WRONG | fixed | `TestMergeCancelsEditBeneathBoundOneInOneStep` (internal/object) |
 | [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
 | [lifecycle-06](bug-lifecycle-06.md) | WRONG | fixed | `TestProtocol/HTTPTrailerIsNotIgnored` (test/protocol) |
 | [lifecycle-07](bug-lifecycle-07.md) | WRONG | fixed | `TestProtocol/PlusInCopySourceIsASpace` (test/protocol) |
@@ -299,7 +305,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ops-07-empty-start](bug-ops-07-empty-start.md) | WRONG | fixed | `TestEmptyVotersThatStartFirstServeNoEmptyStore`, `TestEmptyDataDirectoriesDoNotAttachUsedPackDisks` (internal/tools/simulation) |
 | [ops-08](bug-ops-08.md) | WRONG | fixed | `TestControlRecoveryNeedsAMajorityOfTheStandby` (internal/tools/simulation) |
 | [record-19](bug-record-19.md) | WRONG | fixed | `TestDateOfUndrainedEpochNeverValidatesAtAnyClockOffset` (internal/shard) |
+| [record-19-bucket](bug-record-19-bucket.md) | WRONG | fixed | `TestDateFarAheadOfADeletedBucketDoesNotValidateInItsSuccessor` (internal/control), `TestDeleteBucketReportsTheLatestDateOfItsObjects` (internal/gateway) |
 | [record-19-collected](bug-record-19-collected.md) | WRONG | fixed | `TestDateOfCollectedObjectNeverValidatesAtAnyClockOffset`, `TestIssuerValidatesNoOtherContentAtLargeClockOffsets` (internal/shard), `TestLaterDateNeverValidatesAfterDatesWereLost` (internal/control) |
+| [record-19-copied-shard](bug-record-19-copied-shard.md) | WRONG | fixed | `TestCopiedShardDoesNotValidateADateThatItsPeerCollected` (internal/shard), `TestDrainRecordsTheLatestDateOfAnEpoch` (internal/control/coordinator), `TestEveryDrainStoresTheLatestDate` (internal/control) |
+| [record-19-versions](bug-record-19-versions.md) | WRONG | fixed | `TestDateOfAVersionFromTheOtherSideOfAFailoverNeverValidates`, `TestUncoveredVersionDoesNotValidateADateThatASlowClockRepeated`, `TestIssuerValidatesNoOtherVersionAtLargeClockOffsets` (internal/shard) |
 | [record-20](bug-record-20.md) | WRONG | fixed | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
 | [record-22](bug-record-22.md) | WRONG | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
 | [record-9](bug-record-9.md) | WRONG | fixed | `TestOverwriteWithinOneSecondNeverValidatesOtherContent`, `TestDateOfOtherContentNeverValidates` (internal/shard) |
@@ -337,15 +346,20 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin3-04](bug-admin3-04.md) | HANG | fixed | `TestNodesWithBlockedDataDisksAreDownUntilTheDisksRespond` (internal/tools/simulation), `TestDiskMonitorSuspendsOnlyWhileTheDiskIsBlocked` (internal/node) |
 | [admin3-05](bug-admin3-05.md) | HANG | fixed | `TestRecoveredGroupHasNoRetiredVoter` (internal/control) |
 | [admin3-06](bug-admin3-06.md) | HANG | fixed | `TestImportIntoAnEmptyTableMayUseAsMuchSpaceAsUploads` (internal/storage/rowstore) |
+| [admin4-03](bug-admin4-03.md) | HANG | fixed | `TestStopEndsABlockedStart` (cmd/epochstore) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
 | [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
 | [client2-03](bug-client2-03.md) | HANG | fixed | `TestReplacedProcessFollowsThePrimary`, `TestReplacedProcessEndsRequestToFrozenNodeAndExits`, `TestReplacedProcessKeepsRequestToResumedNode` (internal/deploy) |
 | [client3-01](bug-client3-01.md) | HANG | fixed | `TestMergeOfAnEditedKeyReadsFewVersions` and `TestSettledChangesEqualAFullSettlement` (internal/shard) |
+| [client4-01](bug-client4-01.md) | HANG | fixed | `TestDistantClusterIsFollowed`, `TestReplacedProcessFollowsADistantCluster`, `TestBuiltInChecksResumeOnceANodeIsFast` (internal/deploy) |
+| [client4-04](bug-client4-04.md) | HANG | fixed | `TestHeldRequestsAreReleasedGradually` (internal/deploy) |
 | [core-02](bug-core-02.md) | HANG | fixed | `TestUploadListingContinuesWithinOneKey` (internal/gateway) |
 | [drain-04](bug-drain-04.md) | HANG | fixed | `TestVersionThatKeepsBeingReplacedShips` (internal/replication) |
 | [drain-06](bug-drain-06.md) | HANG | fixed | `TestWaitingTransfersRenewTheirStagedBlobs` (internal/replication) |
+| [drain-K21](bug-drain-K21.md) | HANG | fixed | `TestLostBodyDoesNotBlockTheDeletionOfAnotherBucket` (internal/tools/simulation) |
+| [drain-K21-forced](bug-drain-K21-forced.md) | HANG | fixed | `TestLostBodyInACompleteCopyBlocksOnlyItsOwnKey`, `TestLostBodyDoesNotKeepAnotherBucketRevived` (internal/tools/simulation) |
 | [earlier-02](bug-earlier-02.md) | HANG | fixed | `TestRefusalEndsReplicationCallOfUnknownOutcome` (internal/shard/shardrpc) |
 | [earlier-04](bug-earlier-04.md) | HANG | fixed | `TestMovingTheLeadersReplicaDoesNotStallWrites` (internal/multiraft) |
 | [fencing-05](bug-fencing-05.md) | HANG | fixed | `TestRestartDoesNotRepeatTheFailoverHoldDown` (internal/control/coordinator) |
@@ -354,8 +368,11 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix12-01](bug-fix12-01.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/forced_failover` (internal/tools/simulation) |
 | [fix12-02](bug-fix12-02.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/automatic_failover` (internal/tools/simulation) |
 | [fix12-05](bug-fix12-05.md) | HANG | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/removal` (internal/tools/simulation) |
+| [fix15-01](bug-fix15-01.md) | HANG | fixed | `TestMergeReadsFewVersionsAfterRemovalOfNullVersion` (internal/shard) |
+| [fix15-04](bug-fix15-04.md) | HANG | fixed | `TestRemovalsAfterFailbackAddFewKeyEditsToEachMerge` (internal/shard) |
 | [fix16-01](bug-fix16-01.md) | HANG | fixed | `TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode` (internal/storage/pack/packstore) |
 | [fix16-03](bug-fix16-03.md) | HANG | fixed | `TestShutdownEndsWhenCloseBlocks` (cmd/epochstore) |
+| [fix16-04](bug-fix16-04.md) | HANG | fixed | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation) |
 | [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
@@ -367,6 +384,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hist-01](bug-hist-01.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication), for the cause |
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [hist-03](bug-hist-03.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
+| [lead4-one-short](bug-lead4-one-short.md) | HANG | fixed | `TestLoadedShardReturnsOneNodeShortAfterASimultaneousShutdown` (internal/multiraft) |
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
 | [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
@@ -386,6 +404,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [tools-02](bug-tools-02.md) | HANG | fixed | `TestNodeRemovalKeepsThreeFailureDomainsWithAPackDisk` (internal/tools/simulation) |
 | [units-01](bug-units-01.md) | HANG | fixed | `TestWaitingVersionsLeaveSlotsForOtherKeys` (internal/replication) |
 | [21.9](bug-21.9.md) | PROMISE | fixed | `TestCompactSparesSteadyDownloadOfReplacedObject` (internal/tools/simulation) |
+| [C-3-new-bucket](bug-C-3-new-bucket.md) | PROMISE | fixed | `TestBucketCreatedDuringAnOutageExpiresAndCanBeDeleted` (internal/tools/simulation) |
 | [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation) |
 | [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
 | [ci-1](bug-ci-1.md) | PROMISE | fixed | `TestTransfersOfMixedSizesFillALinkWithAShortQueue` (internal/scheduler) |
@@ -395,8 +414,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-5](bug-ci-5.md) | PROMISE | fixed | `TestOutageNeitherLosesNorPublishesObjects` (test/interop) |
 | [ci-6](bug-ci-6.md) | PROMISE | fixed | `TestLongSendQueueAllocatesLittleMoreThanItsFrames` (internal/network/transport), `TestGarbageLimitFallsOnlyForLargeHeapOfBodies` (cmd/epochstore) |
 | [ci-7](bug-ci-7.md) | PROMISE | fixed | `TestSimulationCatchesDefectsOfVersioning` (test/defects) |
+| [ci-8](bug-ci-8.md) | PROMISE | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
+| [client3-02](bug-client3-02.md) | PROMISE | fixed | `TestSlowDownloadThroughAProxyContinues` (internal/s3), `TestStalledCopyFreesItsReadAheadAndResumes` (internal/gateway) |
 | [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation) |
+| [client4-02](bug-client4-02.md) | PROMISE | fixed | `TestReplacedProcessKeepsHoldingRequests` (internal/deploy) |
+| [client4-03](bug-client4-03.md) | PROMISE | fixed | `TestRefusalAfterContinueAsksForNoRepetition` (internal/tools/simulation), `TestCopyRefusedAfterAnInterimResponseAsksForNoRepetition` (internal/s3) |
+| [client4-05](bug-client4-05.md) | PROMISE | fixed | `TestRequestToNodeWithSlowHandshakesContinues` (internal/deploy) |
 | [clients-04](bug-clients-04.md) | PROMISE | fixed | `TestSmallBodyOfUnknownSizeNeedsNoLargeBuffer` (internal/gateway) |
 | [clients-05](bug-clients-05.md) | PROMISE | fixed | `TestProtocol/SelfCopyAcceptsEchoedHeaders` (test/protocol) |
 | [clients-06](bug-clients-06.md) | PROMISE | fixed | `TestLongCopyOutlastsTheReadTimeoutOfItsClient`, `TestAbandonedCopyIsNotCommitted` (internal/s3), `TestEndpointForwardsInterimResponsesOfACopy` (internal/tools/devcluster) |
@@ -407,8 +431,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [dev-disks](bug-dev-disks.md) | PROMISE | fixed | `TestDevClusterStartsWithFormattedPackDisks` (test/scenario) |
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
 | [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation) |
+| [fix16-02](bug-fix16-02.md) | PROMISE | fixed | `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
+| [fix6-04](bug-fix6-04.md) | PROMISE | fixed | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected`, `TestCollectionDoesNotWaitForTheDateOfACorrectedClock`, `TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate` (internal/shard) |
 | [fix7-02](bug-fix7-02.md) | PROMISE | fixed | `TestVerifyIgnoresTheDisksOfARunningSpare` (internal/tools/simulation) |
 | [fix9-03](bug-fix9-03.md) | PROMISE | fixed | `TestReplay` and `TestSearch/copy-grantees` (internal/tools/keysearch) |
 | [guards-05](bug-guards-05.md) | PROMISE | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
@@ -416,6 +442,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hidden-pack-problems](bug-hidden-pack-problems.md) | PROMISE | fixed | `TestUnavailableShardHidesNoPackProblemOfAnother` (internal/admin) |
 | [hist-05](bug-hist-05.md) | PROMISE | fixed | `TestRemovalOfManyVersionsOvertakesQueuedBodies` (internal/replication) |
 | [histories-alert](bug-histories-alert.md) | PROMISE | fixed | `TestMetricsReportAnotherHistoryWhileItsNodesRun` (internal/tools/simulation) |
+| [lead4-blocked-write](bug-lead4-blocked-write.md) | PROMISE | fixed | `TestSyncStateShowsABlockedOperationButNoWaitForSpace` (internal/storage/segmentlog) |
+| [lead4-compact-full](bug-lead4-compact-full.md) | PROMISE | fixed | `TestCompactErasesWhileThePackDisksAreFull`, `TestCompactWaitsForSpaceToRewriteAPack` (internal/tools/simulation) |
+| [lead4-delete-conditions](bug-lead4-delete-conditions.md) | PROMISE | fixed | `TestProtocol/NoConditionIsIgnored` (test/protocol) |
 | [lifecycle-04](bug-lifecycle-04.md) | PROMISE | fixed | `TestAccessLogHasEveryRequestWithTheBytesSent` (internal/tools/simulation) |
 | [moved-disk](bug-moved-disk.md) | PROMISE | fixed | `TestPreviousDirectoryOfAMovedDiskIsNotReportedAsLost` (internal/tools/simulation) |
 | [operator-03](bug-operator-03.md) | PROMISE | fixed | `TestRepeatedRebuildReportsOnlyACopyThatServes` (test/operation) |

@@ -198,18 +198,18 @@ func (t *incomingTable) receivePiece(ctx context.Context, stream *incomingStream
 	if stream.taken != nil {
 		stream.taken.ReleasePayload()
 	}
-	for {
+	for ctx.Err() == nil { // Store.Close must not wait for the disk to write the queued pieces.
 		if piece, found := t.takePiece(stream); found {
 			return piece, nil
 		}
 		select {
 		case <-stream.hasPiece:
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		case <-time.After(streamTimeout):
 			return nil, errStreamTimeout
 		}
 	}
+	return nil, context.Cause(ctx)
 }
 
 func (t *incomingTable) takePiece(stream *incomingStream) (piece []byte, found bool) {

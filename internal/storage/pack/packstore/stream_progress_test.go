@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +64,28 @@ func TestLateBackgroundFragmentContinuesIfTheOtherNodesCannotHoldACode(t *testin
 			layout, err := c.nodes[0].Write(scheduler.WithClass(t.Context(), scheduler.ClassIngest), c.reserveID(), make([]byte, test.packSize), pack.FullStrength)
 			if elapsed := time.Since(start); err != nil || !layout.IsComplete() || elapsed < streamTimeout {
 				t.Errorf("%+v: Write returned %v after %v, expected a complete layout after at least %v", test, err, elapsed, streamTimeout)
+			}
+		})
+	}
+}
+
+func TestCloseDiscardsThePiecesThatWaitForASlowDisk(t *testing.T) {
+	for _, class := range []scheduler.Class{scheduler.ClassUser, scheduler.ClassIngest} {
+		synctest.Test(t, func(t *testing.T) {
+			const pieceDelay = time.Second
+			c := startCluster(t, 3, 3)
+			slow := c.nodes[1]
+			slow.writeDelay.Store(int64(pieceDelay))
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			writer.Go(func() {
+				_, _ = c.nodes[0].Write(scheduler.WithClass(t.Context(), class), c.reserveID(), make([]byte, 32*disk.PieceSize), pack.FullStrength)
+			})
+			time.Sleep(pieceDelay * 3 / 2)
+			start := time.Now()
+			slow.Close()
+			if elapsed := time.Since(start); elapsed > pieceDelay || slow.countFiles() > 0 {
+				t.Errorf("class=%v: Close took %v and left %d files, expected at most %v and none", class, elapsed, slow.countFiles(), pieceDelay)
 			}
 		})
 	}

@@ -25,6 +25,8 @@ const (
 	manifestBatchBytes = 8 << 20
 )
 
+var errManifestsUntrimmed = errors.New("some manifests are not trimmed")
+
 // eraser removes the names of deleted objects from a shard's manifests, drain logs and queues.
 type eraser struct {
 	*reclaimer
@@ -38,8 +40,21 @@ func (e *eraser) eraseIfDue(ctx context.Context) error {
 	if time.Since(e.termStart) < erasureCheckInterval || age.Abs() < deadline/erasuresPerDeadline {
 		return nil
 	}
-	isUrgent := age.Abs() >= deadline/erasuresPerDeadline+deadline/retriesPerDeadline
-	return e.eraseNames(scheduler.WithClass(ctx, scheduler.ClassMaintenance), isUrgent)
+	ctx = scheduler.WithClass(ctx, scheduler.ClassMaintenance)
+	if e.Shard.GetErasure().Number == 0 {
+		return e.runFirstErasure(ctx, deadline)
+	}
+	return e.eraseNames(ctx, age.Abs() >= deadline/erasuresPerDeadline+deadline/retriesPerDeadline)
+}
+
+// runFirstErasure starts the retry period in the shard's state if a manifest cannot be trimmed, so that a change of leader does not extend it.
+// The recorded StartedAt makes the next erasure due at once. It precedes the manifests, because any term of erasureCheckInterval runs the first erasure.
+func (e *eraser) runFirstErasure(ctx context.Context, deadline time.Duration) error {
+	err := e.eraseNames(ctx, false)
+	if errors.Is(err, errManifestsUntrimmed) && e.Shard.GetErasure().Number == 0 {
+		return errors.Join(err, e.Commit(ctx, &shard.FinishErasure{StartedAt: e.options.Now().Add(-deadline / erasuresPerDeadline).UnixMilli()}))
+	}
+	return err
 }
 
 // eraseNames fails if a manifest cannot be read or replaced, unless isUrgent. It then discards that manifest.
@@ -62,7 +77,7 @@ func (e *eraser) eraseNames(ctx context.Context, isUrgent bool) error {
 		err = e.discardManifests(ctx, untrimmed)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errManifestsUntrimmed, err)
 	}
 	return e.Commit(ctx, command)
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
@@ -64,6 +65,15 @@ func (r RaiseClusterVersion) apply(c *Configuration, _ time.Time) error {
 	err := c.checkRevision(r.Revision)
 	c.ClusterVersion = max(c.ClusterVersion, r.Version)
 	return err
+}
+
+// GetRaisedVersion returns the Version of a RaiseClusterVersion, and zero for any other command.
+func (s *Submission) GetRaisedVersion() release.ClusterVersion {
+	var raise RaiseClusterVersion
+	if commandTypes[s.Name] == reflect.TypeOf(raise) {
+		_ = json.Unmarshal(s.Arguments, &raise) // ValidateSubmission reports malformed arguments.
+	}
+	return raise.Version
 }
 
 // ValidateSubmission returns ErrInvalid unless every replica can apply request and read its result.

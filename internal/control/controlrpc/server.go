@@ -31,6 +31,8 @@ type Server struct {
 	mutex      sync.Mutex
 	reports    map[topology.NodeID]ReceivedReport
 	watermarks map[topology.NodeID]multiraft.Watermarks // Reported and not yet proposed.
+	// Reports have arrived from firstReportAt to lastReportAt with no gap of LeaseDuration.
+	firstReportAt, lastReportAt time.Time
 }
 
 // ReceivedReport is the report in a node's latest renewal.
@@ -118,7 +120,11 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.reports[from] = ReceivedReport{NodeReport: *request.Report, ReceivedAt: time.Now()}
+	now := time.Now()
+	if now.Sub(s.lastReportAt) >= LeaseDuration {
+		s.firstReportAt = now
+	}
+	s.reports[from], s.lastReportAt = ReceivedReport{NodeReport: *request.Report, ReceivedAt: now}, now
 	if len(request.Watermarks) > 0 {
 		multiraft.VoterMarks(s.watermarks).MergeMarks(multiraft.VoterMarks{from: request.Watermarks})
 	}
@@ -144,6 +150,9 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	if err := control.GetState(group).Configuration.ValidateSubmission(&request); err != nil {
 		return nil, err
 	}
+	if err := s.checkVersionSupport(control.GetState(group).Configuration, request.GetRaisedVersion()); err != nil {
+		return nil, err
+	}
 	leaveWindow, err := s.proposals.admitSubmission(ctx, &request)
 	if err != nil {
 		return nil, control.ErrNotLeader // A refusal would be final, but an earlier leader may have logged the request.
@@ -161,6 +170,27 @@ func (s *Server) handleSubmit(ctx context.Context, _ topology.NodeID, request co
 	}
 	s.broadcaster.broadcastConfiguration(ctx, s.client.Remote)
 	return configuration, nil
+}
+
+// checkVersionSupport refuses a rise to version that would stop a running member. The members that do not
+// report are no obstacle, because those of a replaced control group need the rise before they can join.
+func (s *Server) checkVersionSupport(configuration *control.Configuration, version release.ClusterVersion) error {
+	if version <= configuration.ClusterVersion {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasAllReports := time.Since(s.lastReportAt) < LeaseDuration && s.lastReportAt.Sub(s.firstReportAt) >= LeaseDuration
+	for _, node := range configuration.Nodes {
+		report := s.reports[node.ID]
+		switch isRunning := time.Since(report.ReceivedAt) < LeaseDuration; {
+		case isRunning && report.MaxClusterVersion < version:
+			return fmt.Errorf("%w: node %s supports cluster version %d, expected %d; upgrade it", control.ErrConflict, node.ID, report.MaxClusterVersion, version)
+		case !isRunning && !hasAllReports:
+			return fmt.Errorf("%w: node %s has yet to report its release to the new control leader", control.ErrConflict, node.ID)
+		}
+	}
+	return nil
 }
 
 // proposeEntry commits entry and returns its refusal, ErrNotLeader or ErrOutcomeUnknown.

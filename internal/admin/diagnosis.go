@@ -40,7 +40,7 @@ func diagnoseStatus(status *Status) Diagnosis {
 	}
 	d.checkReleases()
 	if len(status.RevivedBuckets) > 0 {
-		d.addProblem(problem.BucketRevived, 0, "A forced failover missed the deletion of %s. They are now private. Each has new objects, or was created again, and that bucket is now NAME-recovered-ID.", strings.Join(status.RevivedBuckets, ", "))
+		d.addProblem(problem.BucketRevived, 0, "A forced failover missed the deletion of %s. Public access is now blocked. Each has new objects or settings, or was created again. A bucket that the other cluster created is now NAME-recovered-ID.", strings.Join(status.RevivedBuckets, ", "))
 	}
 	slices.SortFunc(d.problems, problem.Compare)
 	return Diagnosis{Headline: d.formatHeadline(), Problems: d.problems}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -141,6 +142,8 @@ type DeleteBucket struct {
 	Unfenced         topology.Site `json:",omitempty"`
 	// LatestDate is the latest date that the primary's shards have seen, in Unix seconds. It is zero before release.VersionKeyUnits.
 	LatestDate int64 `json:",omitempty"`
+	// IsRepeated marks the deletion of a revived bucket, which is refused if that is now kept. It needs release.VersionKeyUnits.
+	IsRepeated bool `json:",omitempty"`
 }
 
 func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
@@ -150,6 +153,9 @@ func (d DeleteBucket) apply(c *Configuration, now time.Time) error {
 	}
 	if !bucket.Deleting || bucket.DeletionRevision != d.DeletionRevision {
 		return fmt.Errorf("%w: the deletion of bucket %q was aborted", ErrConflict, bucket.Name)
+	}
+	if d.IsRepeated && !slices.Contains(c.ListRevivedBuckets(false), bucket) {
+		return fmt.Errorf("%w: revived bucket %q has changed since its first deletion", ErrConflict, bucket.Name)
 	}
 	c.changeCatalog(newTombstone(kindBucket, bucket.Name))
 	if c.ClusterVersion >= release.VersionKeyUnits {

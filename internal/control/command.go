@@ -41,6 +41,7 @@ var commandTypes = map[string]reflect.Type{
 	"merge_catalog":       reflect.TypeFor[MergeCatalog](),
 	"merge_configuration": reflect.TypeFor[MergeConfiguration](),
 	"keep_revived_bucket": reflect.TypeFor[KeepRevivedBucket](),
+	"confirm_creation":    reflect.TypeFor[ConfirmBucketCreation](),
 
 	"record_backlog_summary":    reflect.TypeFor[RecordBacklogSummary](),
 	"record_watermark_transfer": reflect.TypeFor[RecordWatermarkTransfer](),
@@ -78,7 +79,7 @@ var commandTypes = map[string]reflect.Type{
 var windowedCommands = []reflect.Type{
 	reflect.TypeFor[CreateBucket](), reflect.TypeFor[SetBucketGrants](), reflect.TypeFor[SetBucketCORS](), reflect.TypeFor[BeginBucketDeletion](),
 	reflect.TypeFor[SetBucketVersioning](), reflect.TypeFor[SetBucketPolicy](), reflect.TypeFor[SetPublicAccessBlock](),
-	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](),
+	reflect.TypeFor[SetObjectOwnership](), reflect.TypeFor[SetBucketLifecycle](), reflect.TypeFor[ConfirmBucketCreation](),
 }
 
 // Submission is the encoding of a Command on the wire and in the log.

@@ -47,7 +47,7 @@ func (c *Configuration) planCatalogMerge(next *Configuration) (commands []Comman
 	const deletionBatchLength = 1024
 	generation := next.GetGeneration()
 	for deletions := range slices.Chunk(c.listLostDeletions(next), deletionBatchLength) {
-		commands = append(commands, MergeCatalog{Generation: generation, Deletions: deletions})
+		commands = append(commands, MergeCatalog{Generation: generation, Deletions: deletions, DeletionHistory: c.getCatalogHistory()})
 	}
 	if len(commands) > 0 {
 		return commands // They can leave a deleted user unused, whose name a lost row may need.
@@ -126,6 +126,8 @@ type lostRow struct {
 type MergeCatalog struct {
 	Generation uint32         // Of the group for which the command was planned.
 	Deletions  []lostDeletion `json:",omitempty"`
+	// DeletionHistory is that of the catalog that has the Deletions. A log entry without it keeps its original effect.
+	DeletionHistory RevisionVector `json:",omitempty"`
 	// Rows continues, in order of creation, the rows of the submitter's earlier commands.
 	Rows []lostRow `json:",omitempty"`
 	// History is that of the replaced catalog. Only the last command has it.
@@ -142,7 +144,7 @@ func (m MergeCatalog) apply(c *Configuration, _ time.Time) error {
 	for _, deletion := range m.Deletions {
 		switch {
 		case deletion.Bucket != 0:
-			c.markRevived(deletion.Bucket)
+			c.markRevived(deletion.Bucket, m.DeletionHistory)
 		case c.GetAccessKey(deletion.AccessKey) != nil:
 			c.removeAccessKey(deletion.AccessKey)
 		case c.isUserUnused(deletion.User):

@@ -146,3 +146,38 @@ func TestUnmergedBucketDoesNotCountAsDeleted(t *testing.T) {
 		t.Errorf("HasDeletedBucket is %t for the unmerged bucket and %t for the deleted one", s.HasDeletedBucket(unmerged), s.HasDeletedBucket(deleted))
 	}
 }
+
+func TestRepeatedDeletionUndoesNoLaterChange(t *testing.T) {
+	rules := []CORSRule{{ID: "later"}}
+	for description, makeChange := range map[string]func(BucketReference) Command{
+		"CORS":   func(bucket BucketReference) Command { return SetBucketCORS{Bucket: bucket, Rules: rules} },
+		"policy": func(bucket BucketReference) Command { return SetBucketPolicy{Bucket: bucket} },
+		"versioning": func(bucket BucketReference) Command {
+			return SetBucketVersioning{Bucket: bucket, Status: VersioningEnabled}
+		},
+		"creation": func(bucket BucketReference) Command { return ConfirmBucketCreation{Bucket: bucket} },
+	} {
+		for _, isBeforeMerge := range []bool{true, false} {
+			replaced := newTestState(t)
+			replaced.createBucket("photos")
+			reference := replaced.GetBucket("photos").GetReference()
+			replaced.applyCommands(SetBucketCORS{Bucket: reference, Rules: []CORSRule{{ID: "earlier"}}})
+			s := replaced.forkGroup(b)
+			replaced.removeBucket("photos")
+			if !isBeforeMerge {
+				s.recoverChanges(replaced.Configuration)
+			}
+			s.applyCommands(makeChange(reference))
+			s.recoverChanges(replaced.Configuration)
+			bucket := s.GetBucket("photos")
+			hasExpectedRules := description == "CORS" && len(bucket.CORS) == 1 && bucket.CORS[0].ID == "later" || description != "CORS" && bucket.CORS == nil
+			if !hasExpectedRules || len(s.ListRevivedBuckets(true)) != 1 || !bucket.PublicAccessBlock.RestrictsBuckets || s.NeedsCreationConfirmation(bucket) != (description != "creation") {
+				t.Errorf("%s, isBeforeMerge=%t: the bucket is %+v, expected it to be kept with only the later change", description, isBeforeMerge, bucket)
+			}
+			// The primary may have begun the deletion before it saw the change.
+			s.Epochs = nil
+			s.applyCommands(BeginBucketDeletion{reference})
+			s.expectResult(DeleteBucket{Bucket: reference, DeletionRevision: s.GetBucket("photos").DeletionRevision, IsRepeated: true}, ErrConflict)
+		}
+	}
+}

@@ -83,6 +83,9 @@ func (b BeginBucketDeletion) isOutdated(c *Configuration, origin Origin) bool {
 	return c.hasBucketChanged(b.Bucket, origin)
 }
 
+// A delayed ConfirmBucketCreation replaces nothing.
+func (ConfirmBucketCreation) isOutdated(*Configuration, Origin) bool { return false }
+
 func (d DeleteUser) isOutdated(c *Configuration, origin Origin) bool {
 	user := c.FindUser(d.Name)
 	return user != nil && c.getRow(kindUser, string(user.ID)).Revision > origin.CatalogRevision

@@ -11,7 +11,7 @@ import (
 
 // RevivedBucket is a bucket that a replaced control group had deleted. The primary
 // deletes it again once no undrained epoch can have changed it, unless it has objects or open uploads by then,
-// or that group has created another bucket of its name.
+// its owner has changed it or created it again since the forced failover, or that group has created another bucket of its name.
 type RevivedBucket struct {
 	ID object.BucketID `json:"id"`
 	// Revision is the CatalogRevision at which the bucket was made private.
@@ -19,20 +19,32 @@ type RevivedBucket struct {
 	IsKept   bool   `json:"is_kept,omitempty"`
 }
 
-// markRevived removes, once, every setting of the bucket that could publish or expire its new objects.
-func (c *Configuration) markRevived(id object.BucketID) {
+// markRevived removes, once, every setting of the bucket that could publish or expire its new objects. A setting that
+// history lacks is later than the deletion, so it stays and keeps the bucket. An empty history counts as including all.
+func (c *Configuration) markRevived(id object.BucketID, history RevisionVector) {
 	bucket := c.FindBucketByID(id)
 	if bucket == nil || c.findRevived(id) != nil {
 		return
 	}
 	private, revision := *bucket, c.CatalogRevision+1
-	private.Grants, private.Revisions.Grants = nil, revision
-	private.CORS, private.Revisions.CORS = nil, revision
-	private.Policy, private.Revisions.Policy = nil, revision
-	private.Lifecycle, private.LifecycleRevision = nil, revision
+	isLater := func(changed uint64) bool {
+		return changed > 0 && len(history) > 0 && !history.includesRevision(changed)
+	}
+	if !isLater(private.Revisions.Grants) {
+		private.Grants, private.Revisions.Grants = nil, revision
+	}
+	if !isLater(private.Revisions.CORS) {
+		private.CORS, private.Revisions.CORS = nil, revision
+	}
+	if !isLater(private.Revisions.Policy) {
+		private.Policy, private.Revisions.Policy = nil, revision
+	}
+	if !isLater(private.LifecycleRevision) {
+		private.Lifecycle, private.LifecycleRevision = nil, revision
+	}
 	private.blockPublicAccess(revision)
 	c.changeCatalog(newBucketRow(private))
-	c.RevivedBuckets = append(c.RevivedBuckets, RevivedBucket{ID: id, Revision: revision})
+	c.RevivedBuckets = append(c.RevivedBuckets, RevivedBucket{ID: id, Revision: revision, IsKept: slices.ContainsFunc(bucket.listSettingRevisions(), isLater)})
 }
 
 func (b *Bucket) blockPublicAccess(revision uint64) {
@@ -47,11 +59,15 @@ func (c *Configuration) findRevived(id object.BucketID) *RevivedBucket {
 	return nil
 }
 
-// ListRevivedBuckets returns the revived buckets with the given IsKept. It omits
+// ListRevivedBuckets returns the revived buckets that are kept, by IsKept or by a change since Revision, or else the others. It omits
 // those that their owner has accepted by changing the public access block.
 func (c *Configuration) ListRevivedBuckets(isKept bool) (buckets []*Bucket) {
 	for _, revived := range c.RevivedBuckets {
-		if bucket := c.FindBucketByID(revived.ID); bucket != nil && revived.IsKept == isKept && bucket.Revisions.PublicAccessBlock == revived.Revision {
+		bucket := c.FindBucketByID(revived.ID)
+		if bucket == nil || bucket.Revisions.PublicAccessBlock != revived.Revision {
+			continue
+		}
+		if isKept == (revived.IsKept || slices.Max(bucket.listSettingRevisions()) > revived.Revision) {
 			buckets = append(buckets, bucket)
 		}
 	}
@@ -74,6 +90,29 @@ func (k KeepRevivedBucket) apply(c *Configuration, _ time.Time) error {
 	}
 	revived.IsKept = true
 	return nil
+}
+
+// ConfirmBucketCreation records a CreateBucket for a bucket that its owner already has, and that a replaced control group may have deleted.
+type ConfirmBucketCreation struct {
+	Bucket BucketReference
+}
+
+// GetClusterVersion implements release.VersionedCommand.
+func (ConfirmBucketCreation) GetClusterVersion() release.ClusterVersion {
+	return release.VersionKeyUnits
+}
+
+func (b ConfirmBucketCreation) apply(c *Configuration, _ time.Time) error {
+	if bucket, err := c.FindBucket(b.Bucket); err != nil || !c.NeedsCreationConfirmation(bucket) {
+		return err
+	}
+	return c.updateBucket(b.Bucket, func(bucket *Bucket) { bucket.Revisions.Creation = c.getSettingRevision() })
+}
+
+// NeedsCreationConfirmation reports whether bucket was neither created nor confirmed since the last forced failover.
+func (c *Configuration) NeedsCreationConfirmation(bucket *Bucket) bool {
+	createdAt := max(uint64(bucket.ID), bucket.Revisions.Creation)
+	return c.ClusterVersion >= release.VersionKeyUnits && c.GetGeneration() > 0 && createdAt/forcedRevisionGap < c.CatalogRevision/forcedRevisionGap
 }
 
 // removeRevived runs after a bucket's deletion.

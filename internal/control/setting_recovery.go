@@ -9,6 +9,8 @@ type SettingRevisions struct {
 	Policy            uint64 `json:"policy,omitempty"`
 	PublicAccessBlock uint64 `json:"public_access_block,omitempty"`
 	Ownership         uint64 `json:"ownership,omitempty"`
+	// Creation is set by ConfirmBucketCreation.
+	Creation uint64 `json:"creation,omitempty"`
 }
 
 // getSettingRevision returns the revision of the change being applied. It is zero for a log entry of release 1.0.0, which stored none.
@@ -41,7 +43,14 @@ func (b *Bucket) mergeSettings(lost *Bucket) bool {
 	mergeSetting(&b.Ownership, &b.Revisions.Ownership, lost.Ownership, lost.Revisions.Ownership)
 	mergeSetting(&b.Lifecycle, &b.LifecycleRevision, lost.Lifecycle, lost.LifecycleRevision)
 	mergeSetting(&b.Versioning, &b.VersioningRevision, lost.Versioning, lost.VersioningRevision)
+	b.Revisions.Creation = max(b.Revisions.Creation, lost.Revisions.Creation)
 	return b.Revisions != previous.Revisions || b.LifecycleRevision != previous.LifecycleRevision || b.VersioningRevision != previous.VersioningRevision
+}
+
+// listSettingRevisions returns the revision of the last change to each setting, which is zero if there was none.
+func (b *Bucket) listSettingRevisions() []uint64 {
+	r := &b.Revisions
+	return []uint64{r.Grants, r.CORS, r.Policy, r.PublicAccessBlock, r.Ownership, r.Creation, b.LifecycleRevision, b.VersioningRevision}
 }
 
 func mergeSetting[T any](value *T, revision *uint64, other T, otherRevision uint64) {

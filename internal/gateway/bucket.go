@@ -118,18 +118,18 @@ func (g *Gateway) checkRevision(ctx context.Context, bucket Bucket, revision uin
 // DeleteBucket deletes an empty bucket. It sets Deleting, fences its writes
 // on every shard, and only then trusts a listing that finds no object.
 func (g *Gateway) DeleteBucket(ctx context.Context, bucket Bucket) error {
-	return g.deleteBucket(ctx, bucket, g.checkEmpty)
+	return g.deleteBucket(ctx, bucket, g.checkEmpty, g.control.FinishBucketDeletion)
 }
 
 // DeleteUnusedBucket is DeleteBucket, except that an open upload counts as an object.
 func (g *Gateway) DeleteUnusedBucket(ctx context.Context, bucket Bucket) error {
-	return g.deleteBucket(ctx, bucket, g.checkUnused)
+	return g.deleteBucket(ctx, bucket, g.checkUnused, g.control.FinishRepeatedDeletion)
 }
 
 // emptinessCheck returns ErrBucketNotEmpty if bucket holds something in cluster that prevents its deletion.
 type emptinessCheck func(ctx context.Context, cluster topology.Site, bucket Bucket) error
 
-func (g *Gateway) deleteBucket(ctx context.Context, bucket Bucket, checkEmpty emptinessCheck) error {
+func (g *Gateway) deleteBucket(ctx context.Context, bucket Bucket, checkEmpty emptinessCheck, finishDeletion func(context.Context, *control.Bucket, topology.Site, int64) error) error {
 	cluster, err := g.findWritableCluster(ctx)
 	if err != nil {
 		return err
@@ -148,7 +148,7 @@ func (g *Gateway) deleteBucket(ctx context.Context, bucket Bucket, checkEmpty em
 		_ = g.control.AbortBucketDeletion(context.WithoutCancel(ctx), deleting)
 		return err
 	}
-	return convertError(g.control.FinishBucketDeletion(ctx, deleting, unfenced, latestDate))
+	return convertError(finishDeletion(ctx, deleting, unfenced, latestDate))
 }
 
 // fenceEmptyBucket succeeds if the bucket is empty and stays empty. Every

@@ -35,6 +35,7 @@ type Control interface {
 	BeginRead(ctx context.Context) (controlrpc.RoleStatus, error)
 	BeginBucketDeletion(ctx context.Context, bucket *control.Bucket) (*control.Bucket, error)
 	FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error
+	FinishRepeatedDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error
 	RecordDeletionFence(ctx context.Context, cluster topology.Site, revision uint64) error
 	AbortBucketDeletion(ctx context.Context, deleting *control.Bucket) error
 }

@@ -220,6 +220,10 @@ func (c *scriptedControl) FinishBucketDeletion(_ context.Context, deleting *cont
 	return nil
 }
 
+func (c *scriptedControl) FinishRepeatedDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error {
+	return c.FinishBucketDeletion(ctx, deleting, unfenced, latestDate)
+}
+
 func (c *scriptedControl) RecordDeletionFence(context.Context, topology.Site, uint64) error {
 	return control.ErrUnavailable
 }

@@ -17,6 +17,15 @@ import (
 func (c *Client) CreateBucket(ctx context.Context, name string, owner object.UserID, grants []object.Grant, ownership control.ObjectOwnership) error {
 	storesEpoch := c.GetConfiguration().ClusterVersion >= release.VersionKeyUnits
 	_, err := c.submitAsPrimary(ctx, control.CreateBucket{Name: name, Owner: owner, Grants: grants, Ownership: ownership, StoresEpoch: storesEpoch})
+	if !errors.Is(err, control.ErrBucketOwned) {
+		return err
+	}
+	configuration := c.GetConfiguration()
+	if bucket := configuration.GetBucket(name); bucket != nil && bucket.Owner == owner && configuration.NeedsCreationConfirmation(bucket) {
+		if _, err := c.submitAsPrimary(ctx, control.ConfirmBucketCreation{Bucket: bucket.GetReference()}); err != nil && !errors.Is(err, control.ErrNoSuchBucket) {
+			return err
+		}
+	}
 	return err
 }
 
@@ -53,6 +62,15 @@ func (c *Client) BeginBucketDeletion(ctx context.Context, bucket *control.Bucket
 // in which some shard may lack the fence, or zero. See control.DeleteBucket for latestDate.
 func (c *Client) FinishBucketDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error {
 	_, err := c.Submit(ctx, control.DeleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced, LatestDate: latestDate})
+	return err
+}
+
+// FinishRepeatedDeletion is FinishBucketDeletion for a revived bucket. It also returns ErrConflict if the bucket is now kept.
+func (c *Client) FinishRepeatedDeletion(ctx context.Context, deleting *control.Bucket, unfenced topology.Site, latestDate int64) error {
+	_, err := c.Submit(ctx, control.DeleteBucket{Bucket: deleting.GetReference(), DeletionRevision: deleting.DeletionRevision, Unfenced: unfenced, LatestDate: latestDate, IsRepeated: true})
+	if errors.Is(err, control.ErrConflict) {
+		_ = c.AbortBucketDeletion(ctx, deleting) // If the abort fails, the coordinator clears Deleting after a timeout.
+	}
 	return err
 }
 

@@ -117,3 +117,14 @@ func TestRevivedBucketKeepsItsOpenUploads(t *testing.T) {
 		f.waitForProblem(problem.BucketRevived, true)
 	})
 }
+
+func TestRevivedBucketIsKeptAfterALaterCreateBucket(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		restartSites := f.forceFailoverPastDeletion(func() {})
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodPut}, http.StatusOK, "the repeated creation")
+		restartSites()
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodHead}, http.StatusOK, "the bucket")
+		f.requireStatus(topology.ClusterB, s3client.Request{Method: http.MethodGet, Query: "policy="}, http.StatusNotFound, "the policy of the deleted bucket")
+		f.waitForProblem(problem.BucketRevived, true)
+	})
+}

@@ -10,3 +10,5 @@ A forced primary acknowledged a CreateBucket or a policy for a bucket whose dele
 
 The merge now carries the history of the catalog that has the deletion. A setting outside that history stays and keeps the bucket, as does one that follows the merge. Public access is still blocked.
 The first CreateBucket after a forced failover is recorded like a setting, from cluster version 3. The control group refuses the repeated deletion if such a change arrives while it runs.
+
+On real processes, a bucket with a later CreateBucket and one with a later policy both answered 404 before the fix. Now both stay, the second with its policy, and an untouched one is still deleted.

@@ -16,6 +16,9 @@ func (t *Tags) AddAlternatives(other Tags) {
 	}
 }
 
+// IsEmpty reports whether t has neither Values nor Alternatives.
+func (t *Tags) IsEmpty() bool { return len(t.Values) == 0 && len(t.Alternatives) == 0 }
+
 // HasSameValues reports whether t and other agree in Values and Alternatives.
 func (t *Tags) HasSameValues(other *Tags) bool {
 	return slices.Equal(t.Values, other.Values) && slices.EqualFunc(t.Alternatives, other.Alternatives, slices.Equal)

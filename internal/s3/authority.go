@@ -64,8 +64,10 @@ func (r *request) makeSelfCopyEdit(source *copySource, options *copyOptions, rec
 // findForbiddenRegisters returns the tags and the ACL of a self-copy, unless the user may set them in every object.
 func (r *request) findForbiddenRegisters(options *copyOptions) (forbidden object.Registers) {
 	needed := access{action: policy.PutObjectACL, key: r.key, headers: r.Headers, tags: options.metadata.Tags, grants: options.metadata.Grants}
-	if !r.isAllowed(r.bucket, needed) {
-		forbidden |= object.ACLRegister
+	for _, tags := range append([][]object.Pair{needed.tags}, options.metadata.AlternativeTags...) {
+		if needed.tags = tags; !r.isAllowed(r.bucket, needed) {
+			forbidden |= object.ACLRegister
+		}
 	}
 	if needed.action = policy.PutObjectTagging; options.replacesTags && !r.isAllowed(r.bucket, needed) {
 		forbidden |= object.TagsRegister

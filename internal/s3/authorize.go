@@ -87,13 +87,22 @@ func (r *request) ReauthorizeWrite(current gateway.Bucket, key string) error {
 }
 
 // authorizeNewObject requires the permission to store the request's object with metadata, which headers have described.
+// It requires that for metadata.Tags and for each of metadata.AlternativeTags.
 func (r *request) authorizeNewObject(headers auth.Fields, metadata gateway.Metadata) error {
-	needed := access{action: policy.PutObject, key: r.key, isNewObject: true, headers: headers, tags: metadata.Tags, grants: metadata.Grants}
+	err := r.authorizeNewObjectWithTags(headers, metadata.Tags, metadata.Grants)
+	for index := 0; index < len(metadata.AlternativeTags) && err == nil; index++ {
+		err = r.authorizeNewObjectWithTags(headers, metadata.AlternativeTags[index], metadata.Grants)
+	}
+	return err
+}
+
+func (r *request) authorizeNewObjectWithTags(headers auth.Fields, tags []object.Pair, grants object.Grants) error {
+	needed := access{action: policy.PutObject, key: r.key, isNewObject: true, headers: headers, tags: tags, grants: grants}
 	err := r.authorizeAccess(needed)
-	if needed.action = policy.PutObjectTagging; err == nil && len(metadata.Tags) > 0 {
+	if needed.action = policy.PutObjectTagging; err == nil && len(tags) > 0 {
 		err = r.authorizeAccess(needed)
 	}
-	if err != nil || !hasOtherGrantee(metadata.Grants, r.bucket.Owner) {
+	if err != nil || !hasOtherGrantee(grants, r.bucket.Owner) {
 		return err
 	}
 	needed.action = policy.PutObjectACL

@@ -89,7 +89,8 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 			return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 		}
 		if !options.replacesTags {
-			if options.metadata.Tags = record.Tags.Values; len(record.Tags.Values) > 0 && !r.mayReadTags(r.bucket, r.key, r.versionID, record) {
+			options.metadata.Tags, options.metadata.AlternativeTags = record.Tags.Values, record.Tags.Alternatives
+			if !record.Tags.IsEmpty() && !r.mayReadTags(r.bucket, r.key, r.versionID, record) {
 				return gateway.WriteResult{}, errSourceTagsDenied
 			}
 		}
@@ -121,7 +122,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 		metadata.Headers = record.Headers.Values
 	}
 	if !options.replacesTags {
-		if metadata.Tags, metadata.AlternativeTags = record.Tags.Values, record.Tags.Alternatives; len(metadata.Tags) > 0 && !canReadTags {
+		if metadata.Tags, metadata.AlternativeTags = record.Tags.Values, record.Tags.Alternatives; !record.Tags.IsEmpty() && !canReadTags {
 			return gateway.WriteResult{}, errSourceTagsDenied
 		}
 	}

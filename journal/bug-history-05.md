@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: a review of the fix of history-04
 - Test: `TestDelayedSelfCopyInheritsAKeyEditThatArrivesOverwritten` (internal/shard)
-- Cost: during a drain, each write to a version from two or more epochs ago adds a backlog entry
+- Cost: during a drain, the first write of an epoch to each register of a version from two or more epochs ago adds a backlog entry
 
 This is [history-04](bug-history-04.md) with a source that is stable and shows no key edit when the new primary overwrites it, so the write took no snapshot. The key edit then arrived
 without the copy, in an offer that was read before it, and was collected before the copy arrived. The copy stayed public on one cluster. It was reproduced on shards only.

@@ -17,9 +17,13 @@ import (
 // writeSnapshot precedes a write to row at the last version issued. It keeps writes of an earlier epoch, which a self-copy in one of the peer's
 // epochs since then must inherit. During a drain that includes stable writes, because the offer of the copy may have been read before they
 // arrived. It even includes an unedited version, because a key edit can reach it after the write, and be collected before the copy arrives.
-func (w *Write) writeSnapshot(tx *transaction, row *recordRow) error {
+// No self-copy of the peer lies between two writes of one epoch, so only the first write to each of registers needs a snapshot.
+func (w *Write) writeSnapshot(tx *transaction, row *recordRow, registers object.Registers) error {
 	record := row.Record
 	record.RemoveDerivedEdits()
+	if registers&^record.FindNewerRegisters(new(object.NewTombstone((w.Epoch-1).GetEndVersion()))) == 0 {
+		return nil
+	}
 	versions, isUndrained := record.GetVersions(), tx.state.Stable.GetLastEndedEpoch()+1 < w.Epoch
 	hasUnstableWrite := slices.ContainsFunc(versions[:], func(version object.Version) bool { return version.Epoch+1 < w.Epoch && version.After(tx.state.Stable) })
 	if mayBeCopied := isUndrained && record.HasContent() && record.Content.GetOrigin().Epoch+1 < w.Epoch; !mayBeCopied && !hasUnstableWrite {

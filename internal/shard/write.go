@@ -130,7 +130,7 @@ func (w *Write) replaceContent(tx *transaction, row *recordRow, previous *object
 func (w *Write) writeRegisters(tx *transaction, row *recordRow, previous, change *object.Record, registers object.Registers, body rowstore.Body, result *WriteResult) error {
 	result.Version = tx.issueVersion()
 	if w.hasKeyUnits() && (w.Versioning != VersioningOff || w.MayMissVersioning) {
-		if err := w.writeSnapshot(tx, row); err != nil {
+		if err := w.writeSnapshot(tx, row, registers); err != nil {
 			return err
 		}
 		if err := w.recordSibling(tx, row); err != nil {

@@ -189,9 +189,22 @@ func (c *Configuration) addLostRow(lost lostRow) {
 			if revived := c.findRevived(existing.ID); revived != nil {
 				revived.IsKept = true
 			}
+		} else if c.hasWrittenOffSkippedEpochs() { // A bucket of this name may have been created and deleted since.
+			bucket.blockPublicAccess(c.CatalogRevision + 1)
 		}
 		c.changeCatalog(newBucketRow(bucket))
 	}
+}
+
+// hasWrittenOffSkippedEpochs reports whether the epochs that the latest forced failover skipped are
+// abandoned. DeleteBucket then no longer waits for the merge of the replaced control group.
+func (c *Configuration) hasWrittenOffSkippedEpochs() bool {
+	for index := len(c.Epochs) - 1; index > 0; index-- {
+		if c.Epochs[index].Reason == ReasonSkipped { // The record before it stands for the other cluster's skipped epochs.
+			return c.Epochs[index].State == EpochAbandoned || c.Epochs[index-1].State == EpochAbandoned
+		}
+	}
+	return false
 }
 
 func (c *Configuration) addLostUser(user User, creationRevision uint64) {

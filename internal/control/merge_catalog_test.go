@@ -137,6 +137,22 @@ func TestMergeFindsAFreeNameForEachBucket(t *testing.T) {
 	}
 }
 
+func TestBucketThatIsMergedAfterAWriteOffIsNotPublic(t *testing.T) {
+	for _, isWrittenOff := range []bool{false, true} {
+		replaced := newTestState(t)
+		s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
+		s.expectResult(ActivateEpoch{Epoch: s.Pending.Epoch}, nil)
+		replaced.createBucket("lost")
+		if isWrittenOff {
+			s.expectResult(RebuildCluster{Cluster: a, Incarnation: s.Clusters[a].Incarnation, Nodes: newNodes(a, 3, 3), WriteOff: true}, nil)
+		}
+		s.recoverChanges(replaced.Configuration)
+		if isBlocked := s.GetBucket("lost").PublicAccessBlock.IgnoresACLs; isBlocked != isWrittenOff {
+			t.Errorf("with isWrittenOff = %t, isBlocked = %t", isWrittenOff, isBlocked)
+		}
+	}
+}
+
 func TestUnmergedBucketDoesNotCountAsDeleted(t *testing.T) {
 	replaced := newTestState(t)
 	deleted := replaced.createBucket("deleted").ID

@@ -16,8 +16,9 @@ func newCompactCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "compact",
 		Short: "Pack, reclaim and erase now, on both clusters",
-		Long: `Move every body from the logs into packs, rewrite the packs that are more than 5%
-dead, and erase what is left of deleted objects without waiting for the deadline.
+		Long: `Move the logs' bodies into packs as far as the pack disks have room, rewrite the packs
+that are more than 5% dead, and erase what is left of deleted objects without waiting
+for the deadline.
 
 It is safe under load and returns when it is done. It exits with status 0 only if
 every shard and every node took part. An interrupted run loses nothing.`,

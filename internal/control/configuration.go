@@ -136,6 +136,8 @@ type Cluster struct {
 	UnfencedDeletions DeletionRange `json:"unfenced_deletions,omitzero"`
 	// CopyCounts holds the number of retained copies that each shard last reported as a standby, unless that is zero.
 	CopyCounts map[topology.ShardID]int64 `json:"copy_counts,omitempty"`
+	// AreCopiesCounted is set once every shard has reported for CopyCounts. Until then, a missing entry does not mean zero.
+	AreCopiesCounted bool `json:"are_copies_counted,omitempty"`
 	// LostResults holds the drained epochs whose counts and lists of keys each shard lost in a restore or rebuild.
 	LostResults map[topology.ShardID]EpochRange `json:"lost_results,omitempty"`
 }

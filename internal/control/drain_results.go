@@ -33,6 +33,8 @@ type ReplicaState struct {
 type RecordRetainedCopies struct {
 	Cluster topology.Site
 	Shards  []ShardCopyCount
+	// IsComplete states that the recorded count of every other shard is current too.
+	IsComplete bool `json:",omitempty"`
 }
 
 // ShardCopyCount is the number of copies that one incarnation of a shard retains.
@@ -57,6 +59,7 @@ func (r RecordRetainedCopies) apply(c *Configuration, _ time.Time) error {
 			cluster.setCopyCount(count.Shard, count.CopyCount)
 		}
 	}
+	cluster.AreCopiesCounted = cluster.AreCopiesCounted || r.IsComplete
 	return nil
 }
 
@@ -93,40 +96,45 @@ func (c *Configuration) revertDrainResults(site topology.Site, shard topology.Sh
 			ErrRetainedCopies, shard, site, count, seed.CopyCount)
 	}
 	cluster.setCopyCount(shard, seed.CopyCount)
-	for _, epoch := range c.ListDrainedSince(site, seed.Shipped) {
-		cluster.addLostResults(shard, EpochRange{First: epoch, Last: epoch})
+	for _, record := range c.ListSettledSince(site, seed.Shipped) {
+		if record.State == EpochDrained {
+			cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
+		}
 	}
 	return nil
 }
 
-// CheckUncountedCopies stands in for revertDrainResults before release.VersionKeyUnits, which records no counts. It returns
+// CheckUncountedCopies stands in for revertDrainResults until the copies of site have been counted. It returns
 // ErrRetainedCopies if site may still retain copies from a drain that a replica with the version shipped has not completed.
 func (c *Configuration) CheckUncountedCopies(site topology.Site, shipped object.Version, now time.Time) error {
-	if c.ClusterVersion >= release.VersionKeyUnits {
+	if c.Clusters[site].AreCopiesCounted {
 		return nil
 	}
-	missed := c.ListDrainedSince(site, shipped)
-	for _, record := range c.Epochs {
-		if slices.Contains(missed, record.Epoch) && (c.HasUndrainedEpoch() || now.Sub(record.DrainedAt) < c.Settings.GetRetention()) {
-			return fmt.Errorf("%w: cluster %s may retain some from the drain of epoch %d, and cluster version %d does not count them; start its nodes on their disks, or give the copies up with --write-off",
-				ErrRetainedCopies, site, record.Epoch, c.ClusterVersion)
+	for _, record := range c.ListSettledSince(site, shipped) {
+		// An abandoned epoch has no DrainedAt, and no copy expires while an epoch is undrained.
+		if record.State == EpochAbandoned || c.HasUndrainedEpoch() || now.Sub(record.DrainedAt) < c.Settings.GetRetention() {
+			return fmt.Errorf("%w: cluster %s may retain some from the drain of epoch %d, and has not reported their number; start its nodes on their disks, or give the copies up with --write-off",
+				ErrRetainedCopies, site, record.Epoch)
 		}
 	}
 	return nil
 }
 
-// ListDrainedSince returns the drained epochs of site that end after the version shipped.
-func (c *Configuration) ListDrainedSince(site topology.Site, shipped object.Version) (epochs []object.Epoch) {
+// ListSettledSince returns the drained and abandoned epochs of site that end after the version shipped.
+// An abandoned epoch leaves retained copies too, if some of its replicas survived.
+func (c *Configuration) ListSettledSince(site topology.Site, shipped object.Version) (records []EpochRecord) {
 	for _, record := range c.Epochs {
-		if record.State == EpochDrained && topology.GetOwner(record.Epoch) == site && record.Epoch.GetEndVersion().After(shipped) {
-			epochs = append(epochs, record.Epoch)
+		isSettled := record.State == EpochDrained || record.State == EpochAbandoned
+		if isSettled && topology.GetOwner(record.Epoch) == site && record.Epoch.GetEndVersion().After(shipped) {
+			records = append(records, record)
 		}
 	}
-	return epochs
+	return records
 }
 
 // mergeDrainResults adds what other, the same cluster in a replaced control group, knows.
 func (c *Cluster) mergeDrainResults(other *Cluster) {
+	c.AreCopiesCounted = c.AreCopiesCounted || other.AreCopiesCounted
 	for shard, epochs := range other.LostResults {
 		c.addLostResults(shard, epochs)
 	}

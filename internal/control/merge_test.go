@@ -37,7 +37,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	},
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
-		combined: []string{"ForcedIncarnation", "CopyCounts", "LostResults"},
+		combined: []string{"ForcedIncarnation", "CopyCounts", "AreCopiesCounted", "LostResults"},
 		kept:     []string{"BodyWriteOffs"},
 		reset:    []string{"Health"},
 	},

@@ -52,6 +52,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 		return err
 	}
 	c.Clusters[r.Cluster].Rebuilding, c.Clusters[r.Cluster].LostResults = true, lostResults
+	c.Clusters[r.Cluster].AreCopiesCounted = c.ClusterVersion >= release.VersionKeyUnits // It has none.
 	return nil
 }
 

@@ -23,8 +23,8 @@ func planBookkeeping(v *view) control.Command {
 	if !c.HasServed && len(v.getShards(c.GetPrimary())) == c.ShardCount {
 		return control.RecordServing{}
 	}
-	copies, hasMoreCopies := v.planCopyCounts()
-	if hasMoreCopies { // Before the drain is recorded, which lets a restore proceed without a write-off.
+	copies, isUrgent := v.planCopyCounts()
+	if isUrgent { // Before the drain is recorded, which lets a restore proceed without a write-off.
 		return copies
 	}
 	for _, site := range topology.Clusters {

@@ -1,24 +1,31 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
-// planCopyCounts lists the standby's shards without a backlog whose number of retained copies has changed, and reports whether any has risen.
-// The loss of any other shard needs a write-off anyway.
-func (v *view) planCopyCounts() (command control.RecordRetainedCopies, hasRisen bool) {
+// planCopyCounts lists the standby's shards without a backlog whose number of retained copies has changed. The loss of any
+// other shard needs a write-off anyway. isUrgent is set if a number has risen, or if this is the cluster's first complete count.
+func (v *view) planCopyCounts() (command control.RecordRetainedCopies, isUrgent bool) {
 	c := v.configuration
 	command.Cluster = c.GetPrimary().GetPeer()
-	cluster, reports := c.Clusters[command.Cluster], v.getShards(command.Cluster)
+	cluster, reports, currentCount := c.Clusters[command.Cluster], v.getShards(command.Cluster), 0
 	for shard := topology.ShardID(0); int(shard) < c.ShardCount && c.ClusterVersion >= release.VersionKeyUnits; shard++ {
 		report, found := reports[shard]
-		isCurrent := found && report.RestoredIncarnation == cluster.Restores[shard].Incarnation
-		if recorded := cluster.CopyCounts[shard]; isCurrent && report.Backlog.Objects == 0 && report.CopyCount != recorded {
+		if !found || report.RestoredIncarnation != cluster.Restores[shard].Incarnation || report.Backlog.Objects > 0 {
+			continue
+		}
+		currentCount++
+		if recorded := cluster.CopyCounts[shard]; report.CopyCount != recorded {
 			command.Shards = append(command.Shards, control.ShardCopyCount{Shard: shard, Incarnation: cluster.GetShardIncarnation(shard), CopyCount: report.CopyCount})
-			hasRisen = hasRisen || report.CopyCount > recorded
+			isUrgent = isUrgent || report.CopyCount > recorded
 		}
 	}
-	return command, hasRisen
+	isOwnEpoch := func(record control.EpochRecord) bool { return topology.GetOwner(record.Epoch) == command.Cluster }
+	command.IsComplete = !cluster.AreCopiesCounted && currentCount == c.ShardCount && slices.ContainsFunc(c.Epochs, isOwnEpoch) // Only an old primary has copies.
+	return command, isUrgent || command.IsComplete
 }

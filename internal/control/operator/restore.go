@@ -83,8 +83,12 @@ func (o *Operator) startRestores(ctx context.Context, cluster topology.Site, can
 		}
 		if err == nil && configuration.ClusterVersion >= release.VersionKeyUnits {
 			plan.SeedState, err = o.fetchSeedState(ctx, plan)
-		} else if err == nil && !writeOff {
-			seed, _ := o.fetchSeedState(ctx, plan) // A node of 1.1.0 cannot answer, and counts as empty.
+		}
+		if err == nil && !writeOff {
+			seed := plan.SeedState
+			if seed == nil {
+				seed, _ = o.fetchSeedState(ctx, plan) // A node of 1.1.0 cannot answer, and counts as empty.
+			}
 			err = configuration.CheckUncountedCopies(cluster, cmp.Or(seed, &control.ReplicaState{}).Shipped, time.Now())
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ func (o *Operator) fetchSeedState(ctx context.Context, plan control.RestorePlan)
 	if err != nil {
 		return nil, fmt.Errorf("read the replica of shard %d on node %s: %w", plan.Shard, plan.Seed.Node, err)
 	}
-	if len(o.GetConfiguration().ListDrainedSince(plan.Seed.Node.GetSite(), state.Shipped)) > 0 {
+	if len(o.GetConfiguration().ListSettledSince(plan.Seed.Node.GetSite(), state.Shipped)) > 0 {
 		state.CopyCount = 0 // Its copies may have expired since, and must not count for those of the drains that it missed.
 	}
 	return &state, nil

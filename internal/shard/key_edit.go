@@ -162,7 +162,8 @@ func (w *Write) addSelfCopy(tx *transaction, current object.Record, result *Writ
 	if w.EditFlags&EditBound != 0 {
 		propagated &= edit.bindToContent(w.EditFlags, registers)
 	}
-	if edit.isBoundRestriction() && registers.Has(object.ACLRegister) { // The origin lets a merge cancel a grantee's edit of the copy.
+	mayFailForSibling := edit.isBoundRestriction() || w.RestrictedRegisters.Has(object.HeadersRegister)
+	if mayFailForSibling && registers.Has(object.ACLRegister) { // The origin lets a merge cancel a grantee's edit of the copy.
 		w.Record.ACL.Origin = tx.state.Version
 		w.Record.ACL.Origin.Sequence++
 	}
@@ -250,11 +251,17 @@ func (e *keyEdit) isBoundRestriction() bool {
 	return e.Flags&object.KeyEditIsBound != 0 && e.Flags&object.KeyEditOnlyRestricts != 0
 }
 
+// mayFailForSibling reports whether a single store may have refused the self-copy of e, if its source had been a sibling.
+// Without a condition, that holds if the user may not read every object. Only then does e restrict the ACL and omit the headers.
+func (e *keyEdit) mayFailForSibling() bool {
+	return e.isBoundRestriction() || e.Flags&object.KeyEditOnlyRestricts != 0 && !e.getEditedRegisters().Has(object.HeadersRegister)
+}
+
 // statesTagsConditionally reports whether e is the key edit of a self-copy that replaced the tags, and may not have been valid for a sibling.
 // Only If-Match with a plain ETag, from a user who may tag every object, is known to hold for one.
 func (e *keyEdit) statesTagsConditionally() bool {
 	isValidForSibling := e.getEditedRegisters().Has(object.TagsRegister) && e.Flags&object.KeyEditFoundMultipart == 0
-	return e.isBoundRestriction() && !e.getInheritedRegisters().Has(object.TagsRegister) && !isValidForSibling
+	return e.mayFailForSibling() && !e.getInheritedRegisters().Has(object.TagsRegister) && !isValidForSibling
 }
 
 // getInheritedRegisters returns the registers that a self-copy takes from its source.
@@ -351,8 +358,8 @@ func (e *keyEdit) findInheritedChange(version *object.Record, position object.Ve
 		change.Tags, derived = *e.siblingTags, derived|object.TagsRegister
 		change.Tags.AddAlternatives(stored.Tags)
 	}
-	if e.isBoundRestriction() && e.getEditedRegisters().Has(object.ACLRegister) {
-		// The condition of the copy may fail for a sibling, so the copy loses the stated grants that the sibling lacks. See deriveCopy.
+	if e.mayFailForSibling() && e.getEditedRegisters().Has(object.ACLRegister) {
+		// The copy may fail for a sibling, so it loses the stated grants that the sibling lacks. See deriveCopy.
 		change.ACL.Origin = position.Version
 		return change, findDifferentValues(&stored, &change) & (derived | object.ACLRegister)
 	}

@@ -13,6 +13,6 @@ The fix of [client3-01](bug-client3-01.md) was incomplete. The tombstone of the 
 So `loadAffectedHistory` read the whole history at every merge.
 
 Only a null version between that one and the edit can change the edit's target, and the range of its targets holds those. The range now continues past null versions, and needs no other row.
-The whole history is still read if the removed null version was an implicit delete marker or the source of a self-copy.
+[fix20-03](bug-fix20-03.md) covers a removed null version that was an implicit delete marker or the source of a self-copy.
 
 In one run each on a loaded machine, the drain took 12.5 s instead of 34 s. The slowest other upload took 0.08 s, against 6 s and four answers of 500.

@@ -40,7 +40,8 @@ type historyRange struct {
 }
 
 // listAffectedRanges returns, highest start first, the ranges that hold the versions that c can affect and those on which they depend.
-func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, stable object.Version) (ranges []historyRange) {
+// They include the rows that decide whether each of undecided existed. See needsRowsOutsideRanges.
+func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, stable object.Version, undecided []*pastVersion) (ranges []historyRange) {
 	isChanged := make(map[object.VersionID]bool, len(c.positions))
 	addInterval := func(highest, lowest object.VersionID) {
 		ranges = append(ranges, historyRange{highest, func(past *pastVersion) bool { return past.position.Compare(lowest) <= 0 }})
@@ -54,8 +55,16 @@ func (c *keyChanges) listAffectedRanges(edits keyEdits, null *object.Content, st
 		isChanged[position] = true
 		addInterval(position, position)
 	}
+	isUndecided := make(map[object.VersionID]bool, len(undecided))
+	for _, past := range undecided {
+		if isUndecided[past.position] = true; past.record.Content.Flags&object.ContentIsImplicitMarker != 0 {
+			addTargets(past.position.Version)
+		}
+	}
 	for _, edit := range edits {
-		if addTargets(edit.Version); edit.isSelfCopy() {
+		if addTargets(edit.Version); edit.isSelfCopy() && isUndecided[edit.Found] { // Any null version before the copy ends its source.
+			addInterval(object.VersionID{Version: edit.Version}, edit.Found)
+		} else if edit.isSelfCopy() {
 			addInterval(edit.getCopyPosition(), edit.Found)
 		}
 	}
@@ -84,12 +93,17 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 	if err := errors.Join(err, null.load(v, key)); err != nil {
 		return keyHistory{}, err
 	}
-	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable), purge)
+	named, err := v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, nil), purge)
 	if err != nil {
 		return keyHistory{}, err
 	}
-	if slices.ContainsFunc(named, edits.needsRowsOutsideRanges) {
-		return v.loadHistory(key, edits, nil)
+	if undecided := edits.listUndecidedNulls(named); len(undecided) > 0 {
+		if named, err = v.scanHistoryRanges(key, changes.listAffectedRanges(edits, &null.Record.Content, v.state.Stable, undecided), purge); err != nil {
+			return keyHistory{}, err
+		}
+		if !slices.EqualFunc(undecided, edits.listUndecidedNulls(named), func(x, y *pastVersion) bool { return x.position == y.position }) {
+			return v.loadHistory(key, edits, nil)
+		}
 	}
 	nullRow := &pastVersion{key: key, position: null.Record.GetPosition(), record: null.Record}
 	versions, err := v.addPendingVersions(key, slices.Insert(named, 0, nullRow), purge)
@@ -97,7 +111,17 @@ func (v view) loadAffectedHistory(key object.Key, edits keyEdits, changes keyCha
 	return keyHistory{versions: versions, nullRow: nullRow}, err
 }
 
-// needsRowsOutsideRanges reports whether past is the tombstone of a null version, and listAffectedRanges may omit a row that decides whether it existed.
+// listUndecidedNulls returns those of versions for which needsRowsOutsideRanges holds.
+func (edits keyEdits) listUndecidedNulls(versions []*pastVersion) (undecided []*pastVersion) {
+	for _, past := range versions {
+		if edits.needsRowsOutsideRanges(past) {
+			undecided = append(undecided, past)
+		}
+	}
+	return undecided
+}
+
+// needsRowsOutsideRanges reports whether past is the tombstone of a null version, and the ranges of the edits may omit a row that decides whether it existed.
 // The range of an edit's targets has every null version between the two, so that holds only for an implicit marker and the source of a self-copy.
 func (edits keyEdits) needsRowsOutsideRanges(past *pastVersion) bool {
 	return past.isNull() && (past.record.Content.Flags&object.ContentIsImplicitMarker != 0 ||

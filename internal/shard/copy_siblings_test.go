@@ -223,3 +223,15 @@ func TestSelfCopyWithDateConditionKeepsTagsOfSibling(t *testing.T) {
 		})
 	}
 }
+
+func TestSelfCopyHasAlternativeTagsBeforeAnyMerge(t *testing.T) {
+	link, expected := newTestLink(t), object.Tags{Alternatives: [][]object.Pair{{{Name: "access", Value: "secret"}}}}
+	record := makePublicRecord()
+	record.Tags = expected
+	source := link.a.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: record}).Version
+	link.finishMaintenance()
+	// The gateway may have read the source before a merge added the alternatives, so the write lacks them.
+	if copied, _ := link.b.read(link.b.writeSelfCopy(2, source)); !copied.Tags.HasSameValues(&expected) {
+		t.Errorf("the self-copy has the tags %+v, expected %+v", copied.Tags, expected)
+	}
+}

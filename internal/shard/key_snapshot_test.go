@@ -54,3 +54,42 @@ func TestSnapshotKeepsRevocationThatArrivesBetweenTwoEdits(t *testing.T) {
 	}
 	t.Error("no snapshot of cluster a has the ACL of epoch 2")
 }
+
+// A bound edit reaches another upload only if that has the same ETag. After the upload's removal, only its snapshot can tell.
+func TestBoundEditReachesSnapshotOfRemovedUpload(t *testing.T) {
+	for name, putVersion := range map[string]func(*testEndpoint) object.Version{
+		"multipart": (*testEndpoint).putMultipartVersion,
+		"plain": func(e *testEndpoint) object.Version {
+			return e.write(&Write{Operation: OperationPut, Versioning: VersioningEnabled, Record: &object.Record{Content: object.Content{MD5: [16]byte{1}}}}).Version
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link := newTestLink(t)
+			putVersion(link.a)
+			link.finishMaintenance()
+			source := putVersion(link.a)
+			requireStatus(t, link.b.write(makeBoundGrant(2)), StatusApplied)
+			link.a.shipKeyUnit()
+			link.a.run(&AdvanceEpoch{Epoch: 2})
+			link.a.shipKey(object.Key{})
+			edit := link.b.readKeyUnit()
+			requireStatus(t, link.b.write(&Write{
+				Operation: OperationPut, Versioning: VersioningEnabled, Registers: object.HeadersRegister,
+				Record: &object.Record{Content: object.Content{Source: &source}},
+			}), StatusApplied)
+			link.a.writeRemoval(3, testKey.MakeVersionKey(object.VersionID{Version: source}))
+			edit.deliver()
+			edit.acknowledge()
+			link.b.shipKey(object.Key{})
+			link.a.collectTombstones()
+			link.b.shipKeyUnit()
+			link.a.shipKeyUnit()
+			link.finishMaintenance()
+			for _, endpoint := range link.listEndpoints() {
+				if versions := endpoint.listKeyVersions(); versions[0].tag != "shared" {
+					t.Errorf("cluster %s holds %v, expected a self-copy with the tag shared", endpoint.cluster, versions)
+				}
+			}
+		})
+	}
+}

@@ -17,6 +17,19 @@ func (c *testCluster) waitForMark(voter topology.NodeID, isExclusion bool) {
 	})
 }
 
+// runWithAndWithoutMarkStore runs scenario twice. With isMarkStoreStalled set, only the watermarks can expose a rollback.
+func runWithAndWithoutMarkStore(t *testing.T, scenario func(*testCluster)) {
+	t.Parallel()
+	for name, isStalled := range map[string]bool{"marks stored": false, "mark store stalled": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				c.isMarkStoreStalled.Store(isStalled)
+				scenario(c)
+			})
+		})
+	}
+}
+
 // measureWrite returns the duration of one write, including any election.
 func (c *testCluster) measureWrite() time.Duration {
 	start := time.Now()

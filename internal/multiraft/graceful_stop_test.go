@@ -163,7 +163,7 @@ func TestRollbackAfterGracefulStopsWaitsForTheOtherHolder(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, 0, threeNodes, func(c *testCluster) {
+			runWithAndWithoutMarkStore(t, func(c *testCluster) {
 				c.verify(threeNodes...)
 				prepare(c)
 				disk := c.copyDisk(node1)
@@ -184,7 +184,7 @@ func TestRollbackAfterGracefulStopsWaitsForTheOtherHolder(t *testing.T) {
 }
 
 func TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica(t *testing.T) {
-	runCluster(t, 0, threeNodes, func(c *testCluster) {
+	runWithAndWithoutMarkStore(t, func(c *testCluster) {
 		c.verify(threeNodes...)
 		c.stopGracefully(node2)
 		c.reportWatermarks()

@@ -130,7 +130,7 @@ func TestControlRollbackAfterAnUnseenReturnLosesNothing(t *testing.T) {
 }
 
 func TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent(t *testing.T) {
-	runCluster(t, 0, threeNodes, func(c *testCluster) {
+	runWithAndWithoutMarkStore(t, func(c *testCluster) {
 		c.verify(threeNodes...)
 		c.crashWhenIdle(node2)
 		time.Sleep(time.Second)

@@ -15,4 +15,4 @@ The first node had then missed writes, and [did not count toward a bare quorum](
 From cluster version 3, a node tells its shards' peers when it gets SIGTERM, and stays for its handoff timeout while a shard's leader is shutting down too. A leader that is handing off refuses commands
 if every other voter is handing off or silent. All replicas therefore stop with the same commands. On real processes, 24 of 24 runs then served every shard.
 
-A node still misses writes if it stops before the others get the signal, or if their requests outlast its own by more than 3 s.
+A node still misses writes if it stops before the others get the signal, or if their requests outlast its own by more than 3 s, or 13 s since [fix22-02](bug-fix22-02.md).

@@ -59,6 +59,8 @@ type Node struct {
 	closers    []func() error // In the order of opening.
 	closeOnce  sync.Once
 	isStopping atomic.Bool // Set by Shutdown and Close.
+	// isFinishingRequests is true from the start of a shutdown until the last S3 request has ended.
+	isFinishingRequests atomic.Bool
 }
 
 // Start opens the node's data directory, replays its log and starts to serve. It does not wait for peers.

@@ -31,6 +31,7 @@ func (n *Node) openRaftHost() error {
 		return err
 	}
 	n.closeLater(n.transport.Close)
+	n.transport.Handle(methodIsFinishingRequests, n.handleIsFinishingRequests)
 
 	var configuredNodes []topology.Node
 	for _, node := range options.Config.Nodes {

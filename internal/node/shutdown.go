@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/topology"
 )
 
 const (
@@ -18,7 +21,15 @@ const (
 	loadBalancerDelay = time.Second
 	// handoffTimeout bounds the wait for other voters, which may all be down or shutting down too.
 	handoffTimeout = 3 * time.Second
+	// peerRequestsTimeout bounds the wait for the requests of other nodes that are shutting down. The wait delays a failover.
+	peerRequestsTimeout = 10 * time.Second
+	// peerPollInterval is the interval between calls of methodIsFinishingRequests, and peerPollTimeout bounds each.
+	peerPollInterval = 100 * time.Millisecond
+	peerPollTimeout  = time.Second
 )
+
+// methodIsFinishingRequests has a reply of one byte while Node.isFinishingRequests is true, and an empty one otherwise.
+const methodIsFinishingRequests transport.Method = 800
 
 // Shutdown calls FinishRequests and then HandOffAndClose.
 func (n *Node) Shutdown(ctx context.Context) error {
@@ -26,7 +37,7 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	return n.HandOffAndClose(ctx)
 }
 
-// FinishRequests fails the health check and finishes the requests in progress.
+// FinishRequests fails the health check and finishes the requests in progress. It then calls waitForPeerRequests.
 // When ctx ends, it aborts the remaining requests.
 func (n *Node) FinishRequests(ctx context.Context) {
 	n.options.Logger.Info("node shutting down")
@@ -35,10 +46,45 @@ func (n *Node) FinishRequests(ctx context.Context) {
 	if n.s3 == nil {
 		return
 	}
+	n.isFinishingRequests.Store(true)
 	n.s3.AnnounceShutdown()
 	_ = wait.Sleep(ctx, loadBalancerDelay)
 	if err := n.s3.Shutdown(ctx); err != nil {
 		n.options.Logger.Warn("requests in progress were aborted", "error", err)
+	}
+	n.isFinishingRequests.Store(false)
+	n.waitForPeerRequests(ctx)
+}
+
+// waitForPeerRequests keeps the node's replicas and fragments available while other nodes of its cluster are finishing their requests.
+// It does not wait for a node that is down, or whose release lacks methodIsFinishingRequests.
+func (n *Node) waitForPeerRequests(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, peerRequestsTimeout)
+	defer cancel()
+	isFinishingRequests := func(peer topology.NodeID) bool {
+		ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+		defer cancel()
+		reply, err := n.transport.Call(ctx, peer, transport.LaneControl, methodIsFinishingRequests)
+		return err == nil && len(reply) > 0
+	}
+	var polls sync.WaitGroup
+	for _, peer := range n.control.GetConfiguration().ListNodeIDs(n.options.ID.GetSite()) {
+		polls.Go(func() {
+			for isFinishingRequests(peer) {
+				if wait.Sleep(ctx, peerPollInterval) != nil {
+					return
+				}
+			}
+		})
+	}
+	polls.Wait()
+}
+
+func (n *Node) handleIsFinishingRequests(request *transport.Request) {
+	if n.isFinishingRequests.Load() {
+		request.Reply([]byte{1})
+	} else {
+		request.Reply()
 	}
 }
 

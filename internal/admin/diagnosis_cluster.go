@@ -60,7 +60,7 @@ func (d *diagnoser) checkShards(site topology.Site) {
 		d.addProblem(problem.ShardsRestoring, site, "Shards %v of %s are being restored from %s.", shards, site, site.GetPeer())
 	}
 	if shards := subtractShards(cluster.UnavailableShards, cluster.RestoringShards); len(shards) > 0 {
-		d.addProblem(problem.ShardsUnavailable, site, "Shards %v of %s are unavailable. %s", shards, site, d.status.DescribeUnshipped(site))
+		d.addProblem(problem.ShardsUnavailable, site, "Shards %v of %s are unavailable. %s%s", shards, site, d.describeAbsentReplicas(site, shards), d.status.DescribeUnshipped(site))
 	}
 	if shards := subtractShards(cluster.UnknownShards, slices.Concat(cluster.RestoringShards, cluster.UnavailableShards)); len(shards) > 0 {
 		d.addProblem(problem.ShardsUnknown, site, "The state of shards %v is unknown.", shards)
@@ -68,6 +68,17 @@ func (d *diagnoser) checkShards(site topology.Site) {
 	if cluster.DegradedShards > 0 {
 		d.addProblem(problem.ShardsDegraded, site, "%s", d.describeCopies(site))
 	}
+}
+
+// describeAbsentReplicas names the nodes for which those of shards wait whose other replicas are reachable.
+func (d *diagnoser) describeAbsentReplicas(site topology.Site, shards []topology.ShardID) (sentences string) {
+	for _, node := range d.status.listNodes(site) {
+		waiting := slices.DeleteFunc(slices.Clone(shards), func(id topology.ShardID) bool { return d.status.Clusters[site].absentReplicas[id] != node.ID })
+		if len(waiting) > 0 {
+			sentences += fmt.Sprintf("Start %s: shards %v wait for it, because their running replicas may have missed writes. ", node.ID, waiting)
+		}
+	}
+	return sentences
 }
 
 func (d *diagnoser) describeCopies(site topology.Site) string {

@@ -111,6 +111,10 @@ func TestDiagnosis(t *testing.T) {
 			s.removeReports("b0", "b2")
 			s.b.Health.UnavailableShards = allShards
 		}, kinds{problem.ShardsUnavailable, problem.NodeDown, problem.ShardsDegraded}, "Shards [0] of b"},
+		"a shard that waits for its third replica": {func(s reportSet) {
+			s.removeReports("b0")
+			s.b.Health.UnavailableShards = allShards
+		}, kinds{problem.ShardsUnavailable, problem.NodeDown, problem.ShardsDegraded}, "Start b0: shards [0] wait for it"},
 		"an election":      {func(s reportSet) { s.reports["b0"].Shards = nil }, kinds{problem.ShardsUnknown}, "[0]"},
 		"an empty replica": {func(s reportSet) { s.reports["a2"].CompleteReplicas = nil }, kinds{problem.ShardsDegraded}, "2 of 3 copies. a2 has rebuilt 0 of 1"},
 		"a silent peer":    {func(s reportSet) { s.addBacklog(replication.Progress{PeerSilence: time.Minute}, 60) }, kinds{problem.LinkDown}, "5 objects, 0 B, the oldest change 1m0s old"},

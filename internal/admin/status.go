@@ -75,6 +75,8 @@ type ClusterStatus struct {
 	Disks DiskTotals  `json:"disks"`
 
 	reportedPacks PackStatus // Unlike Packs, it is set even if some shards are unknown.
+	// absentReplicas holds the unreachable replica of each shard without a leader that has exactly one.
+	absentReplicas map[topology.ShardID]topology.NodeID
 
 	// Traffic needs an earlier GetStatus on the same Client.
 	Traffic *Traffic `json:"traffic"`
@@ -165,6 +167,7 @@ func buildStatus(recent []*snapshot) *Status {
 		if status.Clusters[cluster].reportedPacks = *packs; len(taken.listUnknownShards(cluster)) == 0 {
 			status.Clusters[cluster].Packs = packs
 		}
+		status.Clusters[cluster].absentReplicas = status.findAbsentReplicas(taken, cluster)
 		status.Clusters[cluster].Disks = sumDisks(status.listNodes(cluster))
 		status.Clusters[cluster].State = status.deriveClusterState(cluster)
 		if status.IsViewOutdated {
@@ -181,6 +184,19 @@ func buildStatus(recent []*snapshot) *Status {
 	}
 	status.Diagnosis = diagnoseStatus(status)
 	return status
+}
+
+// findAbsentReplicas returns ClusterStatus.absentReplicas.
+func (s *Status) findAbsentReplicas(taken *snapshot, cluster topology.Site) map[topology.ShardID]topology.NodeID {
+	absentReplicas := map[topology.ShardID]topology.NodeID{}
+	for _, id := range s.Clusters[cluster].UnknownShards {
+		replicas := taken.deployment.Clusters[cluster].ListPossibleReplicas(id)
+		unreachable := slices.DeleteFunc(s.listNodes(cluster), func(node *NodeStatus) bool { return node.IsReachable || !slices.Contains(replicas, node.ID) })
+		if len(unreachable) == 1 && len(replicas) >= placement.ReplicaCount {
+			absentReplicas[id] = unreachable[0].ID
+		}
+	}
+	return absentReplicas
 }
 
 func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {

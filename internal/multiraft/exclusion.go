@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,8 +18,10 @@ import (
 const (
 	// exclusionTimeoutTicks bounds the wait for the control voters. The exclusion then takes effect without them.
 	exclusionTimeoutTicks = 3
-	// slowExclusionTicks is the minimum duration of a slow node's exclusion, unless its shard needs it.
+	// slowExclusionTicks is the minimum duration of the exclusion of a slow node that keeps missing slowGracePeriod, unless its shard needs it.
 	slowExclusionTicks = 10
+	// slowGracePeriod is how long after a quorum a node that is marked slow may acknowledge a command. The mark outlasts its cause by up to 16 minutes.
+	slowGracePeriod = 10 * time.Millisecond
 )
 
 // commitGate is a leader's state for delaying acknowledgements.
@@ -42,6 +45,13 @@ type voterGate struct {
 	isExcluded bool // Commits do not wait for the voter.
 	// isRejoining means that commits wait for the voter until the next tick, although mark is still an exclusion.
 	isRejoining bool
+
+	// While the voter is marked slow, it must acknowledge graceIndex by the uptime graceExpiry, which is zero between grace periods.
+	graceIndex  uint64
+	graceExpiry time.Duration
+	// missedGracePeriods has one bit for each of the last eight grace periods.
+	missedGracePeriods uint8
+	lastMissTick       int
 }
 
 func (r *replica) usesVoterMarks() bool {
@@ -110,10 +120,43 @@ func (r *replica) lacksCommands(voter topology.NodeID, lastIndex uint64) bool {
 	return r.mayHoldCommands(max(r.getGate(voter).acknowledgedIndex, r.node.BasicStatus().Commit)+1, lastIndex)
 }
 
-// isKnownToLag reports whether voter is silent, or slow and not needed, so that no command should wait until it is overdue.
+// isKnownToLag reports whether voter is silent, or still slow and not needed, so that no command should wait until it is overdue.
 func (r *replica) isKnownToLag(voter topology.NodeID) bool {
 	isSilent := !r.isActive(voter) && (voter == r.leader.gate.failedLeader || r.loop.tick-r.leader.startTick > activeTicks)
-	return isSilent || r.isRedundantAndSlow(voter)
+	return isSilent || r.isStillSlow(voter)
+}
+
+// isStillSlow reports whether voter is marked slow, is not needed, and has missed two of its last eight grace periods, one of them recently.
+func (r *replica) isStillSlow(voter topology.NodeID) bool {
+	gate := r.getGate(voter)
+	return bits.OnesCount8(gate.missedGracePeriods) > 1 && r.loop.tick-gate.lastMissTick < slowExclusionTicks && r.isRedundantAndSlow(voter)
+}
+
+// advanceGracePeriods runs in every round. It excludes a slow voter that has missed its grace period, and starts the next one.
+func (r *replica) advanceGracePeriods() {
+	if len(r.slowNodes) == 0 || !r.isLeading() || !r.usesVoterMarks() {
+		return
+	}
+	now := r.group.host.getUptime()
+	for _, voter := range r.applied.membership.voters {
+		gate := r.getGate(voter)
+		if !r.isSlow(voter) || now < gate.graceExpiry {
+			continue
+		}
+		if gate.graceExpiry != 0 {
+			gate.graceExpiry, gate.missedGracePeriods = 0, gate.missedGracePeriods<<1
+			if r.mayHoldCommands(gate.acknowledgedIndex+1, gate.graceIndex) {
+				gate.missedGracePeriods, gate.lastMissTick = gate.missedGracePeriods|1, r.loop.tick
+			}
+			if r.isRedundantAndSlow(voter) && r.lacksCommands(voter, gate.graceIndex) {
+				r.markVoter(voter, true)
+			}
+		}
+		if quorumIndex := r.getQuorumIndex(); r.mayHoldCommands(gate.graceIndex+1, quorumIndex) {
+			gate.graceIndex, gate.graceExpiry = quorumIndex, now+slowGracePeriod
+			time.AfterFunc(slowGracePeriod, r.loop.inbox.wake)
+		}
+	}
 }
 
 func (r *replica) isRedundantAndSlow(voter topology.NodeID) bool {
@@ -154,7 +197,7 @@ func (r *replica) isStillLagging(voter topology.NodeID) bool {
 	if r.isKnownToLag(voter) {
 		requiredIndex = r.log.getLastIndex()
 	}
-	return r.mayHoldCommands(gate.acknowledgedIndex+1, requiredIndex) || r.isRedundantAndSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks
+	return r.mayHoldCommands(gate.acknowledgedIndex+1, requiredIndex) || r.isStillSlow(voter) && r.loop.tick-gate.markTick < slowExclusionTicks
 }
 
 // hasCommittedCommands reports whether voter has every committed command. An entry of this term follows those that earlier leaders committed.

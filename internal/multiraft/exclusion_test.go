@@ -68,6 +68,36 @@ func TestSlowVoterWithEveryCommandCompletesABareQuorum(t *testing.T) {
 	})
 }
 
+func TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		writeFor := func(duration, syncDelay time.Duration) {
+			c.nodes[node2].syncDelay.Store(int64(syncDelay))
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(tickInterval / 5) {
+				c.write(1)
+			}
+		}
+		c.verify(threeNodes...)
+		c.assignment.SlowNodes = []topology.NodeID{node2}
+		c.assign(threeNodes...)
+		writeFor(time.Second, time.Millisecond)
+		if mark := c.getVoterMarks().getMark(node2, 0); mark != (voterMark{}) {
+			t.Errorf("node2 has mark %+v, expected none", mark)
+		}
+
+		c.nodes[node2].syncDelay.Store(int64(2 * tickInterval))
+		if first, second := c.measureWrite(), c.measureWrite(); first >= 2*slowGracePeriod || second >= slowGracePeriod {
+			t.Errorf("the writes took %v and %v, expected less than %v and %v", first, second, 2*slowGracePeriod, slowGracePeriod)
+		}
+		writeFor(3*time.Second, 2*tickInterval)
+		c.waitForMark(node2, true)
+
+		writeFor(2*time.Second, time.Millisecond)
+		c.crash(threeNodes...)
+		c.start(node1, node2)
+		c.verify(node1, node2)
+	})
+}
+
 func TestEntryOfALaterTermEndsAnExclusion(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		commitWithoutNode2(c)

@@ -22,6 +22,7 @@ func (r *replica) runRound(completedSyncs uint64) {
 		r.unsynced[0].messages = nil
 		r.unsynced = r.unsynced[1:]
 	}
+	r.advanceGracePeriods()
 	for !r.snapshot.isInstalling {
 		r.submitReads()
 		if !r.node.HasReady() {

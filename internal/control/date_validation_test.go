@@ -136,12 +136,34 @@ func TestReplacedDateDoesNotValidateTheNullVersion(t *testing.T) {
 func TestEveryDrainStoresTheLatestDate(t *testing.T) {
 	const latestDate = 5000
 	for name, commands := range map[string][]Command{
-		"switchover": {BeginEpoch{Cluster: b, Reason: ReasonSwitchover}, ActivateEpoch{Epoch: 2, IsDrained: true, LatestDate: latestDate}},
-		"failover":   {BeginEpoch{Cluster: b, Reason: ReasonFailover}, ActivateEpoch{Epoch: 2}, RecordShipped{Cluster: a, Through: 1, LatestDate: latestDate}},
+		"switchover": {BeginEpoch{Cluster: b, Reason: ReasonSwitchover}, ActivateEpoch{Epoch: 2, IsDrained: true, DrainDates: DrainDates{LatestDate: latestDate}}},
+		"failover":   {BeginEpoch{Cluster: b, Reason: ReasonFailover}, ActivateEpoch{Epoch: 2}, RecordShipped{Cluster: a, Through: 1, DrainDates: DrainDates{LatestDate: latestDate}}},
 	} {
 		s := newTestState(t)
 		if s.applyCommands(commands...); s.Epochs[0].LatestDate != latestDate {
 			t.Errorf("%s: LatestDate = %d, expected %d", name, s.Epochs[0].LatestDate, latestDate)
+		}
+	}
+}
+
+func TestCopiedClusterMayLackTheDatesOfItsOwnUndrainedEpoch(t *testing.T) {
+	const date = failoverAt + 100_000
+	for name, test := range map[string]struct {
+		undrained, active Reason
+		expected          bool
+	}{
+		"aborted switchover": {ReasonFailover, ReasonAborted, true},
+		"shard restore":      {ReasonFailover, ReasonRestore, false},
+		"skipped epoch":      {ReasonSkipped, ReasonForced, false},
+	} {
+		validator := newDateValidator(a, EpochDrained) // The peer of the issuer.
+		validator.Configuration = &Configuration{Epoch: 4, Clusters: map[topology.Site]*Cluster{b: {Incarnation: 2}}, Epochs: []EpochRecord{
+			{Epoch: 1, State: EpochDrained},
+			{Epoch: 2, State: EpochUndrained, Reason: test.undrained},
+			{Epoch: 4, State: EpochActive, Reason: test.active, ActivatedAt: time.Unix(failoverAt, 0)},
+		}}
+		if actual := validator.IdentifiesContent(newDatedRecord(4, date), date); actual != test.expected {
+			t.Errorf("%s: IdentifiesContent = %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

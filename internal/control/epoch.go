@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/object"
@@ -127,10 +128,37 @@ func (c *Configuration) getLastCoveredEpoch(index int) object.Epoch {
 	return c.Epochs[index+1].Epoch - 1
 }
 
+// DrainDates has EpochRecord.LatestDate for the epochs that one command drains.
+type DrainDates struct {
+	LatestDate   int64                  `json:",omitempty"` // Of every epoch that is not in EarlierDates.
+	EarlierDates map[object.Epoch]int64 `json:",omitempty"`
+}
+
+// ComputeDrainDates returns the dates of the epochs of ListDrainable, and of the one that a switchover ends.
+// getLatestDate bounds the dates seen by the end of an epoch. Each epoch gets its own bound, because no date up to it validates in a later epoch.
+func (c *Configuration) ComputeDrainDates(cluster topology.Site, through object.Epoch, getLatestDate func(object.Epoch) int64) (dates DrainDates) {
+	if c.IsSwitchingOver() && cluster == c.GetPrimary() && through >= c.Epoch {
+		dates.LatestDate = getLatestDate(through)
+	}
+	for _, index := range slices.Backward(c.ListDrainable(cluster, through)) {
+		date := getLatestDate(c.getLastCoveredEpoch(index))
+		if dates.LatestDate = max(dates.LatestDate, date); date < dates.LatestDate {
+			if dates.EarlierDates == nil {
+				dates.EarlierDates = map[object.Epoch]int64{}
+			}
+			dates.EarlierDates[c.Epochs[index].Epoch] = date
+		}
+	}
+	return dates
+}
+
 // settleEpochs gives the epochs of ListDrainable their final state.
-func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, latestDate int64, now time.Time) {
+func (c *Configuration) settleEpochs(cluster topology.Site, through object.Epoch, state EpochState, dates DrainDates, now time.Time) {
 	for _, index := range c.ListDrainable(cluster, through) {
-		c.Epochs[index].LatestDate = latestDate
+		c.Epochs[index].LatestDate = dates.LatestDate
+		if date, found := dates.EarlierDates[c.Epochs[index].Epoch]; found {
+			c.Epochs[index].LatestDate = date
+		}
 		if record := &c.Epochs[index]; state == EpochDrained && len(record.WrittenOffShards) == 0 {
 			record.State, record.DrainedAt = EpochDrained, now
 		} else {
@@ -203,7 +231,7 @@ type ActivateEpoch struct {
 	Epoch object.Epoch
 	// IsDrained states that the old primary has shipped through its seals.
 	IsDrained  bool
-	LatestDate int64 `json:",omitempty"` // See EpochRecord. It is set only with IsDrained.
+	DrainDates // Set only with IsDrained.
 }
 
 func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
@@ -216,7 +244,7 @@ func (a ActivateEpoch) apply(c *Configuration, now time.Time) error {
 	}
 	c.activateEpoch(a.Epoch, reason, now)
 	if a.IsDrained {
-		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, a.LatestDate, now)
+		c.settleEpochs(oldPrimary, a.Epoch-1, EpochDrained, a.DrainDates, now)
 		c.Forwarding = true
 	}
 	return nil
@@ -247,13 +275,13 @@ func (e EndForwarding) apply(c *Configuration, _ time.Time) error {
 
 // RecordShipped states that every shard of a cluster has shipped through the end of an epoch.
 type RecordShipped struct {
-	Cluster    topology.Site
-	Through    object.Epoch
-	LatestDate int64 `json:",omitempty"` // See EpochRecord.
+	Cluster topology.Site
+	Through object.Epoch
+	DrainDates
 }
 
 func (r RecordShipped) apply(c *Configuration, now time.Time) error {
-	c.settleEpochs(r.Cluster, r.Through, EpochDrained, r.LatestDate, now)
+	c.settleEpochs(r.Cluster, r.Through, EpochDrained, r.DrainDates, now)
 	return nil
 }
 

@@ -41,7 +41,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	}
 	lostResults := c.Clusters[r.Cluster].LostResults
 	c.AwaitedNodes = nil // The cluster that waits for them is never the primary.
-	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, 0, now)
+	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, DrainDates{}, now)
 	for _, node := range c.ListNodes(r.Cluster) {
 		c.retireNode(node.ID)
 	}

@@ -1912,6 +1912,63 @@ func (z *CounterUpdate) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z DateBeforeEpoch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Epoch))
+	o = msgp.AppendInt64(o, z.Date)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DateBeforeEpoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = object.Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Date, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Date")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DateBeforeEpoch) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DatedSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6119,8 +6176,8 @@ func (z StartRetention) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -6160,6 +6217,13 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsCopying)
 	o = msgp.AppendInt64(o, z.LatestDate)
 	o = msgp.AppendInt64(o, z.LatestDateBeforeEpoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierDates)))
+	for za0002 := range z.EarlierDates {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.EarlierDates[za0002].Epoch))
+		o = msgp.AppendInt64(o, z.EarlierDates[za0002].Date)
+	}
 	return
 }
 
@@ -6319,6 +6383,61 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierDates")
+			return
+		}
+		if zb0004 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.EarlierDates) >= int(zb0004) {
+			z.EarlierDates = (z.EarlierDates)[:zb0004]
+		} else {
+			z.EarlierDates = make([]DateBeforeEpoch, zb0004)
+		}
+		for za0002 := range z.EarlierDates {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierDates", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				{
+					var zb0006 uint32
+					zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "EarlierDates", za0002, "Epoch")
+						return
+					}
+					z.EarlierDates[za0002].Epoch = object.Epoch(zb0006)
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.EarlierDates[za0002].Date, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierDates", za0002, "Date")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6337,7 +6456,7 @@ func (z *Status) Msgsize() (s int) {
 	for za0001 := range z.Counters {
 		s += z.Counters[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.EarlierDates) * (12 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 
@@ -7706,8 +7825,8 @@ func (z *dateSlot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ClockID)
 	o, err = z.ClockSince.MarshalMsg(o)
 	if err != nil {
@@ -7724,6 +7843,13 @@ func (z *dateState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Repeated.First)
 	o = msgp.AppendInt64(o, z.Repeated.Last)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0001 := range z.Earlier {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, uint32(z.Earlier[za0001].Epoch))
+		o = msgp.AppendInt64(o, z.Earlier[za0001].Date)
+	}
 	return
 }
 
@@ -7834,6 +7960,61 @@ func (z *dateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if zb0003 > zf88ce922limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Earlier) >= int(zb0003) {
+			z.Earlier = (z.Earlier)[:zb0003]
+		} else {
+			z.Earlier = make([]DateBeforeEpoch, zb0003)
+		}
+		for za0001 := range z.Earlier {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Earlier", za0001, "Epoch")
+						return
+					}
+					z.Earlier[za0001].Epoch = object.Epoch(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Earlier[za0001].Date, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Earlier", za0001, "Date")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7848,7 +8029,7 @@ func (z *dateState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *dateState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.ClockSince.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + z.ClockSince.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Earlier) * (12 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 )
 
@@ -164,6 +165,17 @@ func TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate(t *testing.T)
 			if k.drainAndCollect(c); len(c.listStoredKeys()) > 0 {
 				t.Fatalf("cluster %s still has %v", c.cluster, c.listStoredKeys())
 			}
+		}
+	}
+}
+
+func TestTombstoneWaitsUnlessACollectedDateIsOverAMinuteAhead(t *testing.T) {
+	const now = 1e9
+	command := &CollectTombstones{Time: now, ClusterVersion: release.VersionKeyUnits}
+	for lead, expected := range map[int64]bool{1000: true, 60_000: true, 60_001: false} {
+		tombstone := &object.Record{Content: object.Content{Deleted: true}, Headers: object.Headers{ModifiedAt: now + lead}}
+		if actual := command.isDateAhead(&state{Dates: dateState{Collected: now + lead}}, tombstone); actual != expected {
+			t.Errorf("isDateAhead = %t with a lead of %d ms, expected %t", actual, lead, expected)
 		}
 	}
 }

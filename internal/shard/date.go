@@ -3,12 +3,13 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/codec"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
-//msgp:vartuple dateState
+//msgp:vartuple dateState DateBeforeEpoch
 
 // dateState is what a shard needs, beyond a key's record, to issue a date that the key has not had. Its dates are in Unix milliseconds.
 type dateState struct {
@@ -24,6 +25,26 @@ type dateState struct {
 	Latest            int64
 	LatestBeforeEpoch int64     // Latest when the shard entered its epoch.
 	Repeated          dateRange // It includes that of every dateSlot.
+	// Earlier has the previous values of LatestBeforeEpoch, in ascending order. It is replaced, never modified.
+	Earlier []DateBeforeEpoch
+}
+
+// DateBeforeEpoch is the latest date that a shard had seen when it entered Epoch, in Unix milliseconds.
+type DateBeforeEpoch struct {
+	Epoch object.Epoch
+	Date  int64
+}
+
+// maxEarlierDates limits dateState.Earlier. For an evicted entry the next one serves, which is a higher bound.
+const maxEarlierDates = 8
+
+// endEpoch records that the shard leaves epoch, which may drain only after several more have ended.
+func (d *dateState) endEpoch(epoch object.Epoch) {
+	if d.Latest != d.LatestBeforeEpoch {
+		retained := d.Earlier[max(0, len(d.Earlier)+1-maxEarlierDates):]
+		d.Earlier = append(slices.Clip(retained), DateBeforeEpoch{Epoch: epoch, Date: d.LatestBeforeEpoch})
+		d.LatestBeforeEpoch = d.Latest
+	}
 }
 
 // A Write may follow a prefix of fixed size with the leader's clock, which the leader sets without decoding the command.

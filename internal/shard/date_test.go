@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/controlrpc"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
@@ -102,12 +103,18 @@ func (k *testDatedKey) shipRecord(c *testDatedCluster) {
 	offer.acknowledge()
 }
 
+func makeDateReport(status Status) controlrpc.ShardReport {
+	return controlrpc.ShardReport{
+		Version: status.Version, LatestDate: status.LatestDate / 1000, LatestDateBeforeEpoch: status.LatestDateBeforeEpoch / 1000, EarlierDates: status.GetEarlierSeconds(),
+	}
+}
+
 // refreshConfiguration records the epochs that have drained, and gives c the result.
 func (k *testDatedKey) refreshConfiguration(c *testDatedCluster) {
 	k.current = &control.Configuration{Epoch: k.current.Epoch, Epochs: slices.Clone(k.current.Epochs)}
 	for index, epoch := range k.current.Epochs {
 		if status := k.clusters[1-epoch.Epoch%2].getStatus(); epoch.State == control.EpochUndrained && !epoch.Epoch.GetEndVersion().After(status.Shipped) {
-			k.current.Epochs[index].State, k.current.Epochs[index].LatestDate = control.EpochDrained, status.LatestDateBeforeEpoch/1000
+			k.current.Epochs[index].State, k.current.Epochs[index].LatestDate = control.EpochDrained, makeDateReport(status).GetLatestDate(epoch.Epoch)
 		}
 	}
 	c.configuration = k.current

@@ -157,3 +157,31 @@ func TestIssuerValidatesNoOtherVersionAtLargeClockOffsets(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestDateOfAnEpochExcludesLaterEpochs(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	var dates []int64
+	for range maxEarlierDates + 3 {
+		dates = append(dates, k.putUnderFastClock(0)/1000)
+		k.drainBacklogs()
+		k.failOver()
+	}
+	k.drainBacklogs()
+	report := makeDateReport(k.a.getStatus())
+	for index, date := range dates {
+		expected := max(date, dates[len(dates)-maxEarlierDates-1]) // An evicted epoch gets a higher bound.
+		if actual := report.GetLatestDate(object.Epoch(index + 1)); actual != expected {
+			t.Errorf("GetLatestDate(%d) = %d, expected %d", index+1, actual, expected)
+		}
+	}
+}
+
+func TestLatestDateIncludesAMergedConflict(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	expected := k.putUnderFastClock(millisecondsPerHour)
+	k.putUnderFastClock(0)
+	k.drainBacklogs()
+	if actual := k.b.getStatus().LatestDate; actual != expected {
+		t.Errorf("the standby has LatestDate %d, expected the date %d of the overwritten content", actual, expected)
+	}
+}

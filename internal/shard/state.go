@@ -66,7 +66,8 @@ func (s *state) clone() *state {
 // observeEpochAndRevision records the epoch and catalog revision that a command carries.
 func (s *state) observeEpochAndRevision(epoch object.Epoch, revision uint64) {
 	if epoch > s.Version.Epoch {
-		s.Version, s.Dates.LatestBeforeEpoch = object.Version{Epoch: epoch}, s.Dates.Latest
+		s.Dates.endEpoch(s.Version.Epoch)
+		s.Version = object.Version{Epoch: epoch}
 	}
 	s.Revision = max(s.Revision, revision)
 }

@@ -31,7 +31,17 @@ type Status struct {
 
 	// LatestDate is the latest Last-Modified that the shard has seen, in Unix milliseconds. It is zero before release.VersionKeyUnits.
 	LatestDate            int64
-	LatestDateBeforeEpoch int64 // LatestDate when the shard entered Version.Epoch.
+	LatestDateBeforeEpoch int64             // LatestDate when the shard entered Version.Epoch.
+	EarlierDates          []DateBeforeEpoch // The same for earlier epochs.
+}
+
+// GetEarlierSeconds returns EarlierDates by epoch, in Unix seconds.
+func (s Status) GetEarlierSeconds() map[object.Epoch]int64 {
+	seconds := make(map[object.Epoch]int64, len(s.EarlierDates))
+	for _, entry := range s.EarlierDates {
+		seconds[entry.Epoch] = entry.Date / 1000
+	}
+	return seconds
 }
 
 // GetStatus returns the status of the applied state.
@@ -49,6 +59,7 @@ func (s *Shard) GetStatus() (Status, error) {
 
 		LatestDate:            state.Dates.Latest,
 		LatestDateBeforeEpoch: state.Dates.LatestBeforeEpoch,
+		EarlierDates:          state.Dates.Earlier,
 	}
 	for _, counters := range state.Counters {
 		status.BacklogObjects += counters.BacklogObjects

@@ -57,16 +57,23 @@ type ShardReport struct {
 	BacklogSummary *object.BacklogSummary `json:"backlog_summary,omitempty"`
 
 	// These are the fields of shard.Status, in Unix seconds.
-	LatestDate            int64 `json:"latest_date,omitempty"`
-	LatestDateBeforeEpoch int64 `json:"latest_date_before_epoch,omitempty"`
+	LatestDate            int64                  `json:"latest_date,omitempty"`
+	LatestDateBeforeEpoch int64                  `json:"latest_date_before_epoch,omitempty"`
+	EarlierDates          map[object.Epoch]int64 `json:"earlier_dates,omitempty"`
 }
 
 // GetLatestDate bounds, in Unix seconds, the dates that the shard has seen in the epochs up to through.
 func (r ShardReport) GetLatestDate(through object.Epoch) int64 {
-	if r.Version.Epoch > through {
-		return r.LatestDateBeforeEpoch
+	if r.Version.Epoch <= through {
+		return r.LatestDate
 	}
-	return r.LatestDate
+	latestDate := r.LatestDateBeforeEpoch
+	for epoch, date := range r.EarlierDates {
+		if epoch > through {
+			latestDate = min(latestDate, date)
+		}
+	}
+	return latestDate
 }
 
 // ShardReports holds the latest report on each shard of one cluster that has a leader.

@@ -29,8 +29,8 @@ func planBookkeeping(v *view) control.Command {
 	}
 	for _, site := range topology.Clusters {
 		if through := v.getShards(site).GetShippedThrough(c.ShardCount); len(c.ListDrainable(site, through)) > 0 && v.hasCopiedToForcedPeer(site) {
-			if latestDate, isKnown := v.findLatestDate(site, through); isKnown {
-				return control.RecordShipped{Cluster: site, Through: through, LatestDate: latestDate}
+			if dates, isKnown := v.findDrainDates(site, through); isKnown {
+				return control.RecordShipped{Cluster: site, Through: through, DrainDates: dates}
 			}
 		}
 		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
@@ -58,24 +58,23 @@ func planBookkeeping(v *view) control.Command {
 	return planClusterVersion(v)
 }
 
-// findLatestDate returns EpochRecord.LatestDate for the undrained epochs of cluster up to through.
+// findDrainDates returns the dates of the undrained epochs of cluster up to through.
 // If a restore has ended one of them, only the peer's replicas of the restored shards have its dates.
-func (v *view) findLatestDate(cluster topology.Site, through object.Epoch) (latestDate int64, isKnown bool) {
-	c := v.configuration
-	latestDate = v.getShards(cluster).GetLatestDate(through)
+func (v *view) findDrainDates(cluster topology.Site, through object.Epoch) (dates control.DrainDates, isKnown bool) {
+	c, peerReports := v.configuration, controlrpc.ShardReports{}
 	isEndedByRestore := func(index int) bool { return c.Epochs[index+1].Reason == control.ReasonRestore }
-	if c.ClusterVersion < release.VersionKeyUnits || !slices.ContainsFunc(c.ListDrainable(cluster, through), isEndedByRestore) {
-		return latestDate, true
-	}
-	peerReports := v.getShards(cluster.GetPeer())
-	for shard := range c.Clusters[cluster].Restores {
-		report, found := peerReports[shard]
-		if !found {
-			return 0, false
+	if c.ClusterVersion >= release.VersionKeyUnits && slices.ContainsFunc(c.ListDrainable(cluster, through), isEndedByRestore) {
+		allPeerReports := v.getShards(cluster.GetPeer())
+		for shard := range c.Clusters[cluster].Restores {
+			if peerReports[shard], isKnown = allPeerReports[shard]; !isKnown {
+				return dates, false
+			}
 		}
-		latestDate = max(latestDate, report.GetLatestDate(through))
 	}
-	return latestDate, true
+	reports := v.getShards(cluster)
+	return c.ComputeDrainDates(cluster, through, func(epoch object.Epoch) int64 {
+		return max(reports.GetLatestDate(epoch), peerReports.GetLatestDate(epoch))
+	}), true
 }
 
 // needsForwarding reports whether the forwarding period is still running, or the old primary is still receiving slow uploads.

@@ -59,6 +59,7 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 
 			LatestDate:            status.LatestDate / 1000,
 			LatestDateBeforeEpoch: status.LatestDateBeforeEpoch / 1000,
+			EarlierDates:          status.GetEarlierSeconds(),
 		}
 		if !status.IsCopying {
 			report.CopiedIncarnation = status.PeerIncarnation

@@ -96,7 +96,8 @@ func (c *Coordinator) drainShards(ctx context.Context, observed observation) con
 	areShardsSealed := reports.HoldsForAll(shardCount, func(report controlrpc.ShardReport) bool { return report.Version.Epoch >= pending })
 	switch {
 	case isDrained:
-		return control.ActivateEpoch{Epoch: pending, IsDrained: true, LatestDate: reports.GetLatestDate(pending - 1)}
+		dates := configuration.ComputeDrainDates(configuration.GetPrimary(), pending-1, reports.GetLatestDate)
+		return control.ActivateEpoch{Epoch: pending, IsDrained: true, DrainDates: dates}
 	case areShardsSealed:
 		// The primary works, so the fault is with the standby or the link.
 		return control.AbortSwitchover{Epoch: pending}

@@ -152,7 +152,9 @@ func (v *DateValidator) mayBelongToOtherVersion(record *object.Record, date time
 			continue
 		}
 		isAfterEnd := epoch.Epoch > issuer && epoch.Reason != ReasonSkipped && date.After(epoch.ActivatedAt) // The issuer's clock was ahead.
-		if isAfterEnd || epoch.isNearActivation(date) || c.mayRepeatDate(previous, issuer, date) {
+		// Even in the issuer's own cluster, only the drain bounds the dates of the versions that a later epoch has covered.
+		isUnbounded := c.Epochs[previous].Epoch < issuer && c.Epochs[previous].State == EpochUndrained
+		if isAfterEnd || isUnbounded || epoch.isNearActivation(date) || c.mayRepeatDate(previous, issuer, date) {
 			return true
 		}
 	}

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/release"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -64,4 +66,17 @@ func TestEvictedDeletionStillBoundsDates(t *testing.T) {
 	if count, date := len(deletions.Buckets), deletions.findLastDate("1"); count != 1 || date != now.Add(lateDateMargin).Unix() {
 		t.Errorf("after an hour, %d deletions are kept and an evicted one has the date %d, expected 1 and the end of its margin", count, date)
 	}
+}
+
+func TestFarDateDoesNotBoundABucketWithAnUnusedName(t *testing.T) {
+	const farDate = failoverAt + 365*86_400
+	var deletions RecentDeletions
+	for index := range maxRecentDeletions + 1 {
+		deletions = deletions.addBucket(strconv.Itoa(index), farDate, time.Unix(failoverAt, 0))
+	}
+	var violation error
+	if deletions.findLastDate("unused") >= farDate {
+		violation = errors.New("a bucket with an unused name validates no date for a year")
+	}
+	knownbug.ExpectFailure(t, "fix21-04", violation)
 }

@@ -24,7 +24,7 @@ type Date struct {
 	Conflict int64
 	// IsShared is set, from cluster version 3, if other contents may get the second of Time, or of Conflict in a purged record.
 	IsShared bool
-	// IsConflictFinal is set, from cluster version 3, if Conflict was over MaxDateLead after Time when the issuer's epoch learned of it.
+	// IsConflictFinal is set, from cluster version 3, if Conflict was over MaxDateLead after Time, and no later epoch than Epoch issued it.
 	// No merge resolves it, because a new date would change the age of an unchanged object.
 	IsConflictFinal bool
 }

@@ -184,12 +184,16 @@ func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offer
 	local := &row.Record
 	merged.MergeDates(local, offered)
 	date, now := merged.GetDate(), m.Time
-	if date.Epoch == max(source.Version.Epoch, m.Epoch) { // date.Time is within the epoch, so a late drain need not reset the object's age.
+	isCurrentEpoch := date.Epoch == max(source.Version.Epoch, m.Epoch)
+	if isCurrentEpoch { // date.Time is within the epoch, so a late drain need not reset the object's age.
 		now = min(now, date.Time)
-		if m.HasUnits && merged.HasContent() && object.ExceedsDateLead(date.Conflict, date.Time) {
-			date.IsConflictFinal = true
-			merged.SetDate(date)
-		}
+	}
+	// Only a wrong clock gives a conflict that is far after date.Time, unless a later epoch issued it.
+	isEarlierConflict := func(other object.Date) bool { return other.Epoch < date.Epoch && other.Time == date.Conflict }
+	if m.HasUnits && merged.HasContent() && object.ExceedsDateLead(date.Conflict, date.Time) &&
+		(isCurrentEpoch || isEarlierConflict(local.GetDate()) || isEarlierConflict(offered.GetDate())) {
+		date.IsConflictFinal = true
+		merged.SetDate(date)
 	}
 	switch {
 	case !merged.IsVisible(): // At or below the stable version, the offer is a duplicate.

@@ -185,3 +185,39 @@ func TestLatestDateIncludesAMergedConflict(t *testing.T) {
 		t.Errorf("the standby has LatestDate %d, expected the date %d of the overwritten content", actual, expected)
 	}
 }
+
+func TestDateOfACoveredVersionDoesNotValidateAfterAFailbackBeforeTheDrain(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningEnabled, true)
+	date := k.putUnderFastClock(millisecondsPerHour)
+	k.checkDates()
+	k.failOver()
+	k.putUnderFastClock(0)
+	k.shipRecord(k.getPrimary())
+	k.failOver()
+	k.now = date
+	if repeated := k.putUnderFastClock(0); repeated != date {
+		t.Fatalf("the third version has the date %d, expected the date %d of the first", repeated, date)
+	}
+	k.drainBacklogs()
+	k.clusters[1].configuration = k.current // Epoch 1 is undrained, and epoch 2 has drained.
+	k.current.Epochs[1].State = control.EpochDrained
+	k.checkDates()
+	k.drainEpochs()
+}
+
+func TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover(t *testing.T) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.putUnderFastClock(millisecondsPerHour)
+	k.failOver()
+	uploadDate := k.putUnderFastClock(0)
+	k.failOver()
+	k.drainEpochs()
+	k.now += millisecondsPerYear
+	k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()
+	k.drainEpochs()
+	for _, c := range k.clusters {
+		if date := k.readRecord(c).GetLastModified(); date != uploadDate {
+			t.Errorf("on cluster %s, a tag edit moved the date from %d to %d", c.cluster, uploadDate, date)
+		}
+	}
+}

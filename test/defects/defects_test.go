@@ -128,6 +128,23 @@ func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedO
 	t.Logf("%.600s", output)
 }
 
+// requireSeededFailure fails unless some seed of a simulation of the patched product fails with expectedOutput.
+// A seed fixes the workload but not the schedule, so no single one is certain to reach a defect.
+func (p patch) requireSeededFailure(t *testing.T, testName, expectedOutput string) {
+	t.Parallel()
+	const firstBatchSize, laterBatchSize, lastSeed = 2, 12, 302 // The rarest defect shows in about one seed of 20.
+	var output []byte
+	for seed, batchSize := 1, firstBatchSize; seed <= lastSeed; seed, batchSize = seed+batchSize, laterBatchSize {
+		output, _ = p.runGo(t, "test", "-vet=off", "-run", "^"+testName+"$", "./internal/tools/simulation",
+			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(3*batchSize)) // These tests run at most a third of -seed-count.
+		if strings.Contains(string(output), "--- FAIL: "+testName) && strings.Contains(string(output), expectedOutput) {
+			t.Logf("seeds from %d: %.600s", seed, output)
+			return
+		}
+	}
+	t.Fatalf("%d seeds of %s did not fail with %q; the last batch printed:\n%.4000s", lastSeed, testName, expectedOutput, output)
+}
+
 // TestSimulationCatchesMissingFsync searches for a violation of the guarantees. About one
 // seed in eight has one; in others the replicas detect their loss and refuse to vote.
 func TestSimulationCatchesMissingFsync(t *testing.T) {

@@ -31,9 +31,12 @@ type Server struct {
 	mutex      sync.Mutex
 	reports    map[topology.NodeID]ReceivedReport
 	watermarks map[topology.NodeID]multiraft.Watermarks // Reported and not yet proposed.
-	// Reports have arrived from firstReportAt to lastReportAt with no gap of LeaseDuration.
+	// Reports have arrived from firstReportAt to lastReportAt with no gap of maxReportGap.
 	firstReportAt, lastReportAt time.Time
 }
+
+// maxReportGap is the time without any report after which the nodes may have reported to another leader.
+const maxReportGap = 3 * RenewalInterval
 
 // ReceivedReport is the report in a node's latest renewal.
 type ReceivedReport struct {
@@ -121,7 +124,7 @@ func (s *Server) recordRenewal(from topology.NodeID, request readRequest, stored
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(s.lastReportAt) >= LeaseDuration {
+	if now.Sub(s.lastReportAt) >= maxReportGap {
 		s.firstReportAt = now
 	}
 	s.reports[from], s.lastReportAt = ReceivedReport{NodeReport: *request.Report, ReceivedAt: now}, now
@@ -180,7 +183,7 @@ func (s *Server) checkVersionSupport(configuration *control.Configuration, versi
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasAllReports := time.Since(s.lastReportAt) < LeaseDuration && s.lastReportAt.Sub(s.firstReportAt) >= LeaseDuration
+	hasAllReports := time.Since(s.lastReportAt) < maxReportGap && s.lastReportAt.Sub(s.firstReportAt) >= LeaseDuration
 	for _, node := range configuration.Nodes {
 		report := s.reports[node.ID]
 		switch isRunning := time.Since(report.ReceivedAt) < LeaseDuration; {

@@ -28,6 +28,8 @@ func TestClusterVersionDoesNotRisePastARunningMember(t *testing.T) {
 		}{
 			{"new leader", versionTable{leader: newVersion}, RenewalInterval, control.ErrConflict},
 			{"follower of the old release", versionTable{leader: newVersion, follower: oldVersion}, 2 * LeaseDuration, control.ErrConflict},
+			{"short pause of the leader", nil, LeaseDuration - 2*RenewalInterval, control.ErrConflict},
+			{"leader after that pause", versionTable{leader: newVersion}, 2 * RenewalInterval, control.ErrConflict},
 			{"stopped follower", versionTable{leader: newVersion}, 2 * LeaseDuration, nil},
 			{"upgraded follower", versionTable{leader: newVersion, follower: newVersion}, RenewalInterval, nil},
 			{"no reports", nil, 2 * LeaseDuration, control.ErrConflict},

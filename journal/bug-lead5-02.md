@@ -12,3 +12,5 @@ The merge now carries the history of the catalog that has the deletion. A settin
 The first CreateBucket after a forced failover is recorded like a setting, from cluster version 3. The control group refuses the repeated deletion if such a change arrives while it runs.
 
 On real processes, a bucket with a later CreateBucket and one with a later policy both answered 404 before the fix. Now both stay, the second with its policy, and an untouched one is still deleted.
+
+An independent test found that a CreateBucket which gets 409 `BucketAlreadyOwnedByYou` keeps the bucket too, although a refused write otherwise has no effect. That stays: the answer tells its client that the bucket exists, and rclone treats it as success.

@@ -196,12 +196,13 @@ func (c *Configuration) addLostRow(lost lostRow) {
 	}
 }
 
-// hasWrittenOffSkippedEpochs reports whether the epochs that the latest forced failover skipped are
-// abandoned. DeleteBucket then no longer waits for the merge of the replaced control group.
+// hasWrittenOffSkippedEpochs reports whether the epochs that any forced failover skipped are
+// abandoned. DeleteBucket then no longer waits for the merge of the control group that it replaced.
 func (c *Configuration) hasWrittenOffSkippedEpochs() bool {
-	for index := len(c.Epochs) - 1; index > 0; index-- {
-		if c.Epochs[index].Reason == ReasonSkipped { // The record before it stands for the other cluster's skipped epochs.
-			return c.Epochs[index].State == EpochAbandoned || c.Epochs[index-1].State == EpochAbandoned
+	for index, record := range c.Epochs {
+		// The record before a skipped one stands for the other cluster's skipped epochs.
+		if record.Reason == ReasonSkipped && (record.State == EpochAbandoned || c.Epochs[index-1].State == EpochAbandoned) {
+			return true
 		}
 	}
 	return false

@@ -138,17 +138,24 @@ func TestMergeFindsAFreeNameForEachBucket(t *testing.T) {
 }
 
 func TestBucketThatIsMergedAfterAWriteOffIsNotPublic(t *testing.T) {
-	for _, isWrittenOff := range []bool{false, true} {
+	forceFailover := func(from *testState) *testState {
+		forced := &testState{require.Value(from.ForceFailover(b, from.ListNodes(b))), t}
+		forced.expectResult(ActivateEpoch{Epoch: forced.Pending.Epoch}, nil)
+		return forced
+	}
+	for _, test := range []struct{ isWrittenOff, isForcedAgain bool }{{false, false}, {true, false}, {true, true}} {
 		replaced := newTestState(t)
-		s := &testState{require.Value(replaced.ForceFailover(b, replaced.ListNodes(b))), t}
-		s.expectResult(ActivateEpoch{Epoch: s.Pending.Epoch}, nil)
+		s := forceFailover(replaced)
 		replaced.createBucket("lost")
-		if isWrittenOff {
+		if test.isWrittenOff {
 			s.expectResult(RebuildCluster{Cluster: a, Incarnation: s.Clusters[a].Incarnation, Nodes: newNodes(a, 3, 3), WriteOff: true}, nil)
 		}
+		if test.isForcedAgain {
+			s = forceFailover(s)
+		}
 		s.recoverChanges(replaced.Configuration)
-		if isBlocked := s.GetBucket("lost").PublicAccessBlock.IgnoresACLs; isBlocked != isWrittenOff {
-			t.Errorf("with isWrittenOff = %t, isBlocked = %t", isWrittenOff, isBlocked)
+		if isBlocked := s.GetBucket("lost").PublicAccessBlock.IgnoresACLs; isBlocked != test.isWrittenOff {
+			t.Errorf("with %+v, isBlocked = %t", test, isBlocked)
 		}
 	}
 }

@@ -11,4 +11,5 @@ copied the key onto itself with a public ACL and new tags. After the drain anyon
 
 The merge assumed that only a self-copy with a condition can fail for a sibling. One without a condition can too, if the source's own ACL, owner or tags authorized the read.
 
-Both now follow one rule: the copy loses the grants that the sibling lacks, shows its tags, and keeps the stated ones as an alternative. The same restriction without a sibling is [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md).
+Both now follow one rule: the copy loses the grants that the sibling lacks, shows its tags, and keeps the stated ones as an alternative. The user still owns the copy, so it can read a private one, and a second request lifts both restrictions: [fix25-02](bug-fix25-02.md) is open.
+The same restriction without a sibling is [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md).

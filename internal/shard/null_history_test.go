@@ -109,3 +109,19 @@ func TestMergeReadsFewVersionsAboveCopiedNullVersion(t *testing.T) {
 	rows.addNamedVersions(makeVersion(2, 1), 40)
 	knownbug.ExpectFailure(t, "fix20-03-unshipped", checkAffectedRowCount(rows.loadAffectedHistory(t, makeEditOfNull(object.KeyEditIsCopy), makeVersion(2, 40))))
 }
+
+func TestDeletesOfANullVersionShareTheirBacklogEntries(t *testing.T) {
+	const deleteCount = 20
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.sendWrite(Write{Operation: OperationPut})()
+	k.drainBacklogs()
+	k.failOver()
+	for range deleteCount {
+		k.sendWrite(Write{Operation: OperationDelete, Versioning: VersioningExact, Key: testKey})()
+	}
+	var violation error
+	if entryCount := len(k.getPrimary().listBacklog()); entryCount > 2 {
+		violation = fmt.Errorf("%d deletes of one null version have %d backlog entries, expected at most 2", deleteCount, entryCount)
+	}
+	knownbug.ExpectFailure(t, "fix25-03", violation)
+}

@@ -73,6 +73,22 @@ func TestDistantClusterIsFollowed(t *testing.T) {
 	}
 }
 
+func TestDistantNodeIsDownAfterOneRefusedCheck(t *testing.T) {
+	t.Parallel()
+	f := reloadFixture{
+		primary: startTLSNode(t, func() { time.Sleep(300 * time.Millisecond) }, func() {}), // It exceeds "inter".
+		standby: startTLSNode(t, func() {}, func() {}),
+	}
+	f.primary.isPrimary.Store(true)
+	// With this limit, only the rule for a refused check can mark the distant node down.
+	f.startProcess(t, "check_failure_limit = 2", "check_failure_limit = 1000")
+	requireStatus(t, sendRequest(t, f.address, "GET /photos/key", 0), http.StatusOK)
+	switchPrimary(t, f.primary, f.standby)
+	for range 2 { // HAProxy does not repeat a body of this size.
+		requireStatus(t, sendRequest(t, f.address, "PUT /photos/key", 60_000), http.StatusOK)
+	}
+}
+
 func TestReplacedProcessFollowsADistantCluster(t *testing.T) {
 	t.Parallel()
 	f, _ := startDistantFixture(t)

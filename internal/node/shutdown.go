@@ -19,6 +19,9 @@ const (
 	// loadBalancerDelay is the time between failing the health check and closing idle connections. It
 	// lets a load balancer stop sending requests, which closing would cut off with an unknown outcome.
 	loadBalancerDelay = time.Second
+	// haproxyDelay replaces loadBalancerDelay on a node that has served HAProxy, whose round trip may be 500 ms. Each of
+	// two health checks takes 250 ms and 3 round trips, and their result and the last request take 3 more round trips.
+	haproxyDelay = 5 * time.Second
 	// handoffTimeout bounds the wait for other voters, which may all be down or shutting down too.
 	handoffTimeout = 3 * time.Second
 	// peerRequestsTimeout bounds the wait for the requests of other nodes that are shutting down. The wait delays a failover.
@@ -49,6 +52,9 @@ func (n *Node) FinishRequests(ctx context.Context) {
 	n.isFinishingRequests.Store(true)
 	n.s3.AnnounceShutdown()
 	_ = wait.Sleep(ctx, loadBalancerDelay)
+	if n.s3.HasServedLoadBalancer() {
+		_ = wait.Sleep(ctx, haproxyDelay-loadBalancerDelay)
+	}
 	if err := n.s3.Shutdown(ctx); err != nil {
 		n.options.Logger.Warn("requests in progress were aborted", "error", err)
 	}

@@ -183,6 +183,7 @@ func (r *request) finishResponse(err error) {
 		return
 	}
 	r.recordResponse()
+	r.recordLoadBalancer()
 	r.regulateRepetition(err)
 }
 

@@ -34,6 +34,15 @@ const notPrimaryDelay = 500 * time.Millisecond
 
 func (r *request) hasLoadBalancerHeader(name string) bool { return r.Headers.Get(name) != "" }
 
+// HasServedLoadBalancer reports whether the server has answered a request with headerRepeats503.
+func (s *Server) HasServedLoadBalancer() bool { return s.hasServedLoadBalancer.Load() }
+
+func (r *request) recordLoadBalancer() {
+	if !r.server.HasServedLoadBalancer() && r.hasLoadBalancerHeader(headerRepeats503) {
+		r.server.hasServedLoadBalancer.Store(true)
+	}
+}
+
 // regulateRepetition adapts a 503 for err to a load balancer that repeats requests.
 func (r *request) regulateRepetition(err error) {
 	if r.http.Response.StatusCode() != fasthttp.StatusServiceUnavailable || !r.hasLoadBalancerHeader(headerRepeats503) {

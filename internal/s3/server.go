@@ -82,6 +82,8 @@ type Server struct {
 	requests       sync.Pool // Of *request.
 	lastRequestID  atomic.Uint64
 	counters       map[*operation]*operationCounters
+
+	hasServedLoadBalancer atomic.Bool
 }
 
 // NewServer returns a Server that is ready for Serve.

@@ -110,7 +110,8 @@ local function run_health_checks(name, server)
                 server:check_disable()
                 if failure_count == 0 then
                     server:check_force_up()
-                elseif failure_count >= check_failure_limit then
+                elseif failure_count >= check_failure_limit or (is_slow and status_line ~= "") then
+                    -- After a refusal, a second slow check would outlast the 3 s in which a switchover forwards requests.
                     server:check_force_down()
                 end
             else

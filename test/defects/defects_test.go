@@ -132,11 +132,14 @@ func (p patch) requireTestFailure(t *testing.T, packagePath, testName, expectedO
 // A seed fixes the workload but not the schedule, so no single one is certain to reach a defect.
 func (p patch) requireSeededFailure(t *testing.T, testName, expectedOutput string) {
 	t.Parallel()
-	const firstBatchSize, laterBatchSize, lastSeed = 2, 12, 302 // The rarest defect shows in about one seed of 20.
+	const firstBatchSize, laterBatchSize, lastSeed = 2, 12, 302 // This suffices for a defect that shows in one seed of 20.
 	var output []byte
 	for seed, batchSize := 1, firstBatchSize; seed <= lastSeed; seed, batchSize = seed+batchSize, laterBatchSize {
 		output, _ = p.runGo(t, "test", "-vet=off", "-run", "^"+testName+"$", "./internal/tools/simulation",
-			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(3*batchSize)) // These tests run at most a third of -seed-count.
+			"-first-seed", strconv.Itoa(seed), "-seed-count", strconv.Itoa(3*batchSize)) // The test runs a third of -seed-count.
+		if strings.Contains(string(output), "[build failed]") {
+			t.Fatalf("the patched product does not build:\n%.4000s", output)
+		}
 		if strings.Contains(string(output), "--- FAIL: "+testName) && strings.Contains(string(output), expectedOutput) {
 			t.Logf("seeds from %d: %.600s", seed, output)
 			return

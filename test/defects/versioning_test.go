@@ -43,14 +43,17 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 		"an edit spares the versions that drain in": {patch{
 			"internal/shard/key_edit.go", "w.writeKeyEdit(tx, edit, registers)", "func(object.Registers) error { return nil }(registers)",
 		}, "has the tag"},
-		"a grant reaches the noncurrent versions that drain in": {grantReachesNoncurrentVersions, "has the ACL 1"},
 		// Whether a read sees a revoked version during the drain depends on scheduling, so TestUnitTestsCatchDefectsOfVersioning checks that.
 		"a revocation spares the versions that drain in": {keyEditOmitsACL, "has the ACL"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.requireSeededFailure(t, "TestVersionsAcrossEpochs", test.expectedOutput)
+			test.requireTestFailure(t, "./internal/tools/simulation", "TestVersionsAcrossEpochs", test.expectedOutput)
 		})
 	}
+}
+
+func TestSimulationCatchesGrantThatReachesNoncurrentVersions(t *testing.T) {
+	grantReachesNoncurrentVersions.requireSeededFailure(t, "TestVersionsAcrossEpochs", "has the ACL 1")
 }
 
 func TestUnitTestsCatchDefectsOfVersioning(t *testing.T) {

@@ -13,10 +13,4 @@ Since [overload-slow-disk](bug-overload-slow-disk.md), the limit applies only wh
 A follower now reports that condition in its heartbeat responses, in a bit above the eight that release 1.1.0 reads of the shortage. The leader acts on that of any live voter.
 In the same run, uploads slowed from about 75 s on, the logs levelled off at 320 MiB, and no upload got 507 in 200 s.
 
-**Remainder.** That run had little margin. In three of four later runs with 400 MiB, the disk was full after about 95 s, and about two thirds of the uploads then got 507 until the run ended, at 170 to 217 s.
-The fourth had no 507, and neither had one run with 700 MiB, whose logs levelled off at about 460 MiB.
-
-The limit starts late on any replica: a round must be overdue, two more packs must complete, and a burst is then admitted. These runs had a pack age of 10 s, so a round was overdue after 30 s. At the default it is after three minutes, which was not measured.
-
-An attempt measured the rate without waiting for an overdue round. Two runs of 155 s had no 507, but the follower's log reached 321 and 328 MiB, where 507 begins at about 340 MiB.
-It was not kept, because it also limits bursts in a round that ends in time, which `TestUploadLimiterRefusesNothingWithoutSustainedOverload` forbids.
+That run had little margin: see [fix16-02-late](bug-fix16-02-late.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/epochstore/epochstore/internal/node"
+	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -166,12 +167,7 @@ func TestSustainedOverloadGetsSlowDownBeforeTheLogFillsItsDisk(t *testing.T) {
 		var maxLogBytes int64
 		for index := range uploadCount {
 			for _, m := range machines {
-				var logBytes int64
-				for _, path := range m.listFiles(node.LogDirectory, ".log") {
-					if info, err := m.disk.Stat(path); err == nil { // The log may have removed the segment.
-						logBytes += info.Size()
-					}
-				}
+				logBytes := m.measureLogBytes()
 				maxLogBytes = max(maxLogBytes, logBytes)
 				m.logAvailableBytes.Store(uint64(reserveBytes + capacityBytes - logBytes))
 			}
@@ -187,6 +183,35 @@ func TestSustainedOverloadGetsSlowDownBeforeTheLogFillsItsDisk(t *testing.T) {
 		if maxLogBytes >= capacityBytes {
 			f.t.Errorf("the log reached %d bytes, expected less than the capacity of %d", maxLogBytes, capacityBytes)
 		}
+		for _, m := range machines {
+			m.process.trap.Store(nil)
+			m.logAvailableBytes.Store(0)
+		}
+	})
+}
+
+func (m *machine) measureLogBytes() (logBytes int64) {
+	for _, path := range m.listFiles(node.LogDirectory, ".log") {
+		if info, err := m.disk.Stat(path); err == nil { // The log may have removed the segment.
+			logBytes += info.Size()
+		}
+	}
+	return logBytes
+}
+
+// Every log reports a shortage from the start, so only the delay of the limit remains.
+func TestUploadLimitStartsBeforeASmallLogDiskIsFull(t *testing.T) {
+	runPackingTest(t, func(f packingFixture) {
+		const capacityBytes = 512 << 10
+		machines, isUploadAccepted := f.listMachines(topology.ClusterA), f.startSlowPacking(reserveBytes)
+		var violation error
+		for index, initialBytes := 0, machines[0].measureLogBytes(); violation == nil && isUploadAccepted(fmt.Sprint("upload", index)); index++ {
+			if growth := machines[0].measureLogBytes() - initialBytes; growth > capacityBytes {
+				violation = fmt.Errorf("the log grew by %d bytes before any SlowDown, expected at most %d", growth, capacityBytes)
+			}
+			time.Sleep(250 * time.Millisecond)
+		}
+		knownbug.ExpectFailure(f.t, "fix16-02-late", violation)
 		for _, m := range machines {
 			m.process.trap.Store(nil)
 			m.logAvailableBytes.Store(0)

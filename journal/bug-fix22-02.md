@@ -14,3 +14,4 @@ A node now first waits up to 10 s until no other node of its cluster is finishin
 On real processes, all 72 uploads succeeded, and a cluster that was shut down under load returned one node short in 6 of 6 rounds.
 
 A request that outlasts the other nodes' by more than 10 s can still fail. Waiting for it would keep the standby from taking over for up to 15 minutes.
+If it succeeds on the remaining nodes, the cluster needs those to return, as after any stop of one node before the others. The manual first claimed otherwise, which an independent test found.

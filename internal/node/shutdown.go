@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochstore/epochstore/internal/network/transport"
@@ -73,17 +74,20 @@ func (n *Node) waitForPeerRequests(ctx context.Context) {
 		reply, err := n.transport.Call(ctx, peer, transport.LaneControl, methodIsFinishingRequests)
 		return err == nil && len(reply) > 0
 	}
-	var polls sync.WaitGroup
-	for _, peer := range n.control.GetConfiguration().ListNodeIDs(n.options.ID.GetSite()) {
-		polls.Go(func() {
-			for isFinishingRequests(peer) {
-				if wait.Sleep(ctx, peerPollInterval) != nil {
-					return
+	for { // Each round asks every peer, because one may have got its signal since the last.
+		var polls sync.WaitGroup
+		var isAnyFinishing atomic.Bool
+		for _, peer := range n.control.GetConfiguration().ListNodeIDs(n.options.ID.GetSite()) {
+			polls.Go(func() {
+				if isFinishingRequests(peer) {
+					isAnyFinishing.Store(true)
 				}
-			}
-		})
+			})
+		}
+		if polls.Wait(); !isAnyFinishing.Load() || wait.Sleep(ctx, peerPollInterval) != nil {
+			return
+		}
 	}
-	polls.Wait()
 }
 
 func (n *Node) handleIsFinishingRequests(request *transport.Request) {

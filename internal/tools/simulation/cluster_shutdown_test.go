@@ -13,6 +13,15 @@ import (
 )
 
 func TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode(t *testing.T) {
+	checkClusterShutdown(t, 0, 0)
+}
+
+func TestStaggeredShutdownFinishesTheUploadsOfTheLastNode(t *testing.T) {
+	checkClusterShutdown(t, 5, 450*time.Millisecond)
+}
+
+// checkClusterShutdown shuts down six nodes, signalInterval apart, during slow uploads through the one at nodeIndex.
+func checkClusterShutdown(t *testing.T, nodeIndex int, signalInterval time.Duration) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := startDeployment(t, layout{nodeCount: 6, shardCount: 4, repairDelay: control.DefaultRepairDelay})
@@ -20,7 +29,7 @@ func TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode(t *testing.T) {
 		var tasks sync.WaitGroup
 		for key := range uint32(8) {
 			tasks.Go(func() {
-				if upload := driver.Execute(workload.Request{Kind: history.Put, Key: key, Cluster: topology.ClusterA}); !upload.IsAcknowledgedWrite() {
+				if upload := driver.Execute(workload.Request{Kind: history.Put, Key: key, Cluster: topology.ClusterA, Node: nodeIndex}); !upload.IsAcknowledgedWrite() {
 					t.Errorf("%v failed, expected an acknowledged write", &upload)
 				}
 			})
@@ -32,6 +41,7 @@ func TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode(t *testing.T) {
 					t.Errorf("shut down %s: %v", m.id, err)
 				}
 			})
+			time.Sleep(signalInterval)
 		}
 		tasks.Wait()
 	})

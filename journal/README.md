@@ -113,21 +113,31 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
+| [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
+| [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
+| [lead6-first-seconds](bug-lead6-first-seconds.md) | WRONG | open | `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard) |
 | [client4-04-saturated](bug-client4-04-saturated.md) | HANG | open | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
 | [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | open | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry` (internal/tools/simulation) |
+| [fix20-03-unshipped](bug-fix20-03-unshipped.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |
 | [C-3](bug-C-3.md) | PROMISE | open | `TestEmptyBucketCanBeDeletedDuringAnOutage` (internal/tools/simulation) |
 | [clients-06-header-timeout](bug-clients-06-header-timeout.md) | PROMISE | open | `TestLongCopyOutlastsTheHeaderTimeoutOfItsClient` (internal/s3) |
 | [fix15-02](bug-fix15-02.md) | PROMISE | open | `TestAlternatingBoundAndGranteeEditsKeepRecordSize` (internal/object) |
+| [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (internal/tools/simulation) |
+| [fix21-04](bug-fix21-04.md) | PROMISE | open | `TestFarDateDoesNotBoundABucketWithAnUnusedName` (internal/control) |
+| [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (internal/tools/simulation) |
+| [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
+| [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
+| [lead5-03](bug-lead5-03.md) | LOSS | not reproduced | none |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
 | [record-13](bug-record-13.md) | HANG | not reproduced | none |
 | [record-14](bug-record-14.md) | HANG | not reproduced | none |
@@ -168,12 +178,15 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix1-02](bug-fix1-02.md) | LOSS | fixed | `TestLaterAttemptOfAWriteProbesAgain` (internal/s3) |
 | [fix14-02](bug-fix14-02.md) | LOSS | fixed | `TestRestoreRefusesOnlyTheShardWhoseSourceHasALostBody` (internal/tools/simulation) |
 | [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (internal/tools/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
+| [fix19-01](bug-fix19-01.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
+| [fix19-02](bug-fix19-02.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix6-01](bug-fix6-01.md) | LOSS | fixed | `TestSupersededWitnessIsRetiredOnlyAfterItsTransferOrRemoval` (internal/control) |
 | [fix6-02](bug-fix6-02.md) | LOSS | fixed | `TestBackupFromBeforeTheReplacementOfTheWitnessDoesNotDrain` (internal/control/coordinator), `TestMergeDoesNotAwaitAWitnessThatHasTransferred` (internal/control) |
 | [lead4-unreconciled-expiry](bug-lead4-unreconciled-expiry.md) | LOSS | fixed | `TestStaleVersionDoesNotExpireTheVersionBeneathIt` (internal/maintenance) |
+| [lead5-02](bug-lead5-02.md) | LOSS | fixed | `TestRepeatedDeletionUndoesNoLaterChange` (internal/control), `TestRevivedBucketIsKeptAfterALaterCreateBucket` (internal/tools/simulation) |
 | [lifecycle-01](bug-lifecycle-01.md) | LOSS | fixed | `TestSlowClockDoesNotAgeNewUploads` (internal/tools/simulation) |
 | [lifecycle-02](bug-lifecycle-02.md) | LOSS | fixed | `TestRevivedBucketWithUploadsStaysPrivateAndIsReported` (internal/tools/simulation) |
 | [lifecycle-03](bug-lifecycle-03.md) | LOSS | fixed | `TestExpiryNeedsTheNewerVersionsThatTheScanSaw` (internal/maintenance) |
@@ -221,6 +234,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix15-03-multipart](bug-fix15-03-multipart.md) | SECURITY | fixed | `TestBoundTagEditReachesMultipartUploadWithSameETag` (internal/shard) |
 | [fix15-sibling-order](bug-fix15-sibling-order.md) | SECURITY | fixed | `TestReplay` (internal/tools/keysearch) |
 | [fix18-01](bug-fix18-01.md) | SECURITY | fixed | `TestSkippedEpochsHoldUpEveryOlderBucket` (internal/control) |
+| [fix19-03](bug-fix19-03.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
+| [fix20-02](bug-fix20-02.md) | SECURITY | fixed | `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (internal/tools/keysearch) |
+| [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
+| [fix23-01](bug-fix23-01.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
@@ -284,6 +301,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fencing-09](bug-fencing-09.md) | WRONG | fixed | `TestReversedSwitchoverFails` (internal/control/coordinator) |
 | [fix14-01](bug-fix14-01.md) | WRONG | fixed | `TestPlaceholdersAreCountedAndRepairedWithoutARead` (internal/tools/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication) |
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
+| [fix21-02](bug-fix21-02.md) | WRONG | fixed | `TestDateOfACoveredVersionDoesNotValidateAfterAFailbackBeforeTheDrain` (internal/shard) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
@@ -295,6 +313,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [history-02](bug-history-02.md) | WRONG | fixed | `TestOpenUploadKeepsItsListedPart` (internal/shard) |
 | [history-03](bug-history-03.md) | WRONG | fixed | `TestNullVersionStaysTheTargetWhenVersioningBegins` (internal/gateway) |
 | [lead4-idempotence](bug-lead4-idempotence.md) | WRONG | fixed | `TestMergeCancelsEditBeneathBoundOneInOneStep` (internal/object) |
+| [lead5-05](bug-lead5-05.md) | WRONG | fixed | `TestUnlistedDiskIsAcceptedOnlyFromThePreviousRelease` (internal/node) |
+| [lead5-06](bug-lead5-06.md) | WRONG | fixed | `TestFirstErasureRetriesBeforeItDiscardsAManifest` (internal/tools/simulation) |
 | [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
 | [lifecycle-06](bug-lifecycle-06.md) | WRONG | fixed | `TestProtocol/HTTPTrailerIsNotIgnored` (test/protocol) |
 | [lifecycle-07](bug-lifecycle-07.md) | WRONG | fixed | `TestProtocol/PlusInCopySourceIsASpace` (test/protocol) |
@@ -329,7 +349,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [units-13](bug-units-13.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [23.8](bug-23.8.md) | CRASH | fixed | `TestIncompleteRequestsAreBounded` (internal/network/transport) |
 | [earlier-01](bug-earlier-01.md) | CRASH | fixed | `TestAdmittedWritesLeaveRoomForTheirFlush` (internal/storage/rowstore) |
+| [fix23-03](bug-fix23-03.md) | CRASH | fixed | `TestClusterVersionDoesNotRisePastARunningMember` (internal/control/controlrpc) |
 | [guards-02](bug-guards-02.md) | CRASH | fixed | `TestProtocol/FormExpansionIsBounded` (test/protocol) |
+| [lead5-04](bug-lead5-04.md) | CRASH | fixed | `TestClusterVersionDoesNotRisePastARunningMember` (internal/control/controlrpc) |
 | [ops-02](bug-ops-02.md) | CRASH | fixed | `TestServerCommandConvertsADirectoryOfTheFirstRelease` (test/upgrade) |
 | [record-14-stop](bug-record-14-stop.md) | CRASH | fixed | `TestNodeWithoutSpaceForItsConfigurationKeepsRunning` (internal/tools/simulation) |
 | [recovery-09](bug-recovery-09.md) | CRASH | fixed | `TestDamageIsRecordedWhenItsReaderFailsFirst` (internal/node) |
@@ -375,6 +397,9 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix16-04](bug-fix16-04.md) | HANG | fixed | `TestForcedFailoverSucceedsAsTheFirstChangeOnAFullDisk` (internal/tools/simulation) |
 | [fix2-01](bug-fix2-01.md) | HANG | fixed | `TestControlVotersRestartGracefullyWhileTwoAreAbsent`, `TestControlVoterCrashesDirectlyAfterAnElectionWhileTwoAreAbsent`, `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [fix2-03](bug-fix2-03.md) | HANG | fixed | `TestIdleShardReturnsOneNodeShortAfterGracefulStops`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
+| [fix20-01](bug-fix20-01.md) | HANG | fixed | `TestRepeatedEditsOfOldVersionAddOneSnapshotPerRegister` (internal/shard) |
+| [fix20-03](bug-fix20-03.md) | HANG | fixed | `TestMergeReadsReplacementOfCopiedNullVersion` (internal/shard) |
+| [fix22-01](bug-fix22-01.md) | HANG | fixed | `TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
 | [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
@@ -385,6 +410,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hist-02](bug-hist-02.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [hist-03](bug-hist-03.md) | HANG | fixed | `TestVersionsOfAnEditedKeyDrainWhileTheKeyIsWritten` (internal/replication) |
 | [lead4-one-short](bug-lead4-one-short.md) | HANG | fixed | `TestLoadedShardReturnsOneNodeShortAfterASimultaneousShutdown` (internal/multiraft) |
+| [lead5-07](bug-lead5-07.md) | HANG | fixed | `TestCloseDiscardsThePiecesThatWaitForASlowDisk` (internal/storage/pack/packstore) |
 | [operator-01](bug-operator-01.md) | HANG | fixed | `TestRebuildEndsWithTheCopyToARestoredShard` (internal/control/coordinator) |
 | [operator-04](bug-operator-04.md) | HANG | fixed | `TestEmptyNodeGetsTheConfigurationFromAnAddedNode` (internal/control/coordinator) |
 | [overload](bug-overload.md) | HANG | fixed | `TestUploadsBeyondTheRateOfTheDisksGetSlowDown` (internal/tools/simulation) |
@@ -415,6 +441,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-6](bug-ci-6.md) | PROMISE | fixed | `TestLongSendQueueAllocatesLittleMoreThanItsFrames` (internal/network/transport), `TestGarbageLimitFallsOnlyForLargeHeapOfBodies` (cmd/epochstore) |
 | [ci-7](bug-ci-7.md) | PROMISE | fixed | `TestSimulationCatchesDefectsOfVersioning` (test/defects) |
 | [ci-8](bug-ci-8.md) | PROMISE | fixed | `TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew` (internal/tools/simulation) |
+| [ci-9](bug-ci-9.md) | PROMISE | fixed | `TestSimulationCatchesGrantThatReachesNoncurrentVersions` (test/defects) |
 | [client2-01](bug-client2-01.md) | PROMISE | fixed | `TestRefusedChunkedWriteIsRepeatedIfItsBodyArrivedLate` (internal/deploy) |
 | [client3-02](bug-client3-02.md) | PROMISE | fixed | `TestSlowDownloadThroughAProxyContinues` (internal/s3), `TestStalledCopyFreesItsReadAheadAndResumes` (internal/gateway) |
 | [client3-03](bug-client3-03.md) | PROMISE | fixed | `TestMetadataNameBeyondTheLoadBalancersLimitIsOmitted` (internal/tools/simulation) |
@@ -432,6 +459,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [earlier-03](bug-earlier-03.md) | PROMISE | fixed | `TestDrainReportWaitsForAStalledShard`, `TestRestoreWaitsForAStalledShard` (internal/tools/simulation) |
 | [fix12-03](bug-fix12-03.md) | PROMISE | fixed | `TestNodeWithoutSpaceForItsConfigurationCountsAsDown/upload` (internal/tools/simulation) |
 | [fix16-02](bug-fix16-02.md) | PROMISE | fixed | `TestUploadLimitFollowsTheFullestReplica` (internal/tools/simulation) |
+| [fix21-01](bug-fix21-01.md) | PROMISE | fixed | `TestVersionOfAnOutageValidatesAfterTheDrain` (internal/tools/simulation), `TestLatestDateOfAnEpochExcludesLaterEpochs` (internal/shard) |
+| [fix21-03](bug-fix21-03.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover` (internal/shard) |
+| [fix22-02](bug-fix22-02.md) | PROMISE | fixed | `TestShutdownOfAWholeClusterFinishesTheUploadsOfEveryNode` (internal/tools/simulation) |
+| [fix22-03](bug-fix22-03.md) | PROMISE | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
+| [fix24-01](bug-fix24-01.md) | PROMISE | fixed | `TestDistantNodeIsDownAfterOneRefusedCheck` (internal/deploy) |
+| [fix24-02](bug-fix24-02.md) | PROMISE | fixed | `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (internal/tools/simulation) |
+| [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | fixed | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected`, `TestCollectionDoesNotWaitForTheDateOfACorrectedClock`, `TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate` (internal/shard) |

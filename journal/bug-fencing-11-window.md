@@ -44,3 +44,6 @@ Its p99 was 15.8, 13.8 and 13.9 ms, against 12.0, 11.5 and 10.0 ms. That compari
 
 `TestReplicaThatKnowsItsLastEntryRecoversWithABareQuorum`, `TestFollowerCatchesUpPastBodyWithoutIntactCopy` and `TestReturningReplicaKeepsAndReportsTheWritesThatItsGroupLost` require a leader from
 a bare quorum whose peer has missed writes. They now run with the control voters unreachable for exclusions, and are otherwise unchanged.
+
+`bench steady --duration 10s --hot-keys 100000 --rate 30000` on a contended host gave a write p99 of 57, 104 and 103 ms at c6bbb206, against 1,352, 40 and 46 ms for 0cf10cc, alternating. No request failed.
+That build has every other fix too, so the difference was not isolated.

@@ -10,4 +10,4 @@ Cluster a dated a key an hour ahead, b overwrote it in epoch 2, and the records 
 
 `mergeDates` marked a far conflict as final only in the epoch that had issued the object's date, so a later merge resolved it with a new date.
 
-A far conflict that an earlier epoch issued is now final in whichever epoch it merges. One from a later epoch needs no wrong clock, and is still resolved.
+A far conflict that an earlier epoch issued is now final in whichever epoch it merges, but see [fix25-01](bug-fix25-01.md) for a key that was written again. One from a later epoch needs no wrong clock, and is still resolved.

@@ -189,7 +189,10 @@ func (m *Merge) mergeDates(source *state, holdsEpoch bool, row *recordRow, offer
 		now = min(now, date.Time)
 	}
 	// Only a wrong clock gives a conflict that is far after date.Time, unless a later epoch issued it.
-	isEarlierConflict := func(other object.Date) bool { return other.Epoch < date.Epoch && other.Time == date.Conflict }
+	isEarlierConflict := func(other object.Date) bool {
+		hasFinalConflict := other.IsConflictFinal && other.Time != 0 // A purged record has no Epoch.
+		return other.Epoch < date.Epoch && (other.Time == date.Conflict || hasFinalConflict && other.Conflict == date.Conflict)
+	}
 	if m.HasUnits && merged.HasContent() && object.ExceedsDateLead(date.Conflict, date.Time) &&
 		(isCurrentEpoch || isEarlierConflict(local.GetDate()) || isEarlierConflict(offered.GetDate())) {
 		date.IsConflictFinal = true

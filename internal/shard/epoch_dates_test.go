@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/epochstore/epochstore/internal/control"
@@ -220,4 +221,42 @@ func TestTagEditKeepsTheDateIfAFarDateMergesAfterASecondFailover(t *testing.T) {
 			t.Errorf("on cluster %s, a tag edit moved the date from %d to %d", c.cluster, uploadDate, date)
 		}
 	}
+}
+
+// checkDateAfterLateConflict runs write on a key with a far date, and overwrites the key in epoch 2. The records first merge in epoch 3.
+// It returns an error if a later tag edit moves the date.
+func checkDateAfterLateConflict(t *testing.T, write Write) (violation error) {
+	k := newTestDatedKey(t, 0, VersioningOff, true)
+	k.putUnderFastClock(millisecondsPerHour)
+	k.now += 1000
+	k.sendWrite(write)()
+	k.failOver()
+	uploadDate := k.putUnderFastClock(0)
+	k.failOver()
+	k.drainEpochs()
+	k.now += millisecondsPerYear
+	k.sendWrite(Write{Operation: OperationEdit, Registers: object.TagsRegister})()
+	k.drainEpochs()
+	for _, c := range k.clusters {
+		if date := k.readRecord(c).GetLastModified(); date != uploadDate {
+			violation = errors.Join(violation, fmt.Errorf("on cluster %s, a tag edit moved the date from %d to %d", c.cluster, uploadDate, date))
+		}
+	}
+	return violation
+}
+
+func TestTagEditKeepsTheDateIfAFinalConflictMergesAfterASecondFailover(t *testing.T) {
+	for name, write := range map[string]Write{
+		"upload":    {Operation: OperationPut},
+		"delete":    {Operation: OperationDelete},
+		"self-copy": {Operation: OperationEdit, Registers: object.HeadersRegister},
+	} {
+		if err := checkDateAfterLateConflict(t, write); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTagEditKeepsTheDateIfAPurgedFarDateMergesAfterASecondFailover(t *testing.T) {
+	knownbug.ExpectFailure(t, "fix25-01-purge", checkDateAfterLateConflict(t, Write{Operation: OperationDeletePrefix}))
 }

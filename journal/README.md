@@ -132,6 +132,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix16-02-late](bug-fix16-02-late.md) | PROMISE | open | `TestUploadLimitStartsBeforeASmallLogDiskIsFull` (internal/tools/simulation) |
 | [fix21-04](bug-fix21-04.md) | PROMISE | open | `TestFarDateDoesNotBoundABucketWithAnUnusedName` (internal/control) |
 | [fix24-01-longest-round-trip](bug-fix24-01-longest-round-trip.md) | PROMISE | open | `TestSwitchoverForwardsTheLastUploadOfADistantLoadBalancer` (internal/tools/simulation) |
+| [fix25-01-purge](bug-fix25-01-purge.md) | PROMISE | open | `TestTagEditKeepsTheDateIfAPurgedFarDateMergesAfterASecondFailover` (internal/shard) |
 | [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
@@ -465,6 +466,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix22-03](bug-fix22-03.md) | PROMISE | fixed | `TestRollbackWaitsForTheOtherHolderIfThePeerWasAbsent`, `TestRollbackAfterGracefulStopsWaitsForTheOtherHolder`, `TestWatermarkExposesTheBackupOfAGracefullyStoppedReplica` (internal/multiraft) |
 | [fix24-01](bug-fix24-01.md) | PROMISE | fixed | `TestDistantNodeIsDownAfterOneRefusedCheck` (internal/deploy) |
 | [fix24-02](bug-fix24-02.md) | PROMISE | fixed | `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (internal/tools/simulation) |
+| [fix25-01](bug-fix25-01.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFinalConflictMergesAfterASecondFailover` (internal/shard) |
 | [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |

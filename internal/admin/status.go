@@ -69,6 +69,8 @@ type ClusterStatus struct {
 	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
 	RestoringShards []topology.ShardID `json:"restoring_shards"`
+	// CopyingShards have yet to complete their copy to the other cluster. Each shard of a new deployment makes one.
+	CopyingShards []topology.ShardID `json:"-"`
 	control.Health
 
 	Packs *PackStatus `json:"packs"`
@@ -231,6 +233,9 @@ func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 		status.ShardsByCopyCount[taken.countCopies(cluster, id)]++
 		if taken.shards[cluster][id].Status.BacklogObjects > 0 {
 			status.backlogShards = append(status.backlogShards, id)
+		}
+		if taken.shards[cluster][id].Status.IsCopying {
+			status.CopyingShards = append(status.CopyingShards, id)
 		}
 	}
 	status.DegradedShards = current.ShardCount - status.ShardsByCopyCount[placement.ReplicaCount]

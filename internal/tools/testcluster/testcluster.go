@@ -74,11 +74,12 @@ type Cluster struct {
 }
 
 // Start runs a cluster until the test ends, by default with three nodes per cluster on free ports in a
-// temporary directory. The test fails if a node has crashed at its end.
+// temporary directory. There it returns once the new deployment is initialized. The test fails if a node has crashed at its end.
 func Start(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
 	options.NodeCount = cmp.Or(options.NodeCount, defaultNodeCount)
-	if options.Directory == "" {
+	isNew := options.Directory == ""
+	if isNew {
 		options.Directory = t.TempDir()
 	}
 	if options.Binary == "" {
@@ -92,6 +93,9 @@ func Start(t testing.TB, options devcluster.Options) *Cluster {
 	}
 	cluster := &Cluster{Cluster: started, t: t, binary: options.Binary}
 	t.Cleanup(cluster.finishTest)
+	if isNew {
+		cluster.waitUntilInitialized()
+	}
 	return cluster
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/admin"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -18,6 +19,30 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 			c.t.Fatalf("timeout after %v while waiting until %s\nstatus (error: %v):\n%s", Timeout, description, err, status)
 		}
 	}
+}
+
+// waitUntilInitialized returns when every replica of a new deployment has caught up and every shard has completed its
+// first copy. A new deployment accepts writes before that, and the copy adds a second backlog entry for each of them.
+func (c *Cluster) waitUntilInitialized() {
+	c.t.Helper()
+	client, err := admin.Dial(c.GetConfig())
+	c.RequireNoError(err)
+	defer client.Close()
+	ctx := c.NewContext()
+	c.WaitUntil("the deployment is initialized", func() bool {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return false
+		}
+		for _, cluster := range status.Clusters {
+			if len(cluster.UnknownShards) > 0 || len(cluster.CopyingShards) > 0 || cluster.DegradedShards > 0 {
+				return false
+			}
+		}
+		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+			return !node.IsReachable || node.RecoveringReplicas > 0
+		})
+	})
 }
 
 // WaitUntilDrained returns when both backlogs are empty and every older epoch is drained.

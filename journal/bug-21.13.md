@@ -7,4 +7,4 @@
 - Cost: the first start on a directory of release 1.0.0 probes the peers for up to 3 s
 
 The node converted its directory before it contacted a peer, and could then run neither release. It now refuses, with the directory unchanged, while a reachable peer
-speaks the protocol of 1.0.0. This was not rerun on real processes.
+speaks the protocol of 1.0.0. The case was later rerun on real processes.

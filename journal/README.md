@@ -135,10 +135,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix25-01-purge](bug-fix25-01-purge.md) | PROMISE | open | `TestTagEditKeepsTheDateIfAPurgedFarDateMergesAfterASecondFailover` (internal/shard) |
 | [fix25-03](bug-fix25-03.md) | PROMISE | open | `TestDeletesOfANullVersionShareTheirBacklogEntries` (internal/shard) |
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
+| [lead5-03](bug-lead5-03.md) | PROMISE | open | `TestLateProbeStartsNoElection` (internal/multiraft) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
 | [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
-| [lead5-03](bug-lead5-03.md) | LOSS | not reproduced | none |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
 | [record-13](bug-record-13.md) | HANG | not reproduced | none |
 | [record-14](bug-record-14.md) | HANG | not reproduced | none |
@@ -435,6 +435,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [apps-01](bug-apps-01.md) | PROMISE | fixed | `TestLargeHeldWriteIsDelivered` (internal/deploy), `TestHeldWriteNeedsAnOpenConnection` (internal/tools/simulation) |
 | [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
 | [ci-1](bug-ci-1.md) | PROMISE | fixed | `TestTransfersOfMixedSizesFillALinkWithAShortQueue` (internal/scheduler) |
+| [ci-10](bug-ci-10.md) | PROMISE | fixed | `TestCommandsFollowAFailoverAndItsDrain` (test/monitoring) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |

@@ -4,10 +4,13 @@ package interop
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,6 +98,23 @@ func (s *session) expectAnonymousStatus(key, sourceAddress string, expected int)
 	}
 }
 
+// waitForListedCount returns when the listing that subresource selects has key at most maxCount times.
+// It presigns the request, because nodes whose clocks are days ahead refuse other signatures.
+func (s *session) waitForListedCount(subresource, key string, maxCount int) {
+	s.t.Helper()
+	target, err := s.cluster.NewClient(s.endpoint).Presign(s.t.Context(), http.MethodGet, s.bucket, "", 7*24*time.Hour, url.Values{subresource: {""}})
+	s.requireNoError(err)
+	client := http.Client{Transport: s.cluster.NewTransport()}
+	s.cluster.WaitUntil(fmt.Sprintf("?%s lists %q at most %d times", subresource, key, maxCount), func() bool {
+		reply, err := client.Get(target.String())
+		s.requireNoError(err)
+		defer reply.Body.Close()
+		listing, err := io.ReadAll(reply.Body)
+		s.requireNoError(err)
+		return reply.StatusCode == http.StatusOK && strings.Count(string(listing), "<Key>"+key+"</Key>") <= maxCount
+	})
+}
+
 // Each client sets a policy on the old primary, and on the new one a lifecycle rule that matches a stale object.
 func TestPoliciesAndLifecycleAcrossFailoverAndDrain(t *testing.T) {
 	t.Parallel()
@@ -150,9 +170,16 @@ func TestPoliciesAndLifecycleAcrossFailoverAndDrain(t *testing.T) {
 	cluster.BootCluster(topology.ClusterA)
 	for _, name := range []string{"aws-cli", "mc", "boto3"} {
 		s := newSession(t, cluster, endpoint, directory, name)
-		cluster.WaitUntil("the rule of "+name+" applies", func() bool { return s.getAnonymousStatus(expiredKey, address) != http.StatusOK })
+		cluster.WaitUntil("the rule of "+name+" applies", func() bool {
+			status := s.getAnonymousStatus(expiredKey, address)
+			return status == http.StatusForbidden || status == http.StatusNotFound
+		})
 	}
-	time.Sleep(lifecycleDelay) // Signatures are refused until the clocks are reset, so versions and uploads cannot be polled.
+	time.Sleep(lifecycleDelay) // Every shard scans meanwhile, and would expire a stale object.
+	s := newSession(t, cluster, endpoint, directory, "boto3")
+	s.waitForListedCount("versions", "history", 2)
+	s.waitForListedCount("versions", "marker", 0)
+	s.waitForListedCount("uploads", "upload", 0)
 	setClockOffsets(0)
 	cluster.WaitUntilDrained()
 	cluster.RunCommand("verify")

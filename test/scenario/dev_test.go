@@ -57,6 +57,15 @@ func (s shell) requireFailure(line, expected string) {
 	}
 }
 
+func (s shell) waitUntil(description string, condition func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(testcluster.Timeout); !condition(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("timeout after %v while waiting until %s", testcluster.Timeout, description)
+		}
+	}
+}
+
 // startLine starts line, which must exec its command, and waits for an output line that contains marker.
 func (s shell) startLine(line, marker string) *exec.Cmd {
 	s.t.Helper()
@@ -185,18 +194,15 @@ func TestNoProcessOutlivesSupervisor(t *testing.T) {
 		t.Run(signal.String(), func(t *testing.T) {
 			s := newShell(t)
 			supervisor := s.startLine(`exec epochstore dev up --dir "$D" --nodes 3`, "Ctrl-C")
-			s.runLine(`epochstore dev fault --dir "$D" pause-node b 0`)
+			// The supervisor prints the marker before it accepts faults.
+			s.waitUntil("dev fault succeeds", func() bool { return s.newCommand(`epochstore dev fault --dir "$D" pause-node b 0`).Run() == nil })
 			if err := supervisor.Process.Signal(signal); err != nil {
 				t.Fatal(err)
 			}
 			if err := supervisor.Wait(); err != nil && signal == syscall.SIGINT {
 				t.Errorf("dev up after SIGINT: %v", err)
 			}
-			for deadline := time.Now().Add(testcluster.Timeout); s.countProcesses() > 0; time.Sleep(50 * time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatalf("%d processes remain", s.countProcesses())
-				}
-			}
+			s.waitUntil("no process remains", func() bool { return s.countProcesses() == 0 })
 		})
 	}
 }

@@ -79,7 +79,7 @@ func TestBacklogDrainsUnderLoadOnHotKeys(t *testing.T) {
 		traffic := f.preloadHotKeys()
 		f.CutLink()
 		f.RequireNoError(traffic.sendMix(t.Context(), clusterA, 5000))
-		if backlog := f.GetStatus().GetBacklog(clusterA); backlog < hotKeyCount {
+		if backlog := f.waitForKnownBacklog(clusterA); backlog < hotKeyCount {
 			t.Fatalf("the backlog of a is %d, expected at least %d", backlog, hotKeyCount)
 		}
 		f.StopCluster(clusterA)

@@ -167,16 +167,21 @@ func (f *fixture) requireConvergence(expected map[string]objectState) {
 	f.RunCommand("verify")
 }
 
-// requireBacklog checks the backlog of site after unshipped changes to objectCount objects. An object
-// has a second entry if it changes while an offer of it is outstanding.
-func (f *fixture) requireBacklog(site topology.Site, objectCount int) {
+// waitForKnownBacklog returns the first backlog of site that the status knows. A shard that confirms its leader late makes it unknown.
+func (f *fixture) waitForKnownBacklog(site topology.Site) (backlog int) {
 	f.t.Helper()
-	var backlog int
 	f.WaitUntil("the backlog is known", func() bool {
 		backlog = f.GetStatus().GetBacklog(site)
 		return backlog >= 0
 	})
-	if backlog < objectCount || backlog > 2*objectCount {
+	return backlog
+}
+
+// requireBacklog checks the backlog of site after unshipped changes to objectCount objects. An object
+// has a second entry if it changes while an offer of it is outstanding.
+func (f *fixture) requireBacklog(site topology.Site, objectCount int) {
+	f.t.Helper()
+	if backlog := f.waitForKnownBacklog(site); backlog < objectCount || backlog > 2*objectCount {
 		f.t.Fatalf("the backlog of %s is %d, expected one or two entries for each of %d objects", site, backlog, objectCount)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/epochstore/epochstore/internal/config"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
@@ -86,15 +85,6 @@ func (n *installation) startNodes() {
 	n.t.Helper()
 	for _, node := range n.file.Nodes {
 		n.processes[node.Name] = n.startLine(formatStartLine(node.Name), "node started")
-	}
-}
-
-func (n *installation) waitUntil(description string, condition func() bool) {
-	n.t.Helper()
-	for deadline := time.Now().Add(testcluster.Timeout); !condition(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			n.t.Fatalf("timeout after %v while waiting until %s", testcluster.Timeout, description)
-		}
 	}
 }
 

@@ -2,10 +2,12 @@ package scenario
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -50,6 +52,12 @@ func TestResumedNodeDropsWritesAbandonedInAnEarlierEpoch(t *testing.T) {
 		readStatus(connection)
 	}
 	f.RequireNoError(f.PauseNode(paused))
+	// The other threads of a process keep running until one has been scheduled to take the signal.
+	f.WaitUntil("the node has stopped", func() bool {
+		state, err := exec.CommandContext(t.Context(), "ps", "-o", "state=", "-p", fmt.Sprint(f.GetPID(paused))).Output()
+		f.RequireNoError(err)
+		return bytes.HasPrefix(state, []byte("T"))
+	})
 	openConnections()
 	for _, connection := range connections {
 		sendRequest(connection, "PUT "+target.RequestURI(), "abandoned")

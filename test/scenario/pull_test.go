@@ -80,10 +80,13 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 		}
 	}
 	for _, key := range keys[:photoCount/2] {
-		response := f.sendToClusterB(http.MethodGet, key, true, http.Header{})
-		requireCurrent(key, response, response.body == expected[key].body)
+		f.WaitUntil("a read of "+key+" has no incomplete pull", func() bool {
+			response := f.sendToClusterB(http.MethodGet, key, true, http.Header{})
+			requireCurrent(key, response, response.body == expected[key].body)
+			return response.pulled != "incomplete"
+		})
 		if repeated := f.sendToClusterB(http.MethodGet, key, true, http.Header{}); repeated.pulled != "" {
-			t.Errorf("the second read of %q has x-epochstore-pulled: %s", key, repeated.pulled)
+			t.Errorf("the repeated read of %q has x-epochstore-pulled: %s", key, repeated.pulled)
 		}
 	}
 	for _, key := range slices.Concat(taggedKeys, keys[photoCount/2:]) { // The new uploads are private and have no tags.

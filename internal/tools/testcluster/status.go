@@ -21,6 +21,8 @@ type Status struct {
 // NodeStatus is an element of Status.Nodes.
 type NodeStatus struct {
 	IsReachable        bool `json:"is_reachable"`
+	AssignedReplicas   int  `json:"assigned_replicas"`
+	Replicas           int  `json:"replicas"`
 	RecoveringReplicas int  `json:"recovering_replicas"`
 }
 

@@ -55,12 +55,13 @@ func (c *Cluster) WaitUntilDrained() {
 	})
 }
 
-// WaitUntilHealthy returns when every member is reachable and none of its replicas is recovering.
+// WaitUntilHealthy returns when every member is reachable, hosts its assigned replicas, and none of them is recovering.
+// A node with an empty disk answers before it has created any replica.
 func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
 	c.WaitUntil("every node is healthy", func() bool {
 		return !slices.ContainsFunc(c.GetStatus().Nodes, func(node NodeStatus) bool {
-			return !node.IsReachable || node.RecoveringReplicas > 0
+			return !node.IsReachable || node.Replicas < node.AssignedReplicas || node.RecoveringReplicas > 0
 		})
 	})
 }

@@ -201,13 +201,23 @@ class RevalidateAfterHeaderEdit(Case):
         self.expect_anonymous_status(304 if is_valid else 200, {"If-Modified-Since": date}, **options)
         self.expect_anonymous_status(206 if is_valid else 200, {"If-Range": date, "Range": "bytes=1-"}, **options)
 
+    def expect_validation_by_issuer(self, date, url):
+        """A standby that issued date sends the whole body whenever the primary takes over 0.5 s to confirm it."""
+        body, deadline = self.call("get_object")["Body"].read(), time.monotonic() + 30
+        for headers, status in (({"If-Modified-Since": date}, 304), ({"If-Range": date, "Range": "bytes=1-"}, 206)):
+            while (reply := urllib3.request("GET", f"{url}/{bucket}/{self.key}", headers=headers)).status != status:
+                expect_equal((reply.headers["x-epochstore-role"], reply.status, reply.data), ("standby", 200, body))
+                assert time.monotonic() < deadline, f"{url} still answers 200 to {headers}, expected {status}"
+                time.sleep(0.1)
+
     def change_new_primary(self):
         self.copy_onto_itself(ACL="public-read", Metadata={"caption": "beach"})
         self.get_date_path().write_text(self.get_date())
 
     def check_result(self):
         self.expect_validation(self.get_date_path().read_text(), False)
-        self.expect_validation(self.get_date(), True)
+        for url in cluster_urls:  # Which cluster issued the merged date depends on the duration of the phases.
+            self.expect_validation_by_issuer(self.get_date(), url)
 
 
 class RevalidateAfterOverwrite(RevalidateAfterHeaderEdit):
@@ -231,16 +241,7 @@ class RevalidateUnchangedObject(RevalidateAfterHeaderEdit):
     def check_result(self):
         date = self.get_date_path().read_text()
         self.expect_validation(date, True, urls=cluster_urls[1:])
-        # Cluster a issued the date, so it sends the whole body whenever b takes over 0.5 s to confirm it.
-        self.wait_until_validated(cluster_urls[0], {"If-Modified-Since": date}, 304)
-        self.wait_until_validated(cluster_urls[0], {"If-Range": date, "Range": "bytes=1-"}, 206)
-
-    def wait_until_validated(self, url, headers, status):
-        deadline = time.monotonic() + 30
-        while (reply := urllib3.request("GET", f"{url}/{bucket}/{self.key}", headers=headers)).status != status:
-            expect_equal((reply.status, reply.data), (200, self.old))
-            assert time.monotonic() < deadline, f"{url} still answers 200 to {headers}, expected {status}"
-            time.sleep(0.1)
+        self.expect_validation_by_issuer(date, cluster_urls[0])
 
 
 class RestoreNoncurrentVersion(Case):

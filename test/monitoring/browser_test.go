@@ -44,10 +44,19 @@ func TestCutLinkLooksTheSameFromEverySite(t *testing.T) {
 	// The age in the same sentence changes with every refresh.
 	const selected = "40 objects, 120 B"
 	tab := tabs[1]
-	evaluateScript[bool](tab, fmt.Sprintf("find(%q)", selected))
-	tab.checkLayout("link-down")
-	if actual := evaluateScript[string](tab, "getSelection().toString()"); actual != selected {
-		t.Errorf("the selection is %q after a refresh, expected %q", actual, selected)
+	// While a shard is slow to report, the sentence has other words, which may end the selection.
+	evaluateScript[bool](tab, fmt.Sprintf(`
+		window.checkSentence = () => { window.isReworded ||= !document.getElementById("problems").textContent.includes(%q) };
+		new MutationObserver(checkSentence).observe(document.body, { subtree: true, childList: true, characterData: true }); true`, "Unshipped on a: "+selected))
+	var selection string
+	f.WaitUntil("the sentence has kept its words through the refreshes", func() bool {
+		evaluateScript[bool](tab, fmt.Sprintf("window.isReworded = false; checkSentence(); getSelection().empty(); find(%q)", selected))
+		tab.checkLayout("link-down")
+		selection = evaluateScript[string](tab, "getSelection().toString()")
+		return !evaluateScript[bool](tab, "isReworded")
+	})
+	if selection != selected {
+		t.Errorf("the selection is %q after a refresh, expected %q", selection, selected)
 	}
 
 	f.HealLink()
@@ -67,8 +76,7 @@ func TestIsolatedOldPrimarySaysThatItsViewIsOutdated(t *testing.T) {
 		}
 	}
 	isolated.checkLayout("isolated")
-	_, metrics := f.fetchPage(f.getAdminURL(nodeA0, "/metrics"))
-	f.expectAlerts(metrics, []problem.Problem{problem.New(problem.ViewOutdated, clusterA, nil, "")})
+	f.expectAlerts(f.waitForProblemMetrics(nodeA0, problem.ViewOutdated), []problem.Problem{problem.New(problem.ViewOutdated, clusterA, nil, "")})
 	f.expectDiagnosis(current, problem.ClusterDown, problem.EpochUndrained)
 }
 
@@ -164,9 +172,15 @@ func TestDrainProgressFollowsBytes(t *testing.T) {
 	for _, tab := range tabs {
 		tab.waitForRefresh()
 		tab.waitForText("a → b shipping", "% shipped")
-		shown := evaluateScript[float64](tab, `document.querySelector(".site-a progress").value`)
-		if latest := *f.fetchStatus(nodeA0).Clusters[clusterA].Progress; shown < *backlog.Progress-0.02 || shown > latest {
-			t.Errorf("the console of %s shows a progress of %.2f, expected %.2f to %.2f", tab.node, shown, *backlog.Progress, latest)
+		var shown float64
+		var latest *float64
+		f.WaitUntil("every shard of a has reported its progress", func() bool {
+			shown = evaluateScript[float64](tab, `document.querySelector(".site-a progress")?.value ?? -1`)
+			latest = f.fetchStatus(nodeA0).Clusters[clusterA].Progress
+			return shown >= 0 && latest != nil
+		})
+		if shown < *backlog.Progress-0.02 || shown > *latest {
+			t.Errorf("the console of %s shows a progress of %.2f, expected %.2f to %.2f", tab.node, shown, *backlog.Progress, *latest)
 		}
 	}
 	tabs[0].checkLayout("drain")

@@ -23,13 +23,18 @@ var (
 	witness0 = topology.NewNodeID(topology.Witness, 0)
 )
 
-var ignoredSeries = regexp.MustCompile(`_bucket\{|kind="NodeSlow"`)
+var (
+	ignoredSeries = regexp.MustCompile(`_bucket\{|kind="NodeSlow"`)
+	problemSeries = regexp.MustCompile(`(?m)^epochstore_problem\{.*kind="(\w+)".*severity="(\w+)"`)
+)
 
-// listAlertedProblems leaves out the problems that have no alert, and NodeSlow, which a busy machine can cause.
+// isAlerted leaves out the problems that have no alert, and NodeSlow, which a busy machine can cause.
+func isAlerted(kind problem.Kind, severity problem.Severity) bool {
+	return severity != problem.Info && kind != problem.NodeSlow
+}
+
 func listAlertedProblems(status *admin.Status) []problem.Problem {
-	return slices.DeleteFunc(slices.Clone(status.Problems), func(found problem.Problem) bool {
-		return found.Severity == problem.Info || found.Kind == problem.NodeSlow
-	})
+	return slices.DeleteFunc(slices.Clone(status.Problems), func(found problem.Problem) bool { return !isAlerted(found.Kind, found.Severity) })
 }
 
 func hasOnlyProblems(status *admin.Status, expected ...problem.Kind) bool {
@@ -52,13 +57,30 @@ func (f *fixture) expectDiagnosis(tabs []*consoleTab, expected ...problem.Kind) 
 	for _, found := range listAlertedProblems(status) {
 		texts = append(texts, found.Title, found.Action)
 	}
-	f.requireContains(f.RunCommand("status"), texts...)
+	f.WaitUntil(fmt.Sprintf("status prints %q", texts), func() bool { return containsAll(collapseSpaces(f.RunCommand("status")), texts) })
 	for _, tab := range tabs {
 		tab.waitForText(texts...)
-		_, metrics := f.fetchPage(f.getAdminURL(tab.node, "/metrics"))
-		f.expectAlerts(metrics, listAlertedProblems(status))
+		f.expectAlerts(f.waitForProblemMetrics(tab.node, expected...), listAlertedProblems(status))
 	}
 	return status
+}
+
+// waitForProblemMetrics returns the first metrics of node whose alerted problems are of exactly the expected kinds.
+// Each scrape is a new diagnosis, in which a shard that is slow to confirm its leader is a further problem.
+func (f *fixture) waitForProblemMetrics(node topology.NodeID, expected ...problem.Kind) (metrics string) {
+	f.t.Helper()
+	f.WaitUntil(fmt.Sprintf("the problems in the metrics of %s are %v", node, expected), func() bool {
+		_, metrics = f.fetchPage(f.getAdminURL(node, "/metrics"))
+		var kinds []problem.Kind
+		for _, match := range problemSeries.FindAllStringSubmatch(metrics, -1) {
+			if kind := problem.Kind(match[1]); isAlerted(kind, problem.Severity(match[2])) {
+				kinds = append(kinds, kind)
+			}
+		}
+		slices.Sort(kinds)
+		return slices.Equal(slices.Compact(kinds), slices.Sorted(slices.Values(expected)))
+	})
+	return metrics
 }
 
 // expectAlerts makes promtool evaluate deploy/alerts.yml as if metrics had not changed for two hours.

@@ -67,9 +67,11 @@ func (f *fixture) waitForStatus(description string, condition func(*admin.Status
 	return status
 }
 
+func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
+
 func (f *fixture) requireContains(text string, expected ...string) {
 	f.t.Helper()
-	collapsed := strings.Join(strings.Fields(text), " ")
+	collapsed := collapseSpaces(text)
 	for _, part := range expected {
 		if !strings.Contains(collapsed, part) {
 			f.t.Errorf("expected %q in:\n%s", part, text)

@@ -68,7 +68,11 @@ func evaluateScript[Result any](c *consoleTab, script string) Result {
 
 // readText returns the visible text with single spaces.
 func (c *consoleTab) readText() string {
-	return strings.Join(strings.Fields(evaluateScript[string](c, "document.body.innerText")), " ")
+	return collapseSpaces(evaluateScript[string](c, "document.body.innerText"))
+}
+
+func containsAll(text string, parts []string) bool {
+	return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) })
 }
 
 func (c *consoleTab) waitForText(expected ...string) (text string) {
@@ -80,7 +84,7 @@ func (c *consoleTab) waitForText(expected ...string) (text string) {
 	}()
 	c.WaitUntil(fmt.Sprintf("the console of %s shows %q", c.node, expected), func() bool {
 		text = c.readText()
-		return !slices.ContainsFunc(expected, func(part string) bool { return !strings.Contains(text, part) })
+		return containsAll(text, expected)
 	})
 	return text
 }

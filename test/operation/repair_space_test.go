@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochstore/epochstore/internal/storage/compaction"
 	"github.com/epochstore/epochstore/internal/tools/devcluster"
 	"github.com/epochstore/epochstore/internal/tools/testcluster"
 	"github.com/epochstore/epochstore/internal/topology"
@@ -22,6 +23,11 @@ func TestRepairLeavesNearlyFullDisksWritable(t *testing.T) {
 			body := strings.Repeat("x", 48<<10)
 			onA.putObjects(expected, "photo", 800, body)
 			cluster.WaitUntilDrained()
+			if packAgeSeconds > 1 {
+				// The uploads have made a compaction cycle due, and no counter shows one that frees nothing. The lost node's
+				// successors pack their shards, after which that cycle would free the space for a replica.
+				time.Sleep(3 * compaction.PollInterval)
+			}
 			for _, node := range cluster.ListNodes(a) {
 				disk := cluster.GetFileSystem(node)
 				disk.Faults.SetCapacity(disk.MeasureUsage() * 100 / 71) // 85% of what the reserve leaves.

@@ -97,7 +97,7 @@ func TestClusterForcedFromABackupGetsTheShippedObjectsAgain(t *testing.T) {
 		deleteObject("deleted-on-b")
 		f.putResource("written-on-b", "", "content")
 		f.startStoppedMachines()
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		time.Sleep(pastLease) // Every node learns that the drain has ended, so no read pulls its object.
 		for key, expected := range map[string]int{
 			"kept": http.StatusOK, "shipped": http.StatusOK, "written-on-b": http.StatusOK,

@@ -26,7 +26,7 @@ func TestForcedFailoverRetainsDeletedObjectsOnlyOfVersionedBuckets(t *testing.T)
 				}
 				heal()
 				startSites()
-				require.NoError(f.t, f.waitUntilReplicated())
+				require.NoError(f.t, f.waitUntilDrained())
 				time.Sleep(pastLease)
 				epoch := require.Value(f.operator.Refresh(f.t.Context())).Epoch
 				_, err := f.admin.RestoreObject(f.t.Context(), gateway.Restoration{Bucket: "simulation", Key: "deleted", Epoch: epoch, NewKey: "restored"})

@@ -83,7 +83,7 @@ func TestOldDisksThatReturnBeforeTheWitnessAreRejected(t *testing.T) {
 		f.waitForProblem(problem.DisksOutdated, true)
 		require.NoError(f.t, f.checkFirstEpochIsUndrained())
 		f.restartMachines(a, current)
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		f.requireObjectStatus("late", http.StatusOK, "the acknowledged object")
 	})
 }
@@ -94,7 +94,7 @@ func TestEmptyWitnessReleasesTheReturningCluster(t *testing.T) {
 		f.listMachines(topology.Witness)[0].disk = vfs.NewCrashableMem()
 		f.forceAlone(topology.ClusterB)
 		f.startStoppedMachines()
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		f.requireObjectStatus("late", http.StatusOK, "the acknowledged object")
 	})
 }

@@ -49,7 +49,7 @@ func TestDrainPublishesNoObjectUnderADeletedPolicy(t *testing.T) {
 		for deadline := time.Now().Add(2 * pastLease); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 			f.requireAnonymousDenial(topology.ClusterB, "private")
 		}
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		f.requireObjectStatus("private", http.StatusOK, "the drained object")
 	})
 }

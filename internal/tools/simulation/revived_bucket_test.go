@@ -29,7 +29,7 @@ func (f bucketFixture) forceFailoverPastDeletion(afterDeletion func()) (restartS
 	return func() {
 		heal()
 		startSites()
-		require.NoError(f.t, f.waitUntilReplicated())
+		require.NoError(f.t, f.waitUntilDrained())
 		time.Sleep(pastLease)
 	}
 }

@@ -90,8 +90,13 @@ func runCluster(t *testing.T, id GroupID, voters []topology.NodeID, scenario fun
 		c.start(voters...)
 		c.waitForLeader(voters[0])
 		// A replica that first reaches its peers after their election cannot vote until it has caught up.
-		c.waitUntil("every replica can vote", func() bool {
-			return !slices.ContainsFunc(voters, func(id topology.NodeID) bool { return c.getGroup(id).GetStatus().Recovering })
+		// One that has not synced the leader's term would have an empty disk after a crash.
+		c.waitUntil("every replica can vote and knows the leader", func() bool {
+			synctest.Wait() // A sync takes no virtual time.
+			return !slices.ContainsFunc(voters, func(id topology.NodeID) bool {
+				status := c.getGroup(id).GetStatus()
+				return status.Recovering || status.Leader != voters[0]
+			})
 		})
 		scenario(c)
 	})

@@ -26,6 +26,7 @@ type copySource struct {
 	conditions      readConditions
 	versionID       string
 	hasVersionID    bool
+	namesCurrent    bool // The copy is a header edit of the current version, which versionID only binds.
 }
 
 // copyOptions holds the headers of CopyObject that describe the destination.
@@ -132,7 +133,7 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
-		if source.bucketName == r.bucketName && source.key == r.key && !source.hasVersionID {
+		if source.bucketName == r.bucketName && source.key == r.key && (!source.hasVersionID || source.namesCurrent) {
 			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, record)
 			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
 			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))

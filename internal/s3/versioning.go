@@ -7,6 +7,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/gateway"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/policy"
 	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/s3/s3error"
 	"github.com/epochstore/epochstore/internal/s3/s3xml"
@@ -126,7 +127,9 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 	}
 	configuration, isSuspended := r.server.control.GetConfiguration(), r.bucket.Versioning == control.VersioningSuspended
 	editsStaleSource := configuration.ClusterVersion < release.VersionKeyUnits && !source.hasVersionID && configuration.HasUndrainedEpoch()
-	if isSuspended || editsStaleSource {
+	// mc names the current version in a header edit. Such a copy restores nothing, and its stale bytes must not rise above an unshipped change.
+	mayEditCurrent := configuration.ClusterVersion >= release.VersionKeyUnits && source.hasVersionID && options.replacesHeaders && configuration.HasUndrainedEpoch()
+	if isSuspended || editsStaleSource || mayEditCurrent {
 		current, err := r.server.gateway.HeadObject(r.server.ctx, r.bucket, r.key)
 		if err != nil && !errors.Is(err, gateway.ErrNoSuchKey) {
 			return gateway.WriteResult{}, err
@@ -138,6 +141,8 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 			}
 			return r.copyOntoItself(source, options)
 		}
+		source.namesCurrent = err == nil && mayEditCurrent && source.versionID == r.bucket.FormatVersionID(r.key, current.GetVersionID()) &&
+			r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
 	}
 	return r.copyToOtherKey(source, options)
 }

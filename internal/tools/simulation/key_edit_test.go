@@ -90,6 +90,39 @@ func TestSharingAKeyPublishesNoIntermediateVersion(t *testing.T) {
 	})
 }
 
+func TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		directives := map[string]string{"unchanged": "REPLACE", "overwritten": "REPLACE", "deleted": "REPLACE", "noncurrent": "REPLACE", "restored": "COPY"}
+		sources := map[string]string{}
+		for key := range directives {
+			sources[key] = f.putWithACL(topology.ClusterA, s3client.Request{Key: key, Body: []byte("source")}, "private")
+		}
+		f.putResource("noncurrent", "", "shipped")
+		f.runFailback(func(a topology.Site) {
+			for _, key := range []string{"overwritten", "noncurrent", "restored"} {
+				f.putResource(key, "", "unshipped")
+			}
+			f.deleteVersion(a, "deleted", "")
+		}, func(b topology.Site) {
+			for key, directive := range directives {
+				f.putWithACL(b, s3client.Request{Key: key, Headers: []s3client.Header{
+					{Name: "x-amz-copy-source", Value: "simulation/" + key + "?" + sources[key]},
+					{Name: "x-amz-metadata-directive", Value: directive}, {Name: "cache-control", Value: "no-cache"},
+				}}, "private")
+			}
+		})
+		for _, site := range topology.Clusters {
+			f.requireBodies(site, map[string]string{"unchanged": "source", "overwritten": "unshipped", "noncurrent": "source", "restored": "source"})
+			f.requireStatus(site, s3client.Request{Method: http.MethodGet, Key: "deleted"}, http.StatusNotFound, "the deleted key")
+			edited := f.requireStatus(site, s3client.Request{Method: http.MethodGet, Key: "unchanged"}, http.StatusOK, "the edited key")
+			if value := string(edited.Header.Peek("Cache-Control")); value != "no-cache" {
+				f.t.Errorf("Cache-Control on %s is %q, expected no-cache", site, value)
+			}
+		}
+	})
+}
+
 func TestSelfCopySurvivesItsSourceAndKeepsARevocation(t *testing.T) {
 	runVersionTest(t, func(f versionFixture) {
 		f.enableVersioning()

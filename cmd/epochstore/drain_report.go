@@ -21,7 +21,7 @@ func newDrainReportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "drain-report [EPOCH]",
 		Short:   "Show which changes of an epoch were applied and which were superseded",
-		Long:    "Show which changes of an epoch the other cluster applied, and which lost to later writes.\nEPOCH defaults to the one before the current epoch.",
+		Long:    "Show which changes of an epoch the other cluster applied, and which lost to later writes.\nEPOCH defaults to the one before the current epoch, or after a forced failover to the last one of the other cluster.",
 		Example: "  epochstore drain-report 1 --list --prefix photos/alice/",
 		Args:    cobra.MaximumNArgs(1),
 	}

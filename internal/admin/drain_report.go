@@ -46,13 +46,15 @@ type SupersededKey struct {
 }
 
 // findEpoch takes a snapshot in which every shard of the epoch's owner has answered, and waits leaderTimeout for that.
-// Epoch 0 selects the one before the current epoch, if there is one.
+// Epoch 0 selects the one before the current epoch, if there is one, but not a skipped epoch of the primary.
 func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, *control.EpochRecord, error) {
 	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	records := taken.deployment.Epochs
+	records := slices.DeleteFunc(slices.Clone(taken.deployment.Epochs), func(record control.EpochRecord) bool {
+		return record.Reason == control.ReasonSkipped && topology.GetOwner(record.Epoch) == topology.GetOwner(taken.deployment.Epoch)
+	})
 	epoch = cmp.Or(epoch, records[max(0, len(records)-2)].Epoch)
 	record, found := taken.deployment.findEpochRecord(epoch)
 	if !found {

@@ -58,3 +58,18 @@ func TestDrainReportShowsAnEpochThatTheWinningGroupNeverKnew(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover(t *testing.T) {
+	for survivor, expected := range map[topology.Site]object.Epoch{topology.ClusterA: 2, topology.ClusterB: 1} {
+		t.Run(survivor.String(), func(t *testing.T) {
+			runBucketTest(t, func(f bucketFixture) {
+				f.forceAlone(survivor)
+				f.startStoppedMachines()
+				require.NoError(f.t, f.waitUntilDrained())
+				if epoch := require.Value(f.admin.GetDrainReport(f.t.Context(), 0, 1)).Epoch; epoch != expected {
+					f.t.Errorf("the default report is of epoch %d, expected %d", epoch, expected)
+				}
+			})
+		})
+	}
+}

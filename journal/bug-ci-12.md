@@ -19,3 +19,5 @@ None of these is known to have failed in CI. The first five failed once a tempor
 | `TestResumedNodeDropsWritesAbandonedInAnEarlierEpoch` | A process has stopped when SIGSTOP has been sent. | The stopped state |
 
 The standby may now delay its 304 for a merged date that the primary issued, because the issuer depends on the duration of the phases. The check of an unchanged object still allows no delay for the peer's date.
+
+The pull test needs 10 pulls and had 11 to 17 in 26 runs, because its photos drained before the first read. Its link is now slower until the reads begin, with the same assertions.

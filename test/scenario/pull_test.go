@@ -63,10 +63,11 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 		t.Fatalf("before the drain, the policy gives %+v, expected the outdated photo", response)
 	}
 	f.SetLinkDelay(40 * time.Millisecond)
-	f.SetLinkRate(2 << 20)
+	f.SetLinkRate(256 << 10) // At the rate of the reads, the photos would drain before the first one.
 	f.restoreClusterA()
 	f.WaitUntil("every shard of a has a leader", func() bool { return f.GetStatus().GetBacklog(clusterA) > 0 })
 	time.Sleep(3 * time.Second)
+	f.SetLinkRate(2 << 20)
 
 	// On a busy machine a pull can miss its deadline. The response must then say so.
 	pulledCount := 0

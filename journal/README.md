@@ -108,10 +108,12 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
+| [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (internal/tools/simulation) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
@@ -289,8 +291,10 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [22.7](bug-22.7.md) | WRONG | fixed | `TestPendingRecordDecidesConditionsUntilItMerges` (internal/replication) |
 | [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation) |
+| [admin5-02](bug-admin5-02.md) | WRONG | fixed | `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (internal/tools/simulation) |
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
+| [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
 | [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
 | [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
@@ -436,6 +440,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [apps-03](bug-apps-03.md) | PROMISE | fixed | `TestReadThatBeganWithALeaseIsRelayed` (internal/deploy), `TestStandbyRefusesAReadForThePrimaryOnly` (internal/tools/simulation) |
 | [ci-1](bug-ci-1.md) | PROMISE | fixed | `TestTransfersOfMixedSizesFillALinkWithAShortQueue` (internal/scheduler) |
 | [ci-10](bug-ci-10.md) | PROMISE | fixed | `TestCommandsFollowAFailoverAndItsDrain` (test/monitoring) |
+| [ci-11](bug-ci-11.md) | PROMISE | fixed | `TestAutomaticFailover`, `TestRepairLeavesNearlyFullDisksWritable` (test/operation), `TestCutLinkLooksTheSameFromEverySite` (test/monitoring) |
+| [ci-12](bug-ci-12.md) | PROMISE | fixed | `TestOutageWithSecondFailoverDuringTheDrain` (test/interop), `TestOldAndEmptyDisksFailNoRequestToOtherNodes` (test/scenario) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |

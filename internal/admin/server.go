@@ -119,7 +119,7 @@ func handleShardWithAccess[Input, Output any](s *Server, method transport.Method
 
 // confirmLeadership returns the shards among groups for which a quorum confirms
 // this node's leadership before ctx ends. The state of a deposed leader or of an
-// unfinished restore may be stale, and must not pass for an empty backlog.
+// unfinished restore may be stale, and must not pass for an empty backlog. A new shard counts once it accepts writes.
 func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledShard {
 	results := make(chan ledShard, len(groups))
 	pendingCount := 0
@@ -130,7 +130,7 @@ func confirmLeadership(ctx context.Context, groups ...*multiraft.Group) []ledSha
 		pendingCount++
 		group.ReadIndex(func(err error) {
 			replica := group.GetStateMachine().(*shard.Shard)
-			if err != nil || !replica.IsReconciled(group.GetStatus().GetIncarnation()) {
+			if err != nil || group.IsNewShard() || !replica.IsReconciled(group.GetStatus().GetIncarnation()) {
 				results <- ledShard{}
 				return
 			}

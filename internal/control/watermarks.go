@@ -1,9 +1,12 @@
 package control
 
 import (
+	"iter"
 	"maps"
+	"slices"
 
 	"github.com/epochstore/epochstore/internal/multiraft"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -20,6 +23,32 @@ func (w NodeWatermarks) MergeWatermarks(other NodeWatermarks) NodeWatermarks {
 		merged[node].Merge(watermarks)
 	}
 	return merged
+}
+
+// ListNewShards returns the shards of site for which fewer than a quorum of replicas have a watermark beyond the initial entry. They would
+// form a new group on empty disks. It omits shards that may hold data without one: after a forced failover, a rebuild or a restore.
+func (s *MachineState) ListNewShards(site topology.Site) (shards []multiraft.GroupID) {
+	c, cluster := s.Configuration, s.Configuration.Clusters[site]
+	if cluster == nil || c.GetGeneration() > 0 || c.ClusterVersion < release.VersionKeyUnits {
+		return nil
+	}
+	for shard, replicas := range cluster.InitialPlacement {
+		id := multiraft.GroupID(shard)
+		hasQuorum := func(nodes iter.Seq[topology.NodeID]) bool {
+			watermarkCount := 0
+			for node := range nodes {
+				if node.GetSite() == site && s.Watermarks[node][id].Compare(multiraft.GetLowestWatermark()) >= 0 {
+					watermarkCount++
+				}
+			}
+			return 2*watermarkCount > len(replicas)
+		}
+		// The initial replicas spare most shards the scan of all nodes.
+		if cluster.GetShardIncarnation(topology.ShardID(shard)) == 1 && !hasQuorum(slices.Values(replicas)) && !hasQuorum(maps.Keys(s.Watermarks)) {
+			shards = append(shards, id)
+		}
+	}
+	return shards
 }
 
 // getImpliedWatermarks returns watermarks that hold without any report: each shard of a

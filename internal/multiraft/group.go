@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,7 +99,18 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 // The caller must not modify data until then. Commands that are applied keep the
 // order of their Propose calls.
 func (g *Group) Propose(data []byte, done func(result any, err error)) {
+	// SetNewShards precedes ConfirmWatermarks, so IsNewShard is valid only after AreWatermarksChecked.
+	if !g.id.IsControl() && (!g.host.AreWatermarksChecked() || g.IsNewShard()) {
+		done(nil, ErrNotLeader)
+		return
+	}
 	g.submitProposal(proposal{data: data, done: done})
+}
+
+// IsNewShard reports whether Propose fails because of Host.SetNewShards. Commit, which serves no user's write, is unaffected.
+func (g *Group) IsNewShard() bool {
+	shards := g.host.newShards.Load()
+	return shards != nil && slices.Contains(*shards, g.id)
 }
 
 // AnyTerm lets Commit succeed in whichever term the replica leads.

@@ -86,6 +86,7 @@ type Host struct {
 	groups      atomic.Pointer[map[GroupID]*Group]
 
 	areWatermarksChecked atomic.Bool
+	newShards            atomic.Pointer[[]GroupID] // The last argument of SetNewShards, or nil.
 	watermarksMutex      sync.Mutex
 	watermarks           Watermarks
 	unsentVoterMarks     VoterMarks // Guarded by watermarksMutex.
@@ -236,6 +237,15 @@ func (h *Host) SkipWatermarks() {
 // AreWatermarksChecked reports whether ConfirmWatermarks has taken effect. Before that, a
 // replica may lead a group that was restored from old disks as a whole, so it accepts no proposal.
 func (h *Host) AreWatermarksChecked() bool { return h.areWatermarksChecked.Load() }
+
+// SetNewShards replaces the list of shards that refuse Group.Propose, because the control group lacks their first watermarks.
+// The caller repeats it with each report of GetWatermarks, and must not modify shards afterwards.
+func (h *Host) SetNewShards(shards []GroupID) {
+	h.newShards.Store(&shards)
+	if len(shards) > 0 {
+		h.loop.inbox.postTask(h.loop.advanceNewShards)
+	}
+}
 
 func (h *Host) raiseWatermarks(watermarks Watermarks) {
 	h.watermarksMutex.Lock()

@@ -126,6 +126,16 @@ func (r *replica) advanceWatermark() EntryID {
 	return c.watermark
 }
 
+// advanceNewShards appends an empty entry to each new shard that this node leads. A replica that started
+// without its watermark reports none before a further entry, and such a shard accepts no write.
+func (l *loop) advanceNewShards() {
+	for _, replica := range l.replicas {
+		if l.hasStoredWatermarks && replica.group.IsNewShard() && replica.isLeading() {
+			replica.proposeEmptyEntry()
+		}
+	}
+}
+
 func (r *replica) isCatchingUp() bool {
 	return !r.group.id.IsControl() && (r.snapshot.isRunning || r.confirmation.watermark.isBefore(r.confirmation.groupLast))
 }

@@ -52,6 +52,8 @@ type readResponse struct {
 	AreWatermarksWithheld bool `json:"are_marks_withheld,omitempty"`
 	// VoterMarks are the committed ones of the sender's cluster. They accompany StoredWatermarks in a renewal.
 	VoterMarks multiraft.VoterMarks `json:"voter_marks,omitempty"`
+	// NewShards, in a renewal, is MachineState.ListNewShards for the sender's cluster.
+	NewShards []multiraft.GroupID `json:"new_shards,omitempty"`
 }
 
 // exchangeMessage is the request and the response of methodExchange. Each side
@@ -78,6 +80,7 @@ type LocalReplicas interface {
 	ConfirmWatermarks(stored multiraft.Watermarks)
 	ConfirmVoterMarks(stored multiraft.VoterMarks)
 	SkipWatermarks()
+	SetNewShards(shards []multiraft.GroupID)
 }
 
 // SealNode makes node finish its writes and void its lease. The pending epoch

@@ -72,6 +72,7 @@ func (c *Client) renewLeases(ctx context.Context) {
 		}
 		c.renewalCount.Add(1)
 		c.inheritedWatermarks.CompareAndSwap(request.InheritedWatermarks, nil)
+		c.replicas.SetNewShards(answer.response.NewShards) // It precedes ConfirmWatermarks, which admits proposals.
 		if !areWatermarksConfirmed && !answer.response.AreWatermarksWithheld {
 			c.replicas.ConfirmWatermarks(answer.response.StoredWatermarks)
 			c.goroutines.Go(func() { c.confirmVoterMarks(ctx, answer.response.VoterMarks) })

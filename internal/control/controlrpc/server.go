@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,13 @@ func (s *Server) CommitWatermarks(ctx context.Context) error {
 	return proposeEntry(ctx, group, control.LogEntry{Watermarks: watermarks})
 }
 
+// commitFirstWatermarks calls CommitWatermarks if uncommitted includes one of newShards, whose writes wait for that commit.
+func (s *Server) commitFirstWatermarks(ctx context.Context, newShards []multiraft.GroupID, uncommitted multiraft.Watermarks) {
+	if slices.ContainsFunc(newShards, func(id multiraft.GroupID) bool { return uncommitted[id].Compare(multiraft.GetLowestWatermark()) >= 0 }) {
+		_ = s.CommitWatermarks(ctx) // After a failure the shards remain new, and the next renewal repeats the watermarks.
+	}
+}
+
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
 	group, err := s.getSeededGroup(ctx)
 	if err != nil {
@@ -90,6 +98,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	if !control.GetState(group).Configuration.IsRetired(from) {
 		if request.Report != nil {
 			s.recordRenewal(from, request, control.GetState(group).Watermarks[from])
+			s.commitFirstWatermarks(ctx, control.GetState(group).ListNewShards(from.GetSite()), request.Watermarks)
 		}
 		if inherited := request.InheritedWatermarks; inherited != nil && proposeEntry(ctx, group, control.LogEntry{Watermarks: *inherited}) != nil {
 			return readResponse{}, control.ErrNotLeader
@@ -105,6 +114,9 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 		return readResponse{}, control.ErrNotLeader // A forced failover has replaced this group.
 	case response.Revision > request.Revision:
 		response.Configuration = state.Configuration
+	}
+	if request.Report != nil {
+		response.NewShards = state.ListNewShards(from.GetSite())
 	}
 	response.AreWatermarksWithheld = len(state.Configuration.ListAwaitedNodes(from.GetSite())) > 0
 	if request.Watermarks == nil && !response.AreWatermarksWithheld {

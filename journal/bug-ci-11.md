@@ -8,7 +8,7 @@
 
 None of these has failed in CI. Each was a fault of the test, and the product is unchanged.
 
-**Automatic failover** begins only once the control group has recorded that the primary has served. That took up to 0.3 s after the start, and the test stopped the primary after 100 writes.
+**Automatic failover** begins only once the control group has recorded that the primary has served. That took up to 0.3 s after the start, and the test stopped the primary after 100 writes. `testcluster.Start` now waits for that record.
 With the record delayed by 6 s, both cases timed out. The test now waits for the record, and passes with the same delay.
 
 **Repair** must move no replica to a nearly full disk. But the lost node's successors pack their shards, and the uploads have left a compaction cycle due.

@@ -22,16 +22,6 @@ func expectRefusal(t *testing.T, cluster *testcluster.Cluster, expected string, 
 	}
 }
 
-// waitUntilFailoverIsEnabled returns when the control group has recorded that the primary has served.
-// It does so after the first writes succeed, and never promotes the standby of a primary that failed earlier.
-func waitUntilFailoverIsEnabled(cluster *testcluster.Cluster) {
-	client, err := operator.Dial(cluster.GetConfig())
-	cluster.RequireNoError(err)
-	defer client.Close()
-	_, err = client.WaitUntil(cluster.NewContext(), func(configuration *control.Configuration) bool { return configuration.HasServed })
-	cluster.RequireNoError(err)
-}
-
 func TestAutomaticFailover(t *testing.T) {
 	for name, injectFault := range map[string]func(*testcluster.Cluster){
 		"killed":   func(cluster *testcluster.Cluster) { cluster.StopCluster(a) },
@@ -39,7 +29,6 @@ func TestAutomaticFailover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := testcluster.Start(t, devcluster.Options{})
-			waitUntilFailoverIsEnabled(cluster)
 			load := startLoad(t, cluster, cluster.NewDriver(a), nil, routeAnywhere)
 			cluster.CutLink()
 			load.waitForWrites()

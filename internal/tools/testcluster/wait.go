@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
+	"github.com/epochstore/epochstore/internal/control/operator"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -21,8 +23,8 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	}
 }
 
-// waitUntilInitialized returns when every replica of a new deployment has caught up and every shard has completed its
-// first copy. A new deployment accepts writes before that, and the copy adds a second backlog entry for each of them.
+// waitUntilInitialized returns when every replica of a new deployment has caught up, every shard has completed its first copy,
+// and automatic failover is enabled. A new deployment accepts writes before that, and the copy adds a second backlog entry for each of them.
 func (c *Cluster) waitUntilInitialized() {
 	c.t.Helper()
 	client, err := admin.Dial(c.GetConfig())
@@ -43,6 +45,11 @@ func (c *Cluster) waitUntilInitialized() {
 			return !node.IsReachable || node.RecoveringReplicas > 0
 		})
 	})
+	controlClient, err := operator.Dial(c.GetConfig())
+	c.RequireNoError(err)
+	defer controlClient.Close()
+	_, err = controlClient.WaitUntil(ctx, func(configuration *control.Configuration) bool { return configuration.HasServed })
+	c.RequireNoError(err)
 }
 
 // WaitUntilDrained returns when both backlogs are empty and every older epoch is drained.

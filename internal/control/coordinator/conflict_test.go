@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +26,23 @@ func TestReversedSwitchoverFails(t *testing.T) {
 		require.NoError(t, err)
 		if err := <-outcome; !errors.Is(err, control.ErrConflict) {
 			t.Errorf("the reversed switchover returned %v, expected ErrConflict", err)
+		}
+	})
+}
+
+func TestInterruptedSwitchoverSaysThatThePrimaryMayHaveChanged(t *testing.T) {
+	runTest(t, control.InitialOptions{}, func(t *testing.T, d *deployment) {
+		ctx, cancel := context.WithCancel(t.Context())
+		outcome := make(chan error, 1)
+		go func() {
+			_, err := d.Switchover(ctx, b)
+			outcome <- err
+		}()
+		d.waitUntil("cluster b is the primary", func(c *control.Configuration) bool { return c.GetPrimary() == b })
+		time.Sleep(time.Second) // Cluster a still forwards.
+		cancel()
+		if err := <-outcome; err == nil || !strings.Contains(err.Error(), "cluster b may be the primary") {
+			t.Errorf("the interrupted switchover returned %v, expected an error that names the new primary", err)
 		}
 	})
 }

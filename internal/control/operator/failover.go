@@ -42,7 +42,16 @@ func (o *Operator) Failover(ctx context.Context, cluster topology.Site) (*contro
 			return nil, err
 		}
 	}
-	return o.waitUntilWritable(ctx, cluster)
+	configuration, err = o.waitUntilWritable(ctx, cluster)
+	return configuration, describeUnfinishedPromotion(ctx, err, cluster)
+}
+
+// describeUnfinishedPromotion adds to err, the error of a wait after the promotion of cluster has begun, that the end of ctx does not undo it.
+func describeUnfinishedPromotion(ctx context.Context, err error, cluster topology.Site) error {
+	if err == nil || ctx.Err() == nil {
+		return err
+	}
+	return fmt.Errorf(`%w; the promotion is not undone and cluster %s may be the primary, so check "epochstore status"`, err, cluster)
 }
 
 // ForceFailover is Failover for a control group that has lost its quorum: it
@@ -157,12 +166,11 @@ func (o *Operator) Switchover(ctx context.Context, cluster topology.Site) (*cont
 			return nil, err
 		}
 	}
-	if _, err := o.waitUntilWritable(ctx, cluster); err != nil {
-		return nil, err
+	if _, err = o.waitUntilWritable(ctx, cluster); err == nil {
+		configuration, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Forwarding && c.Pending == nil })
 	}
-	configuration, err = o.WaitUntil(ctx, func(c *control.Configuration) bool { return !c.Forwarding && c.Pending == nil })
 	if err != nil {
-		return nil, err
+		return nil, describeUnfinishedPromotion(ctx, err, cluster)
 	}
 	if err := checkPrimary(configuration, cluster); err != nil {
 		return nil, err

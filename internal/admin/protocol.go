@@ -113,6 +113,8 @@ type nodeReport struct {
 	LostBodyGroups []uint32 `json:",omitempty"`
 	// Backlogs is set by the control voters.
 	Backlogs control.Backlogs `json:",omitzero"`
+	// ChecksPurgePolicy is unset by release 1.1.0, which purges without evaluating the bucket's policy.
+	ChecksPurgePolicy bool `json:",omitempty"`
 }
 
 // ShardReport is the state of a shard at its leader.

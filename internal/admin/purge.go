@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -55,18 +54,30 @@ func (c *Client) PurgePrefix(ctx context.Context, bucket, prefix string, overrid
 	if err != nil {
 		return err
 	}
-	nodes := taken.deployment.Nodes
-	index := slices.IndexFunc(nodes, func(node topology.Node) bool {
-		received := taken.responses[node.ID]
-		return received.err == nil && received.report.Role == controlrpc.RolePrimary && node.ID.GetSite() == topology.GetOwner(taken.deployment.Epoch)
-	})
-	if index < 0 {
-		return errors.New("no reachable node accepts writes")
+	node, err := taken.selectPurgeNode(overridesPolicy)
+	if err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
-	_, err = transport.CallJSON[struct{}](ctx, c.transport, nodes[index].ID, transport.LaneRequest, methodPurgePrefix, purgeRequest{bucket, prefix, overridesPolicy})
+	_, err = transport.CallJSON[struct{}](ctx, c.transport, node, transport.LaneRequest, methodPurgePrefix, purgeRequest{bucket, prefix, overridesPolicy})
 	return err
+}
+
+// selectPurgeNode returns a node that accepts writes and, unless overridesPolicy is set, checks the bucket's policy.
+func (s *snapshot) selectPurgeNode(overridesPolicy bool) (topology.NodeID, error) {
+	err := errors.New("no reachable node accepts writes")
+	for _, node := range s.deployment.Nodes {
+		received := s.responses[node.ID]
+		if received.err != nil || received.report.Role != controlrpc.RolePrimary || node.ID.GetSite() != topology.GetOwner(s.deployment.Epoch) {
+			continue
+		}
+		if overridesPolicy || received.report.ChecksPurgePolicy {
+			return node.ID, nil
+		}
+		err = errors.New("the primary's nodes run a release that ignores the bucket's policy in a purge; upgrade one of them, or pass --override-policy")
+	}
+	return 0, err
 }
 
 // ServePurges makes a node answer Client.PurgePrefix.

@@ -19,6 +19,9 @@ func (s *Server) restoreObject(ctx context.Context, _ topology.NodeID, request g
 
 // RestoreObject has a node of the primary write a retained copy as a new object.
 func (c *Client) RestoreObject(ctx context.Context, request gateway.Restoration) (gateway.WriteResult, error) {
+	if err := request.CheckBuckets(); err != nil { // A node of release 1.1.0 would ignore NewBucket, and write to Bucket.
+		return gateway.WriteResult{}, err
+	}
 	taken, err := c.takeSnapshot(ctx)
 	if err != nil {
 		return gateway.WriteResult{}, err

@@ -157,7 +157,7 @@ func (s *Server) getReport(ctx context.Context, _ topology.NodeID, request repor
 		return nil, err
 	}
 	report := &nodeReport{Role: s.options.Control.GetRole().Role, Usage: s.GetUsage(), Shards: shards, CompleteReplicas: s.listCompleteReplicas()}
-	report.LostBodyGroups = s.options.Store.ListTablesWithLostBodies()
+	report.LostBodyGroups, report.ChecksPurgePolicy = s.options.Store.ListTablesWithLostBodies(), true
 	if s.options.GetS3Statistics != nil {
 		report.Traffic = sumOperations(s.options.GetS3Statistics().Operations)
 	}

@@ -56,11 +56,12 @@ func (g *Gateway) RestoreObject(ctx context.Context, request Restoration) (Write
 }
 
 func (g *Gateway) resolveRestoration(ctx context.Context, request Restoration) (source, target Bucket, err error) {
+	if err := request.CheckBuckets(); err != nil {
+		return source, target, err
+	}
 	switch source, err = g.ResolveOperatorBucket(ctx, request.Bucket); {
 	case err != nil:
 		return source, target, fmt.Errorf("bucket %q: %w", request.Bucket, err)
-	case source.isDeleted != (request.NewBucket != ""):
-		return source, target, fmt.Errorf(`bucket %q has --to-bucket %q, expected that option only and always for a deleted bucket ("#ID")`, request.Bucket, request.NewBucket)
 	case !source.isDeleted:
 		return source, source, nil
 	}
@@ -197,4 +198,12 @@ type copyReader struct {
 // Finish implements BodyReader.
 func (r *copyReader) Finish() (Digests, error) {
 	return Digests{MD5: [md5.Size]byte(r.md5.Sum(nil)), Checksum: r.checksum}, nil
+}
+
+// CheckBuckets returns an error unless NewBucket is set exactly if Bucket has the form of a deleted bucket.
+func (r Restoration) CheckBuckets() error {
+	if _, isDeleted := ParseDeletedBucket(r.Bucket); isDeleted != (r.NewBucket != "") {
+		return fmt.Errorf(`bucket %q has --to-bucket %q, expected that option only and always for a deleted bucket ("#ID")`, r.Bucket, r.NewBucket)
+	}
+	return nil
 }

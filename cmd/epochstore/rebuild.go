@@ -38,8 +38,8 @@ func newRebuildCommand() *cobra.Command {
 		if printBodyWriteOffs(command, client.GetConfiguration(), cluster); *noWait {
 			return nil
 		}
-		command.PrintErrln("Copying. This continues if the command is interrupted; see: epochstore status --watch")
-		configuration, err := client.WaitUntil(command.Context(), func(c *control.Configuration) bool { return !c.Clusters[cluster].Rebuilding })
+		command.PrintErrln("Copying, and moving the control votes. This continues if the command is interrupted; see: epochstore status --watch")
+		configuration, err := client.WaitUntilRebuilt(command.Context(), cluster)
 		if err != nil {
 			return err
 		}

@@ -106,6 +106,13 @@ func (o *Operator) Rebuild(ctx context.Context, cluster topology.Site, nodes []t
 	return o.writeOffBodies(ctx, cluster, nil)
 }
 
+// WaitUntilRebuilt returns when cluster has a complete copy, and the control group no longer counts the votes of retired nodes.
+func (o *Operator) WaitUntilRebuilt(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	return o.WaitUntil(ctx, func(c *control.Configuration) bool {
+		return !c.Clusters[cluster].Rebuilding && !slices.ContainsFunc(c.ListPossibleVoters(), c.IsRetired)
+	})
+}
+
 func (o *Operator) startRebuild(ctx context.Context, cluster topology.Site, nodes []topology.Node, writeOff bool) error {
 	if err := o.checkRunning(ctx, nodes); err != nil {
 		return err

@@ -130,3 +130,17 @@ func TestVerifyIgnoresTheDisksOfARunningSpare(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestFailoverSucceedsDirectlyAfterARebuild(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d := startDeploymentWithSpares(t)
+		d.rebuildStoppedStandby()
+		require.Value(d.operator.WaitUntilRebuilt(newRecoveryContext(t), topology.ClusterB))
+		for _, m := range d.listMachines(topology.ClusterA) {
+			m.stop(0)
+		}
+		_, err := d.operator.Failover(newRecoveryContext(t), topology.ClusterB)
+		require.NoError(t, err)
+	})
+}

@@ -31,6 +31,9 @@ func printDrainedKeys(command *cobra.Command, client *admin.Client, query admin.
 	if len(summary.LostShards) > 0 {
 		command.PrintErrf("The list is incomplete: %d shards lost the results of epoch %d in a restore or rebuild.\n", len(summary.LostShards), summary.Epoch)
 	}
+	if summary.IsAbandoned {
+		command.PrintErr(abandonedEpochNote)
+	}
 	if len(summary.CoveredEpochs) > 0 {
 		command.PrintErr(formatCoveredEpochs(summary.CoveredEpochs))
 	}

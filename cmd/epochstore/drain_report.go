@@ -11,11 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochstore/epochstore/internal/admin"
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/object"
 )
 
 // listedSupersededKeyCount bounds the keys in the text form of the summary.
 const listedSupersededKeyCount = 50
+
+const abandonedEpochNote = "The epoch was abandoned, so this omits the changes that were lost with its disks.\n"
 
 func newDrainReportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -73,6 +76,9 @@ func formatDrainReport(report *admin.DrainReport) string {
 	}
 	if len(report.LostShards) > 0 {
 		fmt.Fprintf(&text, "This omits %d shards, which lost their results in a restore or rebuild.\n", len(report.LostShards))
+	}
+	if report.State == control.EpochAbandoned {
+		text.WriteString(abandonedEpochNote)
 	}
 	if len(report.CoveredEpochs) > 0 {
 		text.WriteString(formatCoveredEpochs(report.CoveredEpochs))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/shard"
@@ -78,6 +79,7 @@ func (s *Server) handleDrainList() {
 type DrainListSummary struct {
 	Epoch          object.Epoch
 	BacklogObjects int64              // Not yet shipped when the listing began.
+	IsAbandoned    bool               // The results that were lost with the owner's disks are missing.
 	HasExpired     bool               // The retention period has ended on some shard.
 	LostShards     []topology.ShardID // See DrainReport. Only their retained copies are listed.
 	CoveredEpochs  []object.Epoch     // See DrainReport.
@@ -99,6 +101,7 @@ func (c *Client) ListDrainedKeys(ctx context.Context, query DrainQuery, visit fu
 		return DrainListSummary{}, err
 	}
 	summary := DrainListSummary{Epoch: record.Epoch, BacklogObjects: sumCounters(taken.shards[owner])[record.Epoch].BacklogObjects}
+	summary.IsAbandoned = record.State == control.EpochAbandoned
 	summary.LostShards, summary.CoveredEpochs = taken.listLostResults(record.Epoch), taken.listCoveredEpochs(record.Epoch)
 
 	var mutex sync.Mutex

@@ -64,7 +64,7 @@ func (c *Client) findEpoch(ctx context.Context, epoch object.Epoch) (*snapshot, 
 	if record.Epoch != epoch {
 		record.Epoch, record.Reason, record.ActivatedAt = epoch, control.ReasonSkipped, time.Time{}
 	}
-	if record.State == control.EpochAbandoned {
+	if record.State == control.EpochAbandoned && len(record.WrittenOffShards) == 0 { // After a restore, the surviving replicas have results.
 		return nil, nil, fmt.Errorf("epoch %d was abandoned, and its counts were lost with the disks of cluster %s", epoch, owner)
 	}
 	taken, err = c.waitForSnapshot(ctx, taken, func(polled *snapshot) error { return polled.requireAllShards(owner) })

@@ -58,6 +58,7 @@ func TestPrimaryWithADeadShardFailsOverAndIsRestored(t *testing.T) {
 	cluster.WaitUntilDrained()
 	onB.expectObjects(expected)
 	cluster.RunCommand("verify")
+	expectOutput(t, cluster.RunCommand("drain-report", "1"), "Epoch 1, a -> b: abandoned", "omits the changes that were lost")
 }
 
 func TestRestoreFromAnOldReplicaKeepsCollectedDeletes(t *testing.T) {

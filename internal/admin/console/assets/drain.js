@@ -32,6 +32,7 @@ function renderReport(report) {
     createFigures(Object.fromEntries(partCounts), "compact"),
     createElement("ul", { class: "keys" }, ...report.superseded_keys.map(({ bucket, key, registers }) =>
       createElement("li", {}, createElement("code", {}, `${bucket}/${key}`), createElement("span", { class: "muted" }, registers.join(", "))))),
+    report.state === "abandoned" && createElement("p", { class: "action" }, "The epoch was abandoned, so this omits the changes that were lost with its disks."),
     report.lost_shards && createElement("p", { class: "action" },
       `This omits ${report.lost_shards.length} shards, which lost their results in a restore or rebuild.`),
     report.covered_epochs && createElement("p", { class: "action" },

@@ -119,7 +119,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
-| [lead6-first-seconds](bug-lead6-first-seconds.md) | WRONG | open | `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard) |
 | [client4-04-saturated](bug-client4-04-saturated.md) | HANG | open | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
@@ -141,6 +140,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
 | [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
+| [record5-03](bug-record5-03.md) | SECURITY | not reproduced | none |
 | [record-26](bug-record-26.md) | WRONG | not reproduced | none |
 | [record-13](bug-record-13.md) | HANG | not reproduced | none |
 | [record-14](bug-record-14.md) | HANG | not reproduced | none |
@@ -162,6 +162,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin4-02](bug-admin4-02.md) | LOSS | fixed | `TestReplicaReportsABodyThatItCouldNotServe` (internal/storage/rowstore) |
 | [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation) |
 | [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
+| [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
 | [clients-02](bug-clients-02.md) | LOSS | fixed | `TestAbandonedWriteIsNotDelivered` (internal/deploy) |
@@ -292,6 +293,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [22.9](bug-22.9.md) | WRONG | fixed | `TestReplay` (internal/tools/keysearch) |
 | [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation) |
 | [admin5-02](bug-admin5-02.md) | WRONG | fixed | `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (internal/tools/simulation) |
+| [admin5-05](bug-admin5-05.md) | WRONG | fixed | `TestPrimaryWithADeadShardFailsOverAndIsRestored` (test/operation) |
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
 | [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation) |
@@ -320,6 +322,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [lead4-idempotence](bug-lead4-idempotence.md) | WRONG | fixed | `TestMergeCancelsEditBeneathBoundOneInOneStep` (internal/object) |
 | [lead5-05](bug-lead5-05.md) | WRONG | fixed | `TestUnlistedDiskIsAcceptedOnlyFromThePreviousRelease` (internal/node) |
 | [lead5-06](bug-lead5-06.md) | WRONG | fixed | `TestFirstErasureRetriesBeforeItDiscardsAManifest` (internal/tools/simulation) |
+| [lead6-first-seconds](bug-lead6-first-seconds.md) | WRONG | fixed | `TestPrimaryWipedBeforeItsFirstWatermarkServesNoEmptyStore` (internal/tools/simulation) |
 | [lifecycle-05](bug-lifecycle-05.md) | WRONG | fixed | `TestProtocol/RepeatedCompletionIsVerified`, `TestProtocol/OnlyInitiatorRepeatsCompletion` (test/protocol) |
 | [lifecycle-06](bug-lifecycle-06.md) | WRONG | fixed | `TestProtocol/HTTPTrailerIsNotIgnored` (test/protocol) |
 | [lifecycle-07](bug-lifecycle-07.md) | WRONG | fixed | `TestProtocol/PlusInCopySourceIsASpace` (test/protocol) |
@@ -374,6 +377,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin3-05](bug-admin3-05.md) | HANG | fixed | `TestRecoveredGroupHasNoRetiredVoter` (internal/control) |
 | [admin3-06](bug-admin3-06.md) | HANG | fixed | `TestImportIntoAnEmptyTableMayUseAsMuchSpaceAsUploads` (internal/storage/rowstore) |
 | [admin4-03](bug-admin4-03.md) | HANG | fixed | `TestStopEndsABlockedStart` (cmd/epochstore) |
+| [admin5-06](bug-admin5-06.md) | HANG | fixed | `TestFailoverSucceedsDirectlyAfterARebuild` (internal/tools/simulation) |
 | [apps-02](bug-apps-02.md) | HANG | fixed | `TestRequestIsHeldOnlyOnce` (internal/deploy) |
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
@@ -442,6 +446,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-10](bug-ci-10.md) | PROMISE | fixed | `TestCommandsFollowAFailoverAndItsDrain` (test/monitoring) |
 | [ci-11](bug-ci-11.md) | PROMISE | fixed | `TestAutomaticFailover`, `TestRepairLeavesNearlyFullDisksWritable` (test/operation), `TestCutLinkLooksTheSameFromEverySite` (test/monitoring) |
 | [ci-12](bug-ci-12.md) | PROMISE | fixed | `TestOutageWithSecondFailoverDuringTheDrain` (test/interop), `TestOldAndEmptyDisksFailNoRequestToOtherNodes` (test/scenario) |
+| [ci-13](bug-ci-13.md) | PROMISE | fixed | `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
@@ -494,6 +499,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [operator-06](bug-operator-06.md) | PROMISE | fixed | `TestWipedNodeWaitsForItsLateMount` (internal/tools/simulation) |
 | [presigned-whitespace](bug-presigned-whitespace.md) | PROMISE | fixed | `TestPresignedMetadataMayHaveSurroundingWhitespace` (internal/s3/auth) |
 | [record-28](bug-record-28.md) | PROMISE | fixed | `TestDataOfFirstReleaseOpensInPlace` (test/upgrade) |
+| [record5-02](bug-record5-02.md) | PROMISE | fixed | `TestInterruptedSwitchoverSaysThatThePrimaryMayHaveChanged` (internal/control/coordinator) |
 | [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation) |
 | [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation) |
 | [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk) |

@@ -46,7 +46,7 @@ func (c *Configuration) ForceFailoverAfter(generation uint32, cluster topology.S
 	next.TopologyRevision = next.Revision
 	next.SkipsEpochs = true
 	next.AwaitedNodes = c.ListAwaitedNodes(cluster.GetPeer())
-	next.SeedWatermarks = c.SeedWatermarks.MergeWatermarks(c.getImpliedWatermarks())
+	next.SeedWatermarks = c.SeedWatermarks.MergeWatermarks(c.getImpliedWatermarks(c.GetPrimary()))
 	if c.ClusterVersion >= release.VersionKeyUnits {
 		next.MergedRevisions = c.getHistory()
 	}

@@ -51,14 +51,25 @@ func (s *MachineState) ListNewShards(site topology.Site) (shards []multiraft.Gro
 	return shards
 }
 
-// getImpliedWatermarks returns watermarks that hold without any report: each shard of a
-// primary that has served has committed an entry, so its empty replicas are not a new group.
-func (c *Configuration) getImpliedWatermarks() NodeWatermarks {
+// AddStandbyWatermarks gives the standby implied watermarks in c, the first Configuration of a new control group, unless its shards
+// may be new. areWatermarksLost means that no watermark of the replaced group was found; otherwise a standby without one has never run.
+func (c *Configuration) AddStandbyWatermarks(areWatermarksLost bool) {
+	standby := c.GetPrimary().GetPeer()
+	// A deployment reaches release.VersionKeyUnits only after the nodes of both clusters have run.
+	hasRun := areWatermarksLost && c.ClusterVersion >= release.VersionKeyUnits || c.Clusters[standby].Incarnation > 1
+	if hasRun && !c.Clusters[standby].Rebuilding {
+		c.SeedWatermarks = c.SeedWatermarks.MergeWatermarks(c.getImpliedWatermarks(standby))
+	}
+}
+
+// getImpliedWatermarks returns watermarks that hold without any report: each shard of the
+// cluster at site, which must have run, has committed an entry, so its empty replicas are not a new group.
+func (c *Configuration) getImpliedWatermarks(site topology.Site) NodeWatermarks {
 	if !c.HasServed {
 		return nil
 	}
 	implied := NodeWatermarks{}
-	for shard, replicas := range c.Clusters[c.GetPrimary()].InitialPlacement {
+	for shard, replicas := range c.Clusters[site].InitialPlacement {
 		for _, node := range replicas {
 			if implied[node] == nil {
 				implied[node] = multiraft.Watermarks{}

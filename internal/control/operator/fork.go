@@ -82,6 +82,7 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 		first.RequestCompleteCopy()
 	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
+	first.AddStandbyWatermarks(len(base.watermarks) == 0 && len(base.configuration.SeedWatermarks) == 0)
 	first.UpdateAwaitedNodes(nodes, base.possibleMembers...)
 	if err := o.AdoptFork(base.source, first); err != nil {
 		return err

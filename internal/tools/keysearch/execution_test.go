@@ -42,8 +42,8 @@ type outcome struct {
 	nextSteps history
 }
 
-// runHistory runs setup and ships it, runs steps, and drains. It checks both clusters after every step and message.
-func (d *deployment) runHistory(setup, steps history, isTracing bool) (result outcome) {
+// startExecution runs setup in a new bucket, and ships it.
+func (d *deployment) startExecution(setup history, isTracing bool) *execution {
 	e := &execution{deployment: d, checker: checker{received: map[receipt]bool{}}, isTracing: isTracing}
 	d.control.replaceBucket()
 	for _, s := range setup {
@@ -52,8 +52,12 @@ func (d *deployment) runHistory(setup, steps history, isTracing bool) (result ou
 	e.drainBacklogs()
 	e.beginChecks()
 	e.isolated, e.firstDelivered = d.control.configuration.Load(), nil
+	return e
+}
 
-	hasEffect := true
+// runHistory runs setup and ships it, runs steps, and drains. It checks both clusters after every step and message.
+func (d *deployment) runHistory(setup, steps history, isTracing bool) (result outcome) {
+	e, hasEffect := d.startExecution(setup, isTracing), true
 	for _, s := range steps {
 		hasEffect = e.runStep(s)
 	}

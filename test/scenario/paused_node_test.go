@@ -2,12 +2,11 @@ package scenario
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,9 +53,10 @@ func TestResumedNodeDropsWritesAbandonedInAnEarlierEpoch(t *testing.T) {
 	f.RequireNoError(f.PauseNode(paused))
 	// The other threads of a process keep running until one has been scheduled to take the signal.
 	f.WaitUntil("the node has stopped", func() bool {
-		state, err := exec.CommandContext(t.Context(), "ps", "-o", "state=", "-p", fmt.Sprint(f.GetPID(paused))).Output()
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(f.GetPID(paused), &status, syscall.WUNTRACED|syscall.WNOHANG, nil)
 		f.RequireNoError(err)
-		return bytes.HasPrefix(state, []byte("T"))
+		return pid != 0
 	})
 	openConnections()
 	for _, connection := range connections {

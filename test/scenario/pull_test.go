@@ -70,12 +70,13 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 	f.SetLinkRate(2 << 20)
 
 	// On a busy machine a pull can miss its deadline. The response must then say so.
-	pulledCount := 0
+	pulledCount, isRead := 0, map[string]bool{}
 	requireCurrent := func(key string, response pullResponse, isCurrent bool) {
 		t.Helper()
-		if response.pulled == "true" {
+		if response.pulled == "true" && !isRead[key] {
 			pulledCount++
 		}
+		isRead[key] = true
 		if !isCurrent && response.pulled != "incomplete" {
 			t.Errorf("the response for %q is stale: %+.40v", key, response)
 		}
@@ -100,6 +101,7 @@ func TestRequestsPullPhotosDuringByteBoundDrain(t *testing.T) {
 	if requireCurrent("created", response, response.status == http.StatusPreconditionFailed); response.status == http.StatusOK {
 		f.applyChanges(clusterB, "created", uploadObject(expected["created"].body))
 	}
+	t.Logf("%d first requests pulled", pulledCount)
 	if status := f.GetStatus(); pulledCount < photoCount/4 || len(status.UndrainedEpochs) == 0 {
 		t.Errorf("%d requests pulled, expected at least %d during the drain; the status is %+v", pulledCount, photoCount/4, status)
 	}

@@ -108,12 +108,14 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | open | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation) |
 | [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (internal/tools/simulation) |
+| [client5-04-intermediate](bug-client5-04-intermediate.md) | SECURITY | open | `TestIntermediateVersionLacksGrantFromAfterItsReplacement` (internal/tools/keysearch) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
@@ -162,6 +164,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin4-02](bug-admin4-02.md) | LOSS | fixed | `TestReplicaReportsABodyThatItCouldNotServe` (internal/storage/rowstore) |
 | [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation) |
 | [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
+| [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
 | [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
@@ -225,6 +228,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [23.4](bug-23.4.md) | SECURITY | fixed | `TestProtocol/TagConditionsIgnoreCase` (test/protocol) |
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
+| [client5-04](bug-client5-04.md) | SECURITY | fixed | `TestEditOfReplacedVersionWaitsExceptForItsRevocations` (internal/tools/keysearch) |
 | [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |

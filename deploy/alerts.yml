@@ -81,7 +81,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The control group has no leader'
-          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks, run "epochstore control recover".'
+          action: 'Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks or run on backups, run "epochstore control recover".'
 
       - alert: EpochstoreDisksOutdated
         expr: max by (affected_site, affected_node) (epochstore_problem{kind="DisksOutdated"})

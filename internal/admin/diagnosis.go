@@ -87,6 +87,10 @@ func (d *diagnoser) checkControlGroup() {
 	if age := status.ViewAgeSeconds; age != nil {
 		lastContact = "for " + FormatSeconds(*age)
 	}
+	isRolledBack := false
+	for _, node := range status.Nodes {
+		isRolledBack = isRolledBack || node.IsControlRolledBack
+	}
 	switch {
 	case status.IsViewOutdated:
 		var consoles []string
@@ -100,6 +104,8 @@ func (d *diagnoser) checkControlGroup() {
 		}
 		d.addProblem(problem.ViewOutdated, observerSite, "The nodes that answer have not reached the control group %s, so a later epoch than %d may be active. Other consoles: %s.",
 			lastContact, status.Epoch, strings.Join(consoles, ", "))
+	case !isRecentContact(status.ViewAgeSeconds) && isRolledBack:
+		d.addProblem(problem.ControlUnavailable, 0, "The control voters run on old disks, and other nodes have a newer control state. The group grants no lease until it is recovered.")
 	case !isRecentContact(status.ViewAgeSeconds):
 		d.addProblem(problem.ControlUnavailable, 0, "The nodes have not reached a control leader %s. Leases and failovers need one.", lastContact)
 	case status.Pending != nil:

@@ -38,6 +38,8 @@ type NodeUsage struct {
 	StaleReplicas      int    `json:"stale_replicas,omitempty"`    // Of the recovering ones: their whole group lacks committed entries.
 	DivergedReplicas   int    `json:"diverged_replicas,omitempty"` // Of the recovering ones: they hold committed writes that their group lacks.
 	IsControlLeader    bool   `json:"is_control_leader"`
+	// IsControlRolledBack means that the node, as the control leader, lacked a revision that another has adopted.
+	IsControlRolledBack bool `json:"is_control_rolled_back,omitempty"`
 	// ViewAgeSeconds is the time since the node last reached the control group.
 	ViewAgeSeconds  *float64 `json:"view_age_seconds"`
 	IsRefusingReads bool     `json:"is_refusing_reads"`
@@ -69,6 +71,7 @@ func (s *Server) GetUsage() NodeUsage {
 	usage := NodeUsage{
 		Release:             release.GetName(),
 		History:             summarizeHistory(s.options.Control.GetConfiguration()),
+		IsControlRolledBack: s.options.Control.IsGroupRolledBack(),
 		RefusedPeers:        s.options.Transport.ListRefusedPeers(),
 		IsDiskFull:          space.GetShortage() != segmentlog.ShortageNone,
 		RefusedWrites:       describeShortage(space.GetShortage()),

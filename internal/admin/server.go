@@ -33,6 +33,7 @@ type Control interface {
 	GetConfigurationAge() (age time.Duration, isKnown bool)
 	GetRole() controlrpc.RoleStatus
 	IsRefusingReads() bool
+	IsGroupRolledBack() bool
 }
 
 // Replication is the part of replication.Service that a Server uses.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/epochstore/epochstore/internal/control/placement"
@@ -37,6 +38,21 @@ func (c *Configuration) RecoverGroup(generation uint32, stopped []topology.NodeI
 	next.Voters = slices.Sorted(slices.Values(voters[:min(len(voters), len(c.Voters))]))
 	next.InitialVoters, next.Pending.Reason = next.Voters, ReasonRecovery
 	return next, nil
+}
+
+// GetLogID identifies the Raft log that has committed c. Revisions are comparable only within one log, and two forced
+// failovers that do not know of each other can start the same generation. It is empty if c may be a seed, which no log need have.
+func (c *Configuration) GetLogID() string {
+	if c.Revision <= InitialRevision || c.SkipsEpochs {
+		return ""
+	}
+	var activationTime int64
+	for _, record := range c.Epochs {
+		if record.Reason == ReasonForced || record.Reason == ReasonRecovery {
+			activationTime = record.ActivatedAt.UnixNano()
+		}
+	}
+	return fmt.Sprintf("%s/%s/%d", c.GetHistoryID(), c.getLineage(), activationTime)
 }
 
 // StartsGroup reports whether c can be the first Configuration of its control group.

@@ -54,7 +54,7 @@ var definitions = []definition{
 	{ViewOutdated, Critical, 30 * time.Second, "The view from site {site} is out of date",
 		`Do not act on this view. Ask a node at another site, or run "epochstore status" where all sites are reachable.`},
 	{ControlUnavailable, Critical, 30 * time.Second, "The control group has no leader",
-		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks, run "epochstore control recover".`},
+		`Start the stopped control voters, or repair the network between the sites. If all voters had stopped, four of five must run. A first start needs every node, on unused disks. If three have lost their disks or run on backups, run "epochstore control recover".`},
 	{DisksOutdated, Critical, 30 * time.Second, "Shards of cluster {site} have only old, empty or damaged disks",
 		`Start the nodes on their current disks. If those are lost, run "epochstore shard restore {site} --all".`},
 	{WritesLost, Critical, 0, "A replica in cluster {site} holds committed writes that its group has lost",

@@ -73,6 +73,8 @@ type Client struct {
 
 	noSpaceSince atomic.Pointer[time.Time] // Nil unless a write has lacked space since the last successful save.
 
+	rolledBackGroup atomic.Pointer[multiraft.Group] // Set while the latest Server.checkRollback has found a rollback.
+
 	hasEarlierState atomic.Bool
 	onFirstStart    func(*control.Configuration)
 

@@ -36,6 +36,8 @@ const (
 type readRequest struct {
 	Revision uint64      `json:"revision"` // Of the sender's Configuration.
 	Report   *NodeReport `json:"report,omitempty"`
+	// LogID, in a renewal, names the log that has committed Revision. It is empty if the sender cannot tell.
+	LogID string `json:"log_id,omitempty"`
 	// Watermarks is nil until the sender has received its stored watermarks.
 	Watermarks multiraft.Watermarks `json:"marks"`
 	// InheritedWatermarks are those of a replaced control group. The leader commits them before it answers.

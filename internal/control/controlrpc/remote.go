@@ -14,6 +14,7 @@ import (
 	"github.com/epochstore/epochstore/internal/control"
 	"github.com/epochstore/epochstore/internal/network/transport"
 	"github.com/epochstore/epochstore/internal/object"
+	"github.com/epochstore/epochstore/internal/release"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
 	"github.com/epochstore/epochstore/internal/topology"
 )
@@ -127,7 +128,11 @@ func (r *Remote) adoptConfiguration(source topology.NodeID, configuration *contr
 
 // readFromLeader performs a linearizable read. The caller adopts its result.
 func (r *Remote) readFromLeader(ctx context.Context, request readRequest) (leaderResponse[readResponse], error) {
-	request.Revision = r.GetConfiguration().Revision
+	known := r.GetConfiguration()
+	request.Revision = known.Revision
+	if request.Report != nil && known.ClusterVersion >= release.VersionKeyUnits { // RecoverGroup needs that version.
+		request.LogID = known.GetLogID()
+	}
 	answer := callLeader[readResponse](ctx, r, methodRead, request)
 	if answer.err != nil {
 		return answer, control.ErrUnavailable

@@ -18,7 +18,7 @@ func (s *Server) getSeededGroup(ctx context.Context) (*multiraft.Group, error) {
 		return nil, control.ErrNotLeader
 	}
 	if current := control.GetState(group).Configuration; current != nil && current.ClusterVersion >= release.MinClusterVersion {
-		return group, nil
+		return group, s.checkRollback(ctx, group)
 	}
 	if !s.isSeeding.CompareAndSwap(false, true) {
 		return nil, control.ErrNotLeader

@@ -32,6 +32,8 @@ type Server struct {
 	mutex      sync.Mutex
 	reports    map[topology.NodeID]ReceivedReport
 	watermarks map[topology.NodeID]multiraft.Watermarks // Reported and not yet proposed.
+	// committedRevisions holds the highest Revision in any renewal, by LogID.
+	committedRevisions map[string]uint64
 	// Reports have arrived from firstReportAt to lastReportAt with no gap of maxReportGap.
 	firstReportAt, lastReportAt time.Time
 }
@@ -48,6 +50,7 @@ type ReceivedReport struct {
 // NewServer registers the handlers of the control leader.
 func NewServer(client *Client, host *multiraft.Host) *Server {
 	s := &Server{client: client, host: host, proposals: newSubmissionWindow(), reports: map[topology.NodeID]ReceivedReport{}, watermarks: map[topology.NodeID]multiraft.Watermarks{}}
+	s.committedRevisions = map[string]uint64{}
 	transport.HandleJSON(client.transport, methodRead, transport.AccessAll|transport.AccessRetired, s.handleRead)
 	transport.HandleJSON(client.transport, methodSubmit, transport.AccessAll, s.handleSubmit)
 	transport.HandleJSON(client.transport, methodFindUser, transport.AccessOperator, s.handleFindUser)
@@ -91,6 +94,7 @@ func (s *Server) commitFirstWatermarks(ctx context.Context, newShards []multiraf
 }
 
 func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request readRequest) (readResponse, error) {
+	s.recordCommittedRevision(from, request)
 	group, err := s.getSeededGroup(ctx)
 	if err != nil {
 		return readResponse{}, err
@@ -111,7 +115,7 @@ func (s *Server) handleRead(ctx context.Context, from topology.NodeID, request r
 	response := readResponse{Revision: state.Configuration.Revision}
 	switch {
 	case response.Revision < request.Revision:
-		return readResponse{}, control.ErrNotLeader // A forced failover has replaced this group.
+		return readResponse{}, control.ErrNotLeader // A forced failover has replaced this group, or it was rolled back.
 	case response.Revision > request.Revision:
 		response.Configuration = state.Configuration
 	}
@@ -234,7 +238,7 @@ func proposeEntry(ctx context.Context, group *multiraft.Group, entry control.Log
 // CommitBacklogs replaces the replicated Backlogs, and derives their Peaks.
 func (s *Server) CommitBacklogs(ctx context.Context, backlogs control.Backlogs) error {
 	group := s.GetGroup()
-	if group == nil {
+	if group == nil || s.checkRollback(ctx, group) != nil {
 		return control.ErrNotLeader
 	}
 	backlogs.Peaks = backlogs.ComputePeaks(control.GetBacklogs(group).Peaks)

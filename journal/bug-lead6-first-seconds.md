@@ -16,7 +16,7 @@ One watermark would not suffice, because the other two replicas could form a new
 A replica that started before the control group reports none until a further entry, so the leader of a listed shard appends an empty one after each renewal.
 
 The list is empty below cluster version 3 and after a forced failover or `control recover`, and it omits rebuilt and restored shards. Those therefore never wait, and gain no protection from this rule.
-Replication does not wait either: a standby's first watermarks are committed as promptly, but nothing orders them before its first merge. A wipe of the standby in that interval was not tested.
+A standby's answers to offers [wait in the same way](bug-fix28-03.md).
 
 **What failed.** Giving every starting node the lowest watermark once `HasServed` is set changed nothing, because writes do not wait for `HasServed`.
 The first form of the fix counted any watermark. A replica also reports the initial entry, which an empty disk has too.

@@ -59,6 +59,7 @@ type harness struct {
 
 type testNode struct {
 	*Service
+	host  *multiraft.Host
 	id    topology.NodeID
 	files *vfs.MemFS
 	log   *segmentlog.Log
@@ -130,6 +131,7 @@ func (h *harness) startNode(id topology.NodeID) *testNode {
 	})
 	host.SetGroups([]multiraft.Assignment{{Replicas: replicas, InitialReplicas: replicas}})
 	host.ConfirmWatermarks(nil)
+	node.host = host
 	h.requireNoError(endpoint.Listen(id.String()))
 	h.t.Cleanup(func() {
 		node.Close()

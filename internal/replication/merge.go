@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,7 +33,28 @@ func (w *worker) receiveOffers(ctx context.Context, received *header, payload []
 	settle := w.trackOffers(received, merge)
 	outcomes, err := w.mergeOffers(ctx, received, merge, data)
 	settle(outcomes)
+	if err == nil && len(outcomes) > 0 {
+		err = w.waitForFirstWatermarks(ctx)
+	}
 	return outcomes, err
+}
+
+const (
+	firstWatermarksTimeout      = 2 * time.Second
+	firstWatermarksPollInterval = 10 * time.Millisecond
+)
+
+// waitForFirstWatermarks delays the acknowledgement of offers while the loss of this shard's disks would go unnoticed.
+func (w *worker) waitForFirstWatermarks(ctx context.Context) error {
+	for start := time.Now(); w.Group.IsNewShard(); {
+		if time.Since(start) >= firstWatermarksTimeout {
+			return errors.New("the control group lacks the first watermarks of the receiving shard")
+		}
+		if err := wait.Sleep(ctx, firstWatermarksPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // decodeMerge returns the peer's offers in payload, and their bodies.

@@ -27,6 +27,7 @@ type copySource struct {
 	versionID       string
 	hasVersionID    bool
 	namesCurrent    bool // The copy is a header edit of the current version, which versionID only binds.
+	namesReplaced   bool // It was such an edit until its own pull replaced that version.
 }
 
 // copyOptions holds the headers of CopyObject that describe the destination.
@@ -107,7 +108,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		return gateway.WriteResult{}, err
 	}
 	if record := options.condition.Observed; record != nil {
-		options.metadata.Grants = r.selectSelfCopyGrants(options.metadata.Grants, record)
+		options.metadata.Grants = r.selectSelfCopyGrants(options.metadata.Grants, source, record)
 	}
 	return r.editObject(r.makeSelfCopyEdit(source, options, options.condition.Observed), options.condition)
 }
@@ -130,11 +131,14 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
+	if source.namesReplaced {
+		return gateway.WriteResult{}, gateway.ErrPreconditionFailed
+	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
 		if source.bucketName == r.bucketName && source.key == r.key && (!source.hasVersionID || source.namesCurrent) {
-			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, record)
+			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, source, record)
 			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
 			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))
 		} else {

@@ -56,12 +56,26 @@ func (r *request) hasPulledOtherContent(record *object.Record) bool {
 	return unpulled != nil && unpulled.Content.Version != record.Content.Version
 }
 
-// selectSelfCopyGrants returns the grants of source if requested only restates those that the request's own pull has replaced.
-func (r *request) selectSelfCopyGrants(requested object.Grants, source *object.Record) object.Grants {
-	if unpulled := r.pulls.GetUnpulled(); unpulled != nil && requested.Restates(unpulled.ACL.Grants, r.bucket.GetEffectiveOwner(unpulled.Content.Owner)) {
-		return source.ACL.Grants
+// selectSelfCopyGrants returns the grants of record if requested only restates those that the request's own pull has replaced.
+func (r *request) selectSelfCopyGrants(requested object.Grants, source *copySource, record *object.Record) object.Grants {
+	if unpulled := r.findUnpulledSource(source); unpulled != nil && requested.Restates(unpulled.ACL.Grants, r.bucket.GetEffectiveOwner(unpulled.Content.Owner)) {
+		return record.ACL.Grants
 	}
 	return requested
+}
+
+// findUnpulledSource returns the record from before a self-copy's own pull, or nil if there is none, or if the copy names other content.
+func (r *request) findUnpulledSource(source *copySource) *object.Record {
+	unpulled := r.pulls.GetUnpulled()
+	if unpulled == nil || source.hasVersionID && source.versionID != r.bucket.FormatVersionID(r.key, unpulled.GetVersionID()) {
+		return nil
+	}
+	for _, ifMatch := range [...]string{source.conditions.ifMatch, r.Headers.Get("if-match")} {
+		if (&readConditions{ifMatch: ifMatch}).checkRecord(unpulled) != nil {
+			return nil
+		}
+	}
+	return unpulled
 }
 
 // mayNameOtherContent is mayNameUndrainedContent for an edit, which also refuses a date that several contents share.

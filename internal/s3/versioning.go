@@ -141,8 +141,12 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 			}
 			return r.copyOntoItself(source, options)
 		}
-		source.namesCurrent = err == nil && mayEditCurrent && source.versionID == r.bucket.FormatVersionID(r.key, current.GetVersionID()) &&
-			r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
+		if mayEditCurrent && err == nil && source.versionID == r.bucket.FormatVersionID(r.key, current.GetVersionID()) {
+			source.namesCurrent = r.isAllowed(r.bucket, access{action: policy.GetObject, key: r.key, record: &current})
+		} else if mayEditCurrent {
+			unpulled := r.findUnpulledSource(source)
+			source.namesReplaced = unpulled != nil && unpulled.HasContent()
+		}
 	}
 	return r.copyToOtherKey(source, options)
 }

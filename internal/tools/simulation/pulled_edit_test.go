@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +102,78 @@ func TestSelfCopyDoesNotUndoThePulledRevocation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func makeSelfCopyHeaders(key, query string, headers ...s3client.Header) []s3client.Header {
+	source := strings.TrimSuffix("simulation/"+key+"?"+query, "?")
+	return append(headers, s3client.Header{Name: "x-amz-copy-source", Value: source}, s3client.Header{Name: "x-amz-metadata-directive", Value: "REPLACE"})
+}
+
+func TestSelfCopyThatNamesThePulledVersionHasItsOwnACL(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		_, guestID := f.createUser("guest")
+		guestGrant := s3client.Header{Name: "x-amz-grant-read", Value: "id=" + string(guestID)}
+		f.enableVersioning()
+		keys, uploads := []string{"version-id", "x-amz-copy-source-if-match", "if-match"}, map[string]*s3client.Response{}
+		for _, key := range keys {
+			f.sendPut(key, "", []byte("shipped"), guestGrant)
+		}
+		resume := f.failOverWithStalledDrain(func() {
+			for _, key := range keys {
+				uploads[key] = f.sendPut(key, "", []byte("unshipped"), publicACLHeader)
+			}
+		})
+		for key, upload := range uploads {
+			headers := makeSelfCopyHeaders(key, "", guestGrant, s3client.Header{Name: key, Value: string(upload.Header.Peek("ETag"))})
+			if key == "version-id" {
+				headers = makeSelfCopyHeaders(key, "versionId="+string(upload.Header.Peek("x-amz-version-id")), guestGrant)
+			}
+			f.sendPut(key, "", nil, headers...)
+		}
+		resume()
+		for _, key := range keys {
+			f.requireOtherUserStatus(key, "", http.StatusForbidden)
+		}
+	})
+}
+
+func TestHeaderEditFailsIfItsPullReplacesTheNamedVersion(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		sources := map[string]string{}
+		for _, key := range []string{"overwritten", "deleted"} {
+			sources[key] = f.putWithACL(topology.ClusterA, s3client.Request{Key: key, Body: []byte("shipped")}, "private")
+		}
+		resume := f.failOverWithStalledDrain(func() {
+			f.sendPut("overwritten", "", []byte("unshipped"))
+			f.deleteVersion(topology.ClusterA, "deleted", "")
+		})
+		for key, source := range sources {
+			request := s3client.Request{Method: http.MethodPut, Key: key, Headers: makeSelfCopyHeaders(key, source)}
+			f.requireStatus(topology.ClusterB, request, http.StatusPreconditionFailed, "the header edit of "+key)
+		}
+		f.sendPut("deleted", "", nil, makeSelfCopyHeaders("deleted", sources["deleted"])...) // The repeated copy is a restoration.
+		resume()
+		f.requireBodies(topology.ClusterB, map[string]string{"overwritten": "unshipped", "deleted": "shipped"})
+	})
+}
+
+func TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload(t *testing.T) {
+	runVersionTest(t, func(f versionFixture) {
+		f.enableVersioning()
+		f.putResource("photo", "", "seen")
+		heal := f.failOverWithUnshippedUpload("photo")
+		head := s3client.Request{Method: http.MethodHead, Key: "photo"}
+		seen := f.requireStatus(topology.ClusterB, head, http.StatusOK, "the read")
+		heal()
+		require.NoError(f.t, f.waitForStatus(chaos.CheckDrained))
+		f.sendPut("photo", "", nil, makeSelfCopyHeaders("photo", "versionId="+string(seen.Header.Peek("x-amz-version-id")))...)
+		var violation error
+		if current := f.requireStatus(topology.ClusterB, head, http.StatusOK, "the read"); bytes.Equal(current.Header.Peek("ETag"), seen.Header.Peek("ETag")) {
+			violation = errors.New("the header edit has made the earlier content current")
+		}
+		knownbug.ExpectFailure(f.t, "fix28-02-drained", violation)
+	})
 }
 
 func TestShareOfNullVersionDoesNotPublishDrainedContent(t *testing.T) {

@@ -108,6 +108,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 
 | ID | Class | State | Test |
 |---|---|---|---|
+| [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | open | `TestControlVotersOnBackupsWaitForStoppedNodes` (internal/tools/simulation) |
 | [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | open | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation) |
 | [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
@@ -120,6 +121,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
+| [fix28-02-drained](bug-fix28-02-drained.md) | WRONG | open | `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
 | [ops-07-all-empty](bug-ops-07-all-empty.md) | WRONG | open | `TestEmptyInitialNodesServeNoEmptyStoreWhileAddedNodesAreDown` (internal/tools/simulation) |
 | [record-19-lost-dates](bug-record-19-lost-dates.md) | WRONG | open | `TestDateOfAbandonedEpochNeverValidates`, `TestPeerDoesNotValidateADateThatASlowClockRepeats`, `TestUncoveredVersionDoesNotValidateADateThatASlowerPeerRepeated` (internal/shard) |
@@ -164,6 +166,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin4-02](bug-admin4-02.md) | LOSS | fixed | `TestReplicaReportsABodyThatItCouldNotServe` (internal/storage/rowstore) |
 | [admin4-04](bug-admin4-04.md) | LOSS | fixed | `TestExpiredCopiesOfABackupDoNotCountAsRetained` (internal/tools/simulation) |
 | [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
+| [admin5-01](bug-admin5-01.md) | LOSS | fixed | `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (internal/tools/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control) |
 | [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
 | [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
@@ -246,6 +249,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix20-02](bug-fix20-02.md) | SECURITY | fixed | `TestCopyOfAlternativeTagsNeedsPermissionToReadTags` (internal/tools/keysearch) |
 | [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fix23-01](bug-fix23-01.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
+| [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (internal/tools/simulation) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
@@ -313,6 +317,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix14-01](bug-fix14-01.md) | WRONG | fixed | `TestPlaceholdersAreCountedAndRepairedWithoutARead` (internal/tools/simulation), `TestOnlyConsecutiveReadFailuresCountTowardAWriteOff` (internal/replication) |
 | [fix2-02](bug-fix2-02.md) | WRONG | fixed | `TestForcedShardAppliesACollectedDeleteAfterShippingAnEditOfItsVersion` (internal/shard) |
 | [fix21-02](bug-fix21-02.md) | WRONG | fixed | `TestDateOfACoveredVersionDoesNotValidateAfterAFailbackBeforeTheDrain` (internal/shard) |
+| [fix28-02](bug-fix28-02.md) | WRONG | fixed | `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (internal/tools/simulation) |
+| [fix28-03](bug-fix28-03.md) | WRONG | fixed | `TestBacklogIsKeptUntilTheReceiverHasItsFirstWatermarks` (internal/replication) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |

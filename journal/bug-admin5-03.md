@@ -15,4 +15,4 @@ A later `shard restore` of the old primary deleted the objects from their last r
 Empty replicas then report `DisksOutdated` and wait for `shard restore`. Intact ones have passed that watermark.
 
 A standby that may be new gets none: one without watermarks while the primary has some, one that is being rebuilt, and one below cluster version 3, which may never have been started.
-Those last two cases, and a standby on a backup, remain open as [admin5-03-backup](bug-admin5-03-backup.md).
+Those last two cases remain open as [admin5-03-forced](bug-admin5-03-forced.md). A standby on a backup is [admin5-03-backup](bug-admin5-03-backup.md).

@@ -27,7 +27,7 @@ func newFailoverCommand() *cobra.Command {
 		Long: "Make a cluster the primary, and return when it accepts writes. Changes that the old primary\n" +
 			"has not shipped drain when it is reachable again. If both clusters are up, use switchover.",
 	}
-	force := command.Flags().Bool("force", false, "replace the control group if the other cluster and the witness are both lost")
+	force := command.Flags().Bool("force", false, "replace the control group if the other cluster and the witness are both lost, or promote a standby that may run on old disks")
 	stopped := command.Flags().String("confirm-stopped", "", "with --force, state that every node of the other `cluster` is stopped")
 	unusedNames := command.Flags().StringSlice("confirm-unused", nil, "with --force, state that these `nodes` of the configuration file have never been members")
 	setPromotionRunner(command, time.Minute, func(ctx context.Context, client *operator.Operator, cluster topology.Site) (*control.Configuration, error) {

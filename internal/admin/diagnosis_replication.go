@@ -45,6 +45,8 @@ func (d *diagnoser) checkBacklog(site topology.Site) {
 	}
 	if d.status.Clusters[site.GetPeer()].Rebuilding {
 		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "%s", unshipped)
+	} else if site == d.status.Primary && d.status.Clusters[site.GetPeer()].Reconciling {
+		d.addProblem(problem.ClusterRebuilding, site.GetPeer(), "No control voter could tell whether its disks are old, so it receives every record again and keeps its own. %s", unshipped)
 	} else if age := cluster.BacklogAgeSeconds; len(undrained) == 0 && age != nil && *age > maxReplicationLag.Seconds() {
 		d.addProblem(problem.ReplicationLagging, site, "%s", unshipped)
 	}

@@ -65,6 +65,8 @@ type ClusterStatus struct {
 	// DegradedShards counts the shards that lack such a replica.
 	DegradedShards int  `json:"degraded_shards"`
 	Rebuilding     bool `json:"rebuilding"`
+	// Reconciling is set while the cluster may run on old disks, and lacks a complete copy from the other one.
+	Reconciling bool `json:"reconciling,omitempty"`
 	// AwaitedNodes missed a forced failover. The cluster cannot check its disks without them.
 	AwaitedNodes []topology.NodeID `json:"awaited_nodes,omitempty"`
 	// RestoringShards are being reconciled with the other cluster. They count as unknown.
@@ -204,6 +206,7 @@ func (s *Status) findAbsentReplicas(taken *snapshot, cluster topology.Site) map[
 func buildClusterStatus(taken *snapshot, cluster topology.Site) *ClusterStatus {
 	current := taken.deployment
 	status := &ClusterStatus{Rebuilding: current.Clusters[cluster].Rebuilding, UnknownShards: taken.listUnknownShards(cluster)}
+	status.Reconciling = current.Clusters[cluster].Reconciling
 	status.RestoringShards, status.Health = current.Clusters[cluster].ListRestoringShards(), current.Clusters[cluster].Health
 	status.AwaitedNodes = current.AwaitedNodes[cluster]
 	if len(status.UnknownShards) > 0 {

@@ -111,9 +111,12 @@ type Configuration struct {
 type Cluster struct {
 	// Incarnation starts at 1 and rises when the cluster is rebuilt from nothing.
 	Incarnation uint32 `json:"incarnation"`
-	// ForcedIncarnation is nonzero if the cluster was promoted by a forced failover from disks that may have been old.
+	// ForcedIncarnation is nonzero if the cluster was promoted by a forced failover from disks that may have been old, or had Reconciling set.
 	// As after a restore, the peer then offers every record again, but the shards serve meanwhile.
 	ForcedIncarnation uint32 `json:"forced_incarnation,omitempty"`
+	// Reconciling is set if no watermark can show whether the cluster's disks are old, until every shard is
+	// reconciled for ForcedIncarnation. Meanwhile only a forced failover promotes the cluster.
+	Reconciling bool `json:"reconciling,omitempty"`
 	// Rebuilding is set until the peer has copied every record to this
 	// Incarnation. Meanwhile the cluster neither serves nor can be promoted.
 	Rebuilding bool `json:"rebuilding,omitempty"`

@@ -65,6 +65,24 @@ func (c *Configuration) RequestCompleteCopy() {
 	}
 }
 
+// RequestStandbyReconciliation sets Reconciling and ForcedIncarnation for the peer of the forced cluster in c, the
+// first Configuration of a new control group. It does nothing during a rebuild, which has its own complete copy.
+func (c *Configuration) RequestStandbyReconciliation() {
+	cluster := c.Clusters[c.GetForcedCluster().GetPeer()]
+	if c.ClusterVersion >= release.VersionKeyUnits && c.HasServed && !cluster.Rebuilding {
+		cluster.Reconciling, cluster.ForcedIncarnation = true, max(cluster.getHighestIncarnation()+1, uint32(c.Pending.Epoch))
+	}
+}
+
+// CheckReconciled returns an error if cluster is the standby and has Reconciling set.
+func (c *Configuration) CheckReconciled(cluster topology.Site) error {
+	if cluster != c.GetPrimary().GetPeer() || !c.Clusters[cluster].Reconciling {
+		return nil
+	}
+	return newInvalidError(`cluster %s may run on old disks and has no complete copy yet; start cluster %s or restore its shards, `+
+		`or promote %[1]s as it is with "epochstore failover --to %[1]s --force --confirm-stopped %[2]s"`, cluster, cluster.GetPeer())
+}
+
 // GetForcedCluster returns the cluster whose forced failover started the control group, which must not be the first.
 // Cluster b takes the odd generations and a the even ones. If each is forced
 // without the other's knowledge, one of the two groups then replaces the other.

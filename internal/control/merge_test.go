@@ -38,7 +38,7 @@ var mergeClasses = map[reflect.Type]fieldClasses{
 	reflect.TypeFor[Cluster](): {
 		merged:   []string{"Incarnation", "Rebuilding", "Placement", "InitialPlacement", "Departing", "Repairing", "Restores", "UnfencedDeletions"},
 		combined: []string{"ForcedIncarnation", "CopyCounts", "AreCopiesCounted", "LostResults"},
-		kept:     []string{"BodyWriteOffs"},
+		kept:     []string{"BodyWriteOffs", "Reconciling"},
 		reset:    []string{"Health"},
 	},
 	reflect.TypeFor[Settings]():    {merged: []string{"AutomaticFailover", "RepairDelay", "MinDrainRate", "MaxFailoverLag", "Retention", "ErasureDeadline"}},

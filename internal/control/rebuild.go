@@ -56,7 +56,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	return nil
 }
 
-// FinishRebuild states that the peer has copied every record to an incarnation.
+// FinishRebuild states that the peer has copied every record to an incarnation. It also ends Cluster.Reconciling.
 type FinishRebuild struct {
 	Cluster     topology.Site
 	Incarnation uint32
@@ -64,7 +64,7 @@ type FinishRebuild struct {
 
 func (f FinishRebuild) apply(c *Configuration, _ time.Time) error {
 	if cluster := c.Clusters[f.Cluster]; cluster.Incarnation == f.Incarnation {
-		cluster.Rebuilding = false
+		cluster.Rebuilding, cluster.Reconciling = false, false
 		cluster.removeFinishedWriteOffs()
 	}
 	return nil

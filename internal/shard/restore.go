@@ -98,6 +98,9 @@ func (f *FinishRestore) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
+// GetReconciledIncarnation returns the highest Incarnation of any applied FinishRestore, or zero.
+func (s *Shard) GetReconciledIncarnation() uint32 { return s.published.Load().ReconciledIncarnation }
+
 // IsReconciled reports whether the restore that began incarnation has finished. Incarnation 0 needs none.
 func (s *Shard) IsReconciled(incarnation uint32) bool {
 	return incarnation <= s.published.Load().ReconciledIncarnation

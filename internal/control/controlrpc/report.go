@@ -50,6 +50,8 @@ type ShardReport struct {
 	CopyCount    int64             `json:"copy_count,omitempty"` // Of retained copies.
 	// RestoredIncarnation is the Incarnation of the shard's latest restore, or zero.
 	RestoredIncarnation uint32 `json:"restored_incarnation,omitempty"`
+	// ReconciledIncarnation is the latest incarnation, restored or forced, whose reconciliation has finished, or zero.
+	ReconciledIncarnation uint32 `json:"reconciled_incarnation,omitempty"`
 	// CopiedIncarnation is the incarnation of the other cluster that has a
 	// complete copy of the shard, or zero while a copy is in progress.
 	CopiedIncarnation uint64 `json:"copied_incarnation"`

@@ -33,11 +33,11 @@ func planBookkeeping(v *view) control.Command {
 				return control.RecordShipped{Cluster: site, Through: through, DrainDates: dates}
 			}
 		}
-		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) {
+		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) || cluster.Reconciling && v.isReconciled(site) {
 			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
 		}
 		for _, shard := range c.Clusters[site].ListRestoringShards() {
-			if incarnation := c.Clusters[site].GetShardIncarnation(shard); v.getShards(site)[shard].RestoredIncarnation == incarnation {
+			if incarnation := c.GetRestoreIncarnation(site, shard); v.getShards(site)[shard].RestoredIncarnation == incarnation {
 				return control.FinishRestore{Cluster: site, Shard: shard, Incarnation: incarnation}
 			}
 		}
@@ -91,6 +91,14 @@ func (v *view) hasCopiedToForcedPeer(cluster topology.Site) bool {
 	c := v.configuration
 	return v.getShards(cluster).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
 		return report.CopiedIncarnation >= uint64(c.Clusters[cluster.GetPeer()].ForcedIncarnation)
+	})
+}
+
+// isReconciled reports whether every shard of cluster has the peer's records and collected deletes for its ForcedIncarnation.
+func (v *view) isReconciled(cluster topology.Site) bool {
+	c := v.configuration
+	return v.getShards(cluster).HoldsForAll(c.ShardCount, func(report controlrpc.ShardReport) bool {
+		return report.ReconciledIncarnation >= c.Clusters[cluster].ForcedIncarnation
 	})
 }
 

@@ -89,7 +89,7 @@ func (d *failureDetector) isFailoverDue(v *view) bool {
 		d.phaseSince, d.standbyRounds, d.outageRounds = v.phaseSince, 0, 0
 		return false
 	}
-	if c.Clusters[standby].Rebuilding || len(c.ListAwaitedNodes(standby)) > 0 || len(v.getShards(standby)) < c.ShardCount {
+	if c.Clusters[standby].Rebuilding || c.Clusters[standby].Reconciling || len(c.ListAwaitedNodes(standby)) > 0 || len(v.getShards(standby)) < c.ShardCount {
 		return false
 	}
 	d.standbyRounds++

@@ -57,6 +57,8 @@ func (r localReplicas) ListLedShards(now time.Time) []controlrpc.ShardReport {
 			TargetVoters:        raftStatus.TargetVoters,
 			RestoredIncarnation: raftStatus.GetIncarnation(),
 
+			ReconciledIncarnation: replica.GetReconciledIncarnation(),
+
 			LatestDate:            status.LatestDate / 1000,
 			LatestDateBeforeEpoch: status.LatestDateBeforeEpoch / 1000,
 			EarlierDates:          status.GetEarlierSeconds(),

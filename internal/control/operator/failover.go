@@ -30,8 +30,16 @@ const (
 // Failover makes cluster the primary without waiting for the other one, and
 // returns when it accepts writes.
 func (o *Operator) Failover(ctx context.Context, cluster topology.Site) (*control.Configuration, error) {
+	return o.promoteCluster(ctx, cluster, false)
+}
+
+// promoteCluster implements Failover. isForced permits a cluster that has Reconciling set.
+func (o *Operator) promoteCluster(ctx context.Context, cluster topology.Site, isForced bool) (*control.Configuration, error) {
 	configuration, err := o.Refresh(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := configuration.CheckReconciled(cluster); err != nil && !isForced {
 		return nil, err
 	}
 	if configuration.GetPrimary() != cluster || configuration.Pending != nil {
@@ -58,7 +66,7 @@ func describeUnfinishedPromotion(ctx context.Context, err error, cluster topolog
 // starts a new group on the nodes of cluster. The caller vouches that the other
 // cluster is stopped, because nothing else fences it, and that the nodes in unused have never been members.
 func (o *Operator) ForceFailover(ctx context.Context, cluster topology.Site, unused ...topology.NodeID) (*control.Configuration, error) {
-	if configuration, err := o.Failover(ctx, cluster); !errors.Is(err, control.ErrUnavailable) {
+	if configuration, err := o.promoteCluster(ctx, cluster, true); !errors.Is(err, control.ErrUnavailable) {
 		return configuration, err
 	}
 	o.discoverMembers(ctx)
@@ -185,6 +193,9 @@ func (o *Operator) prepareSwitchover(ctx context.Context, configuration *control
 	primary, shardCount := configuration.GetPrimary(), configuration.ShardCount
 	if configuration.Clusters[primary.GetPeer()].Rebuilding {
 		return fmt.Errorf("cluster %s is being rebuilt", primary.GetPeer())
+	}
+	if err := configuration.CheckReconciled(primary.GetPeer()); err != nil {
+		return err
 	}
 	for _, cluster := range topology.Clusters {
 		if ledCount := o.countLedShards(ctx, cluster, bootTimeout); ledCount < shardCount {

@@ -22,7 +22,9 @@ type forkBase struct {
 	source        topology.NodeID // Has the catalog of configuration. Zero selects the node that sent it to the Operator.
 	generation    uint32          // The latest that any node has learned of.
 	watermarks    control.NodeWatermarks
-	backlogs      *control.Backlogs // The latest that any node has of the newest generation, or nil.
+	// watermarkNodes are the nodes that supplied watermarks to findForkBase.
+	watermarkNodes []topology.NodeID
+	backlogs       *control.Backlogs // The latest that any node has of the newest generation, or nil.
 	// candidates are the nodes that can vote from the start, because they have no state to merge first.
 	candidates []topology.Node
 	// fullNodes have no space for a Configuration. A new group cannot start while one of its initial voters has none.
@@ -47,6 +49,9 @@ func (o *Operator) findForkBase(ctx context.Context, nodes []topology.NodeID) (f
 		states[node] = state.Configuration
 		if state.LacksSpace {
 			base.fullNodes = append(base.fullNodes, node)
+		}
+		if len(state.Watermarks) > 0 {
+			base.watermarkNodes = append(base.watermarkNodes, node)
 		}
 		base.generation, base.watermarks = max(base.generation, state.Generation), base.watermarks.MergeWatermarks(state.Watermarks)
 		isCurrent := state.Configuration.GetGeneration() == newest.GetGeneration()
@@ -78,8 +83,16 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 	if full := slices.DeleteFunc(slices.Clone(base.fullNodes), func(node topology.NodeID) bool { return !slices.Contains(first.InitialVoters, node) }); len(full) > 0 {
 		return fmt.Errorf("%w on nodes %v; free some and repeat the command; nothing was changed", ErrNoConfigurationSpace, full)
 	}
-	if o.mayHaveOldDisks(ctx, nodes) {
+	current := o.listCurrentNodes(ctx, nodes)
+	if len(current) < len(nodes) {
 		first.RequestCompleteCopy()
+	}
+	// A recovery hears from every voter that will return, and each restarted one may have watermarks as old as the standby's disks.
+	hasCurrentWatermarks := slices.ContainsFunc(base.watermarkNodes, func(node topology.NodeID) bool { return slices.Contains(current, node) })
+	lacksWatermarks := len(base.watermarks) == 0 || first.Pending.Reason == control.ReasonRecovery && !hasCurrentWatermarks
+	// The base of a repeated command has the watermarks of the interrupted one in SeedWatermarks, and its request.
+	if lacksWatermarks && !base.configuration.SkipsEpochs {
+		first.RequestStandbyReconciliation()
 	}
 	first.SeedWatermarks = first.SeedWatermarks.MergeWatermarks(base.watermarks)
 	first.AddStandbyWatermarks(len(base.watermarks) == 0 && len(base.configuration.SeedWatermarks) == 0)
@@ -91,17 +104,16 @@ func (o *Operator) startControlGroup(ctx context.Context, base forkBase, first *
 	return nil
 }
 
-// mayHaveOldDisks reports whether one of nodes has not reached a control group since its start, or does not answer.
+// listCurrentNodes returns those of nodes that answer and have reached a control group since their start. Any other may have old disks.
 // The watermarks of a cluster that was restored from a backup are as old as its logs, so they prove nothing.
-func (o *Operator) mayHaveOldDisks(ctx context.Context, nodes []topology.NodeID) bool {
+func (o *Operator) listCurrentNodes(ctx context.Context, nodes []topology.NodeID) []topology.NodeID {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	checked := controlrpc.CallNodes(nodes, func(node topology.NodeID) error {
+	return controlrpc.CallNodes(nodes, func(node topology.NodeID) error {
 		inventory, err := o.GetInventory(ctx, node)
 		if inventory.LacksWatermarks {
 			return control.ErrUnavailable
 		}
 		return err
 	})
-	return len(checked) < len(nodes)
 }

@@ -2,7 +2,10 @@
 
 package defects_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestSimulatedDisastersCatchDefects(t *testing.T) {
 	t.Parallel()
@@ -27,6 +30,10 @@ func TestSimulatedDisastersCatchDefects(t *testing.T) {
 		}, "TestRestoredShardServesOnlyOnceItHasItsBodies", "a request for a packed body failed"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if strings.HasPrefix(test.testName, "TestSeeded") {
+				test.requireSeededFailure(t, test.testName, test.expectedOutput)
+				return
+			}
 			test.requireTestFailure(t, "./internal/tools/simulation", test.testName, test.expectedOutput)
 		})
 	}

@@ -78,6 +78,22 @@ func TestDeletesAndRevocationsOvertakeQueuedBodies(t *testing.T) {
 	})
 }
 
+func TestDeletesAndRevocationsOvertakeUrgentBodies(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		h.uploadObjects("shipped", 2, photoSize)
+		h.requireConvergence()
+		h.linkRate.SetLimit(1 << 20)
+		for _, name := range h.uploadObjects("urgent", 12, 4<<20) { // They take 48 s.
+			h.revokeGrants(name)
+		}
+		time.Sleep(5 * time.Second)
+
+		h.requireShippedWithin(time.Second, "shipped0", h.deleteObject("shipped0"))
+		h.requireShippedWithin(time.Second, "shipped1", h.revokeGrants("shipped1"))
+		h.requireConvergence()
+	})
+}
+
 func TestHotKeyHasBoundedEntriesAndDelaysNoOther(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		// One entry is unclaimed, one claimed, one shipping and one waiting. A fifth can await its settlement.

@@ -163,7 +163,8 @@ func (w *worker) waitForLink(ctx context.Context, s *shipment, record *object.Re
 	_, stopWatch := w.Shard.WatchContent(s.key, record.Content.Version, func() { time.AfterFunc(replacementCheckDelay, cancelIfSuperseded) })
 	defer stopWatch()
 	cancelIfSuperseded()
-	transfer, err := w.link.BeginTransfer(ctx, byteCount)
+	// On the link, content ranks one class lower, so that offers precede urgent content too.
+	transfer, err := w.link.BeginTransfer(scheduler.WithClass(ctx, min(scheduler.GetClass(ctx)+1, scheduler.ClassMaintenance)), byteCount)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}

@@ -1,17 +1,24 @@
 # client5-04: an edit of a replaced version overtakes the upload that replaced it
 
 - Class: SECURITY
-- State: fixed
+- State: open
 - Found by: an independent test of the clients
-- Test: `TestEditOfReplacedVersionWaitsExceptForItsRevocations` (internal/tools/keysearch)
-- Cost: such an edit waits for the body of the current version, and a standby's read looks for pending offers while its shard has any
+- Test: `TestPeerShowsNoEditFromAfterAVersionsReplacement` (internal/tools/keysearch)
+- Cost: none
+- Known issue: If a version is replaced by a large upload and then tagged or granted by its ID, the other cluster shows it as current with that edit until the upload arrives. A policy that allows reads of the current version by a tag can then serve a version that the primary never served, after a failover until the old primary returns.
 
 A policy allowed anonymous reads of the current version if it had the tag `scan=clean`. A large upload replaced an untagged version, which then got that tag by its ID.
 The primary never served it. The standby did so until the large body arrived, and after a failover for the whole outage. A grant by version ID did the same.
 
-`planUnit` merged every offer that changed only metadata at once, even for the version that the receiver still showed as current.
+**Cause.** `planUnit` merges every offer that changes only metadata at once, even for the version that the receiver still shows as current.
 
-That offer now waits if it has tags or a new grant from after the version's replacement. An ACL that only removes grants still merges at once. The offer is stored as pending,
-and authorization needs both the stored and the edited record, on a standby too. So a revocation by a tag, or by an ACL that also grants, is not delayed.
-Until the offer merges, reads show the earlier tags and ACL, a copy takes those tags, and a rebuild of the sender discards the offer.
-The rule applies from cluster version 3. [Some cases remain](bug-client5-04-intermediate.md).
+**Attempt.** Commit c2f270d3 kept such an edit as a pending offer, and authorized requests against both the stored and the edited record. That stopped the reported cases.
+But a tag, or an ACL that also grants, can be a revocation, and the pending offer was then its only copy. An independent test showed four regressions on real processes:
+
+- Deleting the revoked version made it readable again, because its tombstone replaced the pending offer.
+- A revoked user who owned the missing version regained access after a failover, and could overwrite the ACL.
+- A self-copy published the revoked version until the old primary returned, and a rebuild did so for good.
+- The waiting grant made the missing body urgent, which delayed [other revocations](bug-fix29-01.md).
+
+Undoing a revocation is worse than showing early a version that its owner has chosen to share, so the change was reverted.
+It also left a version that is uploaded, replaced and edited while an earlier backlog ships: if that waited for its replacement, a key whose every version is edited would never ship.

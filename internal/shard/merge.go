@@ -82,8 +82,6 @@ type OfferEffect struct {
 	Changed  object.Registers // If empty, the offer needs no log write.
 	mustShip bool
 	shown    *object.Record // See evaluateHistory.
-	// isReplacedEdit marks an offer that waits although the receiver has its content. See deferReplacedEdit.
-	isReplacedEdit bool
 }
 
 // evaluateOffer loads row, and decides the effect of offer. It also returns the merged record.

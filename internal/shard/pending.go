@@ -8,7 +8,7 @@ import (
 
 //msgp:vartuple pendingUnit
 
-// Offers that cannot merge for want of a body are stored as pending, if a pull brought them, or their unit removes a version or defers an edit. Reads still return the
+// Offers that cannot merge for want of a body are stored as pending, if a pull brought them, or their unit removes a version or defers a key edit. Reads still return the
 // local record, but authorization also sees the merged one, as do write conditions after a pull. A pending version can be the target of a key edit, and the
 // current version never falls beneath it. An offer counts only while it would change its record, and its row is collected with the tombstones.
 
@@ -42,7 +42,7 @@ func (m *Merge) planPending(source view, unit Unit, effects []OfferEffect) (*pen
 	for index, effect := range effects {
 		offer := &m.Offers[unit.Start+index]
 		removesVersion := effect.Changed.Has(object.ContentRegister) && offer.mayRemoveVersion()
-		mustStore = mustStore || removesVersion || effect.isReplacedEdit || effect.Outcome == OutcomeWaiting && !offer.Key.IsObjectOrVersion()
+		mustStore = mustStore || removesVersion || effect.Outcome == OutcomeWaiting && !offer.Key.IsObjectOrVersion()
 	}
 	isWaiting := slices.ContainsFunc(effects, func(effect OfferEffect) bool { return !effect.Outcome.IsSettled() })
 	if !isWaiting || !mustStore || slices.Contains(effects, OfferEffect{Outcome: OutcomeNeedLowerVersions}) {
@@ -174,20 +174,6 @@ func (s *Shard) MayHavePending() bool { return s.published.Load().PendingCount >
 // FindPending returns the result that GetRecord will have for key once its pending offers have merged,
 // or nil if they do not change it. The record is not visible if they remove the content.
 func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
-	return s.readPending(key, func(source view, plan *unitPlan) (*object.Record, error) {
-		record, err := selectPendingRecord(source, plan, key)
-		if err == nil && record != nil && record.HasContent() {
-			err = plan.deriveKeyEdits(source, record)
-		}
-		if err == nil && record != nil && key.IsCurrentVersion() && isAbove(record, &plan.present.Record) {
-			err = plan.restrictToPresentEdit(source, record)
-		}
-		return record, err
-	})
-}
-
-// readPending calls selectRecord with the plan of the pending offers of key. It returns nil if there are none.
-func (s *Shard) readPending(key object.Key, selectRecord func(view, *unitPlan) (*object.Record, error)) (*object.Record, error) {
 	if !s.MayHavePending() {
 		return nil, nil
 	}
@@ -207,7 +193,11 @@ func (s *Shard) readPending(key object.Key, selectRecord func(view, *unitPlan) (
 	if plan == nil {
 		return nil, err
 	}
-	return selectRecord(source.view, plan)
+	record, err := selectPendingRecord(source.view, plan, key)
+	if err == nil && record != nil && record.HasContent() {
+		err = plan.deriveKeyEdits(source.view, record)
+	}
+	return record, err
 }
 
 // findPending is FindPending without the effect of key edits, for callers that need only the content.

@@ -153,9 +153,6 @@ func (m *Merge) planUnit(s *Shard, source cursorSource, unit Unit) ([]OfferEffec
 	case slices.Contains(plan.effects, OfferEffect{Outcome: OutcomeNeedEditTarget}):
 		plan.deferKeyEdits(OutcomeNeedEditTarget, false)
 	}
-	if isCurrentMissing && !isCurrentUnknown { // Otherwise planPending stores nothing, and a revocation would wait too.
-		plan.deferReplacedEdit(unit.Floor)
-	}
 	return plan.effects, nil
 }
 
@@ -282,11 +279,6 @@ func (m *Merge) mergeUnit(tx *transaction, unit Unit, outcomes []Outcome) error 
 		for index := range offers {
 			switch {
 			case offers[index].Key.IsObjectOrVersion() != isVersion:
-			case effects[index].isReplacedEdit && effects[index].Changed != 0:
-				outcomes[index] = effects[index].Outcome
-				if err := m.mergeWithoutTags(tx, &offers[index]); err != nil {
-					return err
-				}
 			case !effects[index].Outcome.IsSettled():
 				outcomes[index] = effects[index].Outcome
 				if err := m.mergeInheritedRegisters(tx, &offers[index]); err != nil {

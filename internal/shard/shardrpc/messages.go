@@ -45,7 +45,7 @@ type ObjectReply struct {
 	Record   *object.Record // May be a tombstone; nil if the key has no record.
 	Packed   *pack.Address  // Replaces Body if that is packed.
 	Pull     PullResult
-	Pending  *object.Record // The result of shard.Shard.FindPending, or of FindPendingEdit on a standby.
+	Pending  *object.Record // The result of shard.Shard.FindPending.
 	Unpulled *object.Record // The record before the pull, if the read waited for one.
 	Body     []byte         `msg:"-"` // The inline body, which follows the message.
 	// Payload holds Body. The receiver may pass it to transport.ReleasePayload.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
 	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/tools/s3client"
@@ -33,83 +32,32 @@ func (e *execution) runSteps(steps history) {
 }
 
 // getAnonymousStatus returns the status code of an anonymous HEAD request to cluster B, which starts no pull.
-func (e *execution) getAnonymousStatus(id object.VersionID) int {
+func (e *execution) getAnonymousStatus() int {
 	request, response := &s3client.Request{Method: http.MethodHead, Bucket: bucketName, Key: keyName}, new(s3client.Response)
-	if id != object.CurrentVersionID {
-		request.Query = "versionId=" + e.getKey().FormatVersionID(id)
-	}
 	require.NoError(e.t, e.clusters[topology.ClusterB].clients[anonymousName].Do(request, response))
 	return response.Header.StatusCode()
 }
 
-func TestEditOfReplacedVersionWaitsExceptForItsRevocations(t *testing.T) {
+func TestPeerShowsNoEditFromAfterAVersionsReplacement(t *testing.T) {
 	for name, test := range map[string]struct {
-		history                string
-		allowedLabel, expected int
+		history      string
+		allowedLabel int
 	}{
-		"tag":                         {"enable put-private | put-chunked-private tag@2", 3, http.StatusForbidden},
-		"grant":                       {"enable put-private | put-chunked-private set-public@2", 0, http.StatusForbidden},
-		"tag beneath an allowed body": {"enable put-private | put-chunked-public tag@2", 3, http.StatusForbidden},
-		"grant beneath a null":        {"enable put-private suspend | put-chunked-public set-public@2", 0, http.StatusForbidden},
-		"grant to a null":             {"put-private enable | put-chunked-public set-public@2", 0, http.StatusForbidden},
-		"grant beneath a removal":     {"enable put-private | put-private set-public@2 put-chunked-public delete@2", 0, http.StatusForbidden},
-		"revocation":                  {"enable put-public | put-chunked-public set-private@2", 0, http.StatusForbidden},
-		"revocation beside a tag":     {"enable put-public | put-chunked-public tag@2 set-private@2", 0, http.StatusForbidden},
-		"revocation by a tag":         {"enable put-private tag | put-chunked-private tag@2", 2, http.StatusForbidden},
-		"revocation within a grant":   {"enable put-public | put-chunked-public set-guest@2", 0, http.StatusForbidden},
-		"grant that the edit keeps":   {"enable put-public | put-chunked-public tag@2", 0, http.StatusOK},
-		"grant before the upload":     {"enable put-private | set-public@1 put-chunked-public", 0, http.StatusOK},
-		"tag before the upload":       {"enable put-private | tag@1 put-chunked-public", 2, http.StatusOK},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				e := startUndrainedHistory(t, test.history, test.allowedLabel)
-				for _, steps := range []string{"to-standby@1", "failover", "failover", "failover"} {
-					e.runSteps(parseHistory(steps))
-					shown := e.readVersions(topology.ClusterB)
-					if len(shown) != 1 || shown[0].body != 1 {
-						t.Fatalf("after %q, cluster B holds %v, expected only the first upload", steps, shown)
-					}
-					for _, id := range []object.VersionID{object.CurrentVersionID, shown[0].id} {
-						if status := e.getAnonymousStatus(id); status != test.expected {
-							t.Errorf("after %q, a HEAD of version %v in cluster B has status %d, expected %d", steps, id.Version, status, test.expected)
-						}
-					}
-				}
-				if e.finishReplication(); e.violation != nil {
-					t.Errorf("the history violates %s: %s", e.violation.property, e.violation.detail)
-				}
-			})
-		})
-	}
-}
-
-// Unlike a pending offer, the stored ACL survives a rebuild of the sender.
-func TestRevocationIsStoredWhileTagsOfReplacedVersionWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		e := startUndrainedHistory(t, "enable put-public | put-chunked-public tag@2 set-private@2 to-standby@1", 0)
-		if shown := e.readVersions(topology.ClusterB); len(shown) != 1 || shown[0].isPublic() || shown[0].tags != 0 {
-			t.Errorf("cluster B holds %v, expected one private version without tags", shown)
-		}
-	})
-}
-
-// The second upload follows the end of the backlog, so its unit omits the third.
-func TestIntermediateVersionLacksGrantFromAfterItsReplacement(t *testing.T) {
-	for name, steps := range map[string]string{
-		"arrives with the grant":   "put-private put-chunked-private set-public@2 to-standby@1",
-		"arrives before the grant": "put-private to-standby@1 put-chunked-private send set-public@2 to-standby@2",
+		"tag":   {"enable put-private | put-chunked-private tag@2 to-standby@1", 3},
+		"grant": {"enable put-private | put-chunked-private set-public@2 to-standby@1", 0},
+		// The second upload follows the end of the backlog, so its unit omits the third.
+		"intermediate version": {"enable | put-deferred-private send put-private put-chunked-private set-public@2 to-standby@1", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var violation error
 			synctest.Test(t, func(t *testing.T) {
-				e := startUndrainedHistory(t, "enable | put-deferred-private send "+steps, 0)
-				if e.getAnonymousStatus(object.CurrentVersionID) == http.StatusOK {
+				e := startUndrainedHistory(t, test.history, test.allowedLabel)
+				if e.getAnonymousStatus() == http.StatusOK {
 					violation = fmt.Errorf("cluster B serves the current version of %v, but cluster A never had a public one", e.readVersions(topology.ClusterB))
 				}
 				e.finishReplication()
 			})
-			knownbug.ExpectFailure(t, "client5-04-intermediate", violation)
+			knownbug.ExpectFailure(t, "client5-04", violation)
 		})
 	}
 }

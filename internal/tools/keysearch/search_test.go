@@ -63,7 +63,6 @@ var spaces = []space{
 	{"bound-grantees", []string{"put-guest"}, "put-public+guest bound-set-guest guest-set-public+guest", bounds{3, 2, 2}},
 	{"bound-copies", []string{"enable put-public+guest"}, "copy-private copy-public+guest bound-copy-public dated-copy-public", bounds{2, 1, 2}},
 	{"null-removals", []string{"enable put-private suspend"}, "put-deferred-private delete@null copy-public", bounds{4, 3, 1}},
-	{"replaced-edits", []string{"enable put-guest", "enable put-public suspend"}, "put-deferred-private tag@2 set-public@2 set-private@2 delete@1", bounds{3, 3, 1}},
 }
 
 // mixedSpace is too wide for anything but a sample.

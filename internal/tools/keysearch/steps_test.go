@@ -120,7 +120,6 @@ func defineSteps() history {
 		addStep(step{action: actionSetTags, position: position}, "tag@%d", position)
 		addStep(step{action: actionSetACL, position: position}, "set-private@%d", position)
 		addStep(step{action: actionSetACL, position: position, acl: aclPublic}, "set-public@%d", position)
-		addStep(step{action: actionSetACL, position: position, acl: aclGuest}, "set-guest@%d", position)
 		addStep(step{action: actionDeliver, position: position}, "to-primary@%d", position)
 		addStep(step{action: actionDeliver, position: position, isFromPrimary: true}, "to-standby@%d", position)
 	}

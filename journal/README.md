@@ -116,7 +116,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (internal/tools/simulation) |
-| [client5-04-intermediate](bug-client5-04-intermediate.md) | SECURITY | open | `TestIntermediateVersionLacksGrantFromAfterItsReplacement` (internal/tools/keysearch) |
+| [client5-04](bug-client5-04.md) | SECURITY | open | `TestPeerShowsNoEditFromAfterAVersionsReplacement` (internal/tools/keysearch) |
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
@@ -231,7 +231,6 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [23.4](bug-23.4.md) | SECURITY | fixed | `TestProtocol/TagConditionsIgnoreCase` (test/protocol) |
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
-| [client5-04](bug-client5-04.md) | SECURITY | fixed | `TestEditOfReplacedVersionWaitsExceptForItsRevocations` (internal/tools/keysearch) |
 | [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
@@ -250,6 +249,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix20-grantee-copy](bug-fix20-grantee-copy.md) | SECURITY | fixed | `TestGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
 | [fix23-01](bug-fix23-01.md) | SECURITY | fixed | `TestBucketThatIsMergedAfterAWriteOffIsNotPublic` (internal/control) |
 | [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (internal/tools/simulation) |
+| [fix29-01](bug-fix29-01.md) | SECURITY | fixed | `TestDeletesAndRevocationsOvertakeUrgentBodies` (internal/replication) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |

@@ -97,9 +97,7 @@ func (c *Configuration) revertDrainResults(site topology.Site, shard topology.Sh
 	}
 	cluster.setCopyCount(shard, seed.CopyCount)
 	for _, record := range c.ListSettledSince(site, seed.Shipped) {
-		if record.State == EpochDrained {
-			cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
-		}
+		cluster.addLostResults(shard, EpochRange{First: record.Epoch, Last: record.Epoch})
 	}
 	return nil
 }

@@ -27,3 +27,18 @@ func TestRebuildGivesUpRetainedCopiesOnlyWithAWriteOff(t *testing.T) {
 		t.Errorf("the cluster has CopyCounts %v and LostResults %v, expected none and epoch 1", rebuilt.CopyCounts, rebuilt.LostResults)
 	}
 }
+
+func TestRebuildLosesTheResultsOfAWrittenOffEpoch(t *testing.T) {
+	const site = topology.ClusterA
+	for _, state := range []EpochState{EpochUndrained, EpochAbandoned} {
+		c := &Configuration{
+			FormatVersion: FormatVersion, ClusterVersion: release.VersionKeyUnits, ShardCount: 2, Epoch: 2,
+			Epochs:   []EpochRecord{{Epoch: 1, State: state, WrittenOffShards: []topology.ShardID{1}}, {Epoch: 2}},
+			Clusters: map[topology.Site]*Cluster{site: {Incarnation: 1}, site.GetPeer(): {Incarnation: 1}},
+		}
+		rebuild := RebuildCluster{Cluster: site, Incarnation: 1, Nodes: newNodes(site, 3, 3), WriteOff: true}
+		if lost := require.Value(c.Apply(rebuild, time.Time{})).Clusters[site].LostResults; !lost[0].Contains(1) || !lost[1].Contains(1) {
+			t.Errorf("with an %s epoch, LostResults is %v, expected epoch 1 on both shards", state, lost)
+		}
+	}
+}

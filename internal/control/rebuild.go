@@ -34,6 +34,7 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	case slices.ContainsFunc(r.Nodes, func(node topology.Node) bool { return node.ID.GetSite() != r.Cluster }):
 		return newInvalidError("every new node must belong to cluster %s", r.Cluster)
 	}
+	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, DrainDates{}, now)
 	for shard := topology.ShardID(0); int(shard) < c.ShardCount && c.ClusterVersion >= release.VersionKeyUnits; shard++ {
 		if err := c.revertDrainResults(r.Cluster, shard, ReplicaState{}, r.WriteOff); err != nil {
 			return err
@@ -41,7 +42,6 @@ func (r RebuildCluster) apply(c *Configuration, now time.Time) error {
 	}
 	lostResults := c.Clusters[r.Cluster].LostResults
 	c.AwaitedNodes = nil // The cluster that waits for them is never the primary.
-	c.settleEpochs(r.Cluster, c.Epoch, EpochAbandoned, DrainDates{}, now)
 	for _, node := range c.ListNodes(r.Cluster) {
 		c.retireNode(node.ID)
 	}

@@ -19,7 +19,7 @@ func TestSimulationCatchesDefectsOfPurgesAndUploads(t *testing.T) {
 		}, "lacks the acknowledged part"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.requireTestFailure(t, "./internal/tools/simulation", "TestPurgesAndUploadsAcrossEpochs", test.expectedOutput)
+			test.requireSeededFailure(t, "TestPurgesAndUploadsAcrossEpochs", test.expectedOutput)
 		})
 	}
 }

@@ -9,7 +9,7 @@ func TestSimulationCatchesPullThatDoesNotWaitForItsMerge(t *testing.T) {
 		"internal/replication/puller.go",
 		"outcomes, err := p.worker.mergeOffers(ctx, &header{UsesPacks: false}, merge, data)",
 		"var outcomes []byte; go p.worker.mergeOffers(p.worker.context, &header{}, merge, data)",
-	}.requireTestFailure(t, "./internal/tools/simulation", "TestSeededPullsNeverRegress", "reads neither lag nor regress")
+	}.requireSeededFailure(t, "TestSeededPullsNeverRegress", "reads neither lag nor regress")
 }
 
 func TestReplicationTestsCatchDefects(t *testing.T) {

@@ -47,7 +47,7 @@ func TestSimulationCatchesDefectsOfVersioning(t *testing.T) {
 		"a revocation spares the versions that drain in": {keyEditOmitsACL, "has the ACL"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.requireTestFailure(t, "./internal/tools/simulation", "TestVersionsAcrossEpochs", test.expectedOutput)
+			test.requireSeededFailure(t, "TestVersionsAcrossEpochs", test.expectedOutput)
 		})
 	}
 }

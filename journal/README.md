@@ -109,7 +109,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | ID | Class | State | Test |
 |---|---|---|---|
 | [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | open | `TestControlVotersOnBackupsWaitForStoppedNodes` (internal/tools/simulation) |
-| [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | open | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation) |
+| [admin5-03-forced](bug-admin5-03-forced.md) | LOSS | open | `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks` (internal/tools/simulation) |
 | [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
@@ -168,6 +168,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin4-05](bug-admin4-05.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [admin5-01](bug-admin5-01.md) | LOSS | fixed | `TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered` (internal/tools/simulation), `TestLogIDSeparatesControlGroupsOfOneGeneration` (internal/control) |
 | [admin5-03](bug-admin5-03.md) | LOSS | fixed | `TestEmptyStandbyIsNotPromotedAfterTheLossOfAllWatermarks` (internal/tools/simulation), `TestStandbyGetsImpliedWatermarksUnlessItsShardsMayBeNew` (internal/control) |
+| [admin5-03-backup](bug-admin5-03-backup.md) | LOSS | fixed | `TestOldStandbyIsNotPromotedAfterTheLossOfAllWatermarks`, `TestOldStandbyIsReconciledAfterAForcedFailoverWithoutWatermarks`, `TestIntactStandbyDrainsAfterAForcedFailoverWithoutWatermarks`, `TestForcedFailoverPromotesAnUnreconciledStandby` (internal/tools/simulation) |
 | [admin5-04](bug-admin5-04.md) | LOSS | fixed | `TestPurgeSelectsANodeThatChecksThePolicy` (internal/admin), `TestRestoreChecksItsBucketsBeforeItCallsANode` (internal/admin) |
 | [apps-08](bug-apps-08.md) | LOSS | fixed | `TestAbandonedWriteIsNotDeliveredJustAfterAStart` (internal/deploy) |
 | [client2-02](bug-client2-02.md) | LOSS | fixed | `TestEndpointRevealsThatAHeldStreamWasAbandoned` (internal/tools/devcluster) |
@@ -320,6 +321,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix28-02](bug-fix28-02.md) | WRONG | fixed | `TestHeaderEditFailsIfItsPullReplacesTheNamedVersion` (internal/tools/simulation) |
 | [fix28-03](bug-fix28-03.md) | WRONG | fixed | `TestBacklogIsKeptUntilTheReceiverHasItsFirstWatermarks` (internal/replication) |
 | [fix3-04](bug-fix3-04.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
+| [fix30-01](bug-fix30-01.md) | WRONG | fixed | `TestRebuildLosesTheResultsOfAWrittenOffEpoch` (internal/control) |
 | [fix4-02](bug-fix4-02.md) | WRONG | fixed | `TestPurgesMoveADateAtMostOneSecondAhead` (internal/shard) |
 | [fix6-03](bug-fix6-03.md) | WRONG | fixed | `TestSettledKeyDoesNotHideASimilarKeyOfAnotherBucket` (internal/replication) |
 | [forced-empty](bug-forced-empty.md) | WRONG | fixed | `TestEmptyClusterCannotBeForced` (internal/tools/simulation) |
@@ -457,6 +459,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-11](bug-ci-11.md) | PROMISE | fixed | `TestAutomaticFailover`, `TestRepairLeavesNearlyFullDisksWritable` (test/operation), `TestCutLinkLooksTheSameFromEverySite` (test/monitoring) |
 | [ci-12](bug-ci-12.md) | PROMISE | fixed | `TestOutageWithSecondFailoverDuringTheDrain` (test/interop), `TestOldAndEmptyDisksFailNoRequestToOtherNodes` (test/scenario) |
 | [ci-13](bug-ci-13.md) | PROMISE | fixed | `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
+| [ci-14](bug-ci-14.md) | PROMISE | fixed | `TestSimulatedDisastersCatchDefects` (test/defects) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |

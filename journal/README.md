@@ -113,6 +113,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
+| [fix31-01](bug-fix31-01.md) | LOSS | open | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge` (internal/multiraft) |
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (internal/tools/simulation) |
@@ -128,6 +129,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [client4-04-saturated](bug-client4-04-saturated.md) | HANG | open | `TestNodeWithSaturatedHandshakesStaysUp` (internal/deploy) |
 | [drain-K21-versioned](bug-drain-K21-versioned.md) | HANG | open | `TestLostBodyInACompleteCopyDoesNotBlockVersionedExpiry` (internal/tools/simulation) |
 | [fix20-03-unshipped](bug-fix20-03-unshipped.md) | HANG | open | `TestMergeReadsFewVersionsAboveCopiedNullVersion` (internal/shard) |
+| [fix31-02](bug-fix31-02.md) | HANG | open | `TestUrgentBodyShipsWhileSmallUploadsOverloadTheLink` (internal/replication) |
 | [fix8-02-local-copies](bug-fix8-02-local-copies.md) | HANG | open | `TestRemovedSiblingsAddFewRowsForLocalCopies` (internal/shard) |
 | [storage-K15](bug-storage-K15.md) | HANG | open | `TestRetainedCopiesLeaveRoomForLiveObjects` (internal/tools/simulation) |
 | [units-06](bug-units-06.md) | HANG | open | `TestSelfCopyThatKeepsBeingReplacedShipsDuringADrain` (internal/replication) |

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
+	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -296,5 +298,36 @@ func TestDamageAfterTheLastEntryOfAnIdleShardStopsNothing(t *testing.T) {
 		}
 		c.start(threeNodes...)
 		c.verify(threeNodes...)
+	})
+}
+
+// Without watermarks the two old disks repeat a term of node2, whose different entries then match theirs.
+func TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		time.Sleep(time.Second)
+		c.crash(threeNodes...)
+		backups := map[topology.NodeID]*vfs.MemFS{node0: c.copyDisk(node0), node1: c.copyDisk(node1)}
+		c.start(threeNodes...)
+		c.write(10)
+		c.verify(threeNodes...)
+		time.Sleep(time.Second)
+		c.crash(threeNodes...)
+		clear(c.voterMarks)
+		maps.DeleteFunc(c.acknowledged, func(index uint64, _ string) bool { return index > 0 }) // The rollback loses these.
+		for id, backup := range backups {
+			c.nodes[id].disk = backup
+		}
+		c.start(node0, node1)
+		c.write(30)
+		c.start(node2)
+		time.Sleep(20 * time.Second)
+
+		var violation error
+		expected, returned := require.Value(getListMachine(c.getGroup(node0)).readItems()), require.Value(getListMachine(c.getGroup(node2)).readItems())
+		if len(returned) == len(expected) && !slices.Equal(returned, expected) {
+			violation = fmt.Errorf("node2 has caught up to %d items, which differ from those of node0", len(expected))
+		}
+		knownbug.ExpectFailure(c.t, "fix31-01", violation)
 	})
 }

@@ -396,6 +396,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [apps-04](bug-apps-04.md) | HANG | fixed | `TestReplacedProcessHoldsNoRequest` (internal/deploy) |
 | [apps-07](bug-apps-07.md) | HANG | fixed | `TestRefusalForOverloadIsNotRepeated` (internal/deploy), `TestUnavailableShardAsksForNoRepetition` (internal/tools/simulation) |
 | [batch-size](bug-batch-size.md) | HANG | fixed | `TestRecordsThatExceedOneCommandShip` (internal/replication) |
+| [ci-15](bug-ci-15.md) | HANG | fixed | `TestCrashDoesNotGiveAMovedReplicasTableToALaterIncarnation` (internal/multiraft) |
 | [client2-03](bug-client2-03.md) | HANG | fixed | `TestReplacedProcessFollowsThePrimary`, `TestReplacedProcessEndsRequestToFrozenNodeAndExits`, `TestReplacedProcessKeepsRequestToResumedNode` (internal/deploy) |
 | [client3-01](bug-client3-01.md) | HANG | fixed | `TestMergeOfAnEditedKeyReadsFewVersions` and `TestSettledChangesEqualAFullSettlement` (internal/shard) |
 | [client4-01](bug-client4-01.md) | HANG | fixed | `TestDistantClusterIsFollowed`, `TestReplacedProcessFollowsADistantCluster`, `TestBuiltInChecksResumeOnceANodeIsFast` (internal/deploy) |

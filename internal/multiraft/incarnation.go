@@ -88,6 +88,12 @@ func (h *Host) convergeReplica(assignment Assignment) (group *Group, err error) 
 		group = nil
 	}
 	if group == nil {
+		// A replica that has moved away was dropped without a flush. A crash must not give its table to one of a later incarnation.
+		if assignment.Incarnation > 0 {
+			if err := h.options.Store.Flush(); err != nil {
+				return nil, err
+			}
+		}
 		stored := newStoredReplica(assignment.InitialReplicas)
 		if !isSeed {
 			stored.hardState.Term = getInitialTerm(assignment.Incarnation)

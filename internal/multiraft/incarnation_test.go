@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,5 +69,25 @@ func TestSeedThatRestartedDoesNotStartTheIncarnation(t *testing.T) {
 		c.assign(threeNodes...)
 		c.waitForLeader(threeNodes[0])
 		c.verify(threeNodes...)
+	})
+}
+
+func TestCrashDoesNotGiveAMovedReplicasTableToALaterIncarnation(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.write(20)
+		c.verify(threeNodes...)
+		c.check(c.getHost(node1).options.Store.Flush())
+		c.getHost(node1).SetGroups(nil)
+		c.waitUntil("node1 has dropped its table", func() bool { return len(c.getHost(node1).options.Store.ListTables()) == 0 })
+
+		c.crash(node0, node2)
+		c.assignment.Incarnation++
+		c.assign(threeNodes...)
+		time.Sleep(time.Second)
+		c.crash(node1)
+		c.start(node1)
+		if length := getListMachine(c.getGroup(node1)).published.Load(); length != 0 {
+			c.t.Errorf("the new incarnation's replica has %d items of the earlier one, expected none", length)
+		}
 	})
 }

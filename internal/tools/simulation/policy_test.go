@@ -27,15 +27,17 @@ const (
 // revocationLoad revokes access to the keys 0, 1, 2 and so on by bucket policy, while it reads and writes them through every node.
 type revocationLoad struct {
 	*deployment
-	mutex     sync.Mutex
-	revokedAt []time.Time // When the revocation of each key was acknowledged.
+	mutex      sync.Mutex
+	revokedAt  []time.Time   // When the revocation of each key was acknowledged.
+	hasRevoked chan struct{} // Closed at the first acknowledgement.
 }
 
-// startRevocationLoad checks every answer until the returned function is called.
+// startRevocationLoad returns once a revocation is acknowledged, since faults may prevent all later ones.
+// It checks every answer until the returned function is called.
 func (d *deployment) startRevocationLoad(seed uint64) (stop func()) {
 	options := d.makeWorkloadOptions(policyBucket, drawBodySize)
 	d.createBucket(require.Value(workload.NewDriver(options)))
-	load := &revocationLoad{deployment: d}
+	load := &revocationLoad{deployment: d, hasRevoked: make(chan struct{})}
 	ctx, cancel := context.WithCancel(d.t.Context())
 	var clients []*s3client.Client
 	var running sync.WaitGroup
@@ -46,11 +48,14 @@ func (d *deployment) startRevocationLoad(seed uint64) (stop func()) {
 		running.Go(func() { load.accessKeys(ctx, endpoint, client, random) })
 	}
 	running.Go(func() { load.revokeKeys(ctx, clients) })
+	select {
+	case <-load.hasRevoked:
+	case <-time.After(commandTimeout):
+		d.t.Errorf("no revocation by policy was acknowledged within %v without faults", commandTimeout)
+	}
 	return func() {
 		cancel()
-		if running.Wait(); len(load.revokedAt) == 0 {
-			d.t.Error("no revocation by policy was acknowledged")
-		}
+		running.Wait()
 	}
 }
 
@@ -75,7 +80,9 @@ func (l *revocationLoad) revokeKeys(ctx context.Context, clients []*s3client.Cli
 			continue
 		}
 		l.mutex.Lock()
-		l.revokedAt = append(l.revokedAt, time.Now())
+		if l.revokedAt = append(l.revokedAt, time.Now()); len(l.revokedAt) == 1 {
+			close(l.hasRevoked)
+		}
 		l.mutex.Unlock()
 		time.Sleep(revocationInterval)
 	}

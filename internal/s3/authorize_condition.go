@@ -29,7 +29,7 @@ func (r *request) authorizeIfMatch(key string, id object.VersionID, etag string)
 	if !r.isAllowed(r.bucket, access{action: policy.GetObject, key: key, versionID: id, isImplied: true, isPreliminary: true}) {
 		return errAccessDenied
 	}
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+	if err := r.beginDependentRead(); err != nil {
 		return err
 	}
 	record, err := r.server.gateway.HeadVersion(r.server.ctx, r.bucket, key, id)

@@ -223,10 +223,9 @@ func (r *request) copyRange(stored *gateway.Object, selected byteRange, claim ch
 
 // readCopySource returns the source if the user may read it and its conditions hold.
 func (r *request) readCopySource(source *copySource) (stored *gateway.Object, canReadTags bool, err error) {
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+	if err := r.beginDependentRead(); err != nil {
 		return nil, false, err
 	}
-	r.recordDrainState()
 	bucket, err := r.server.gateway.ResolveBucket(r.server.ctx, source.bucketName)
 	if err != nil {
 		return nil, false, err

@@ -136,6 +136,7 @@ func (r *request) identifyRequest() (err error) {
 // runOperation makes one attempt. A read is bracketed by lease checks, so that
 // it is labelled primary only if the node was primary throughout.
 func (r *request) runOperation() error {
+	r.role, r.readRole = controlrpc.RoleStatus{}, controlrpc.RoleStatus{} // The lease of an earlier attempt may have ended.
 	if err := r.authorizeBucket(); err != nil {
 		return err
 	}

@@ -28,10 +28,9 @@ func (r *request) readForEdit(needed access) (*object.Record, error) {
 	if conditions.ifMatch == "" && r.Headers.Has("if-match") {
 		return nil, errEmptyIfMatch
 	}
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+	if err := r.beginDependentRead(); err != nil {
 		return nil, err
 	}
-	r.recordDrainState()
 	configuration := r.server.control.GetConfiguration()
 	record, err := r.readRecord(needed)
 	if err != nil {

@@ -193,7 +193,7 @@ func (r *request) readUploadForWrite() (gateway.Upload, error) {
 	if err != nil {
 		return gateway.Upload{}, err
 	}
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+	if err := r.beginDependentRead(); err != nil {
 		return gateway.Upload{}, err
 	}
 	upload, err := r.server.gateway.GetUpload(r.server.ctx, r.bucket, r.key, id)

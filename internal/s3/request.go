@@ -42,6 +42,7 @@ type request struct {
 	versionID  object.VersionID
 	bucket     gateway.Bucket        // Set once resolved.
 	role       controlrpc.RoleStatus // Set by a read or a committed write; otherwise sampled for the response.
+	readRole   controlrpc.RoleStatus // Set by beginDependentRead.
 	errorCode  s3error.Code          // Set by sendError.
 	pulls      gateway.PullRecorder
 	granted    []access // What authorizeAccess has allowed in this attempt.

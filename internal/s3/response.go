@@ -62,9 +62,18 @@ func (r *request) reportLease(lease gateway.Lease) {
 	}
 }
 
-// recordDrainState must precede each read on which a write or its refusal depends.
 func (r *request) recordDrainState() {
 	r.sawUndrained = r.sawUndrained || r.server.control.GetRole().Undrained
+}
+
+// beginDependentRead must precede each read on which a write or its refusal depends.
+func (r *request) beginDependentRead() error {
+	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+		return err
+	}
+	r.readRole = r.server.control.GetRole()
+	r.recordDrainState()
+	return nil
 }
 
 // addVersionsHeader reports the versions of the registers that a read saw or an edit left.
@@ -79,6 +88,9 @@ func (r *request) addVersionsHeader(versions object.Versions) {
 // addCommonHeaders adds the headers that every response has.
 func (r *request) addCommonHeaders() {
 	role := r.role
+	if role == (controlrpc.RoleStatus{}) && r.http.Response.StatusCode() < fasthttp.StatusInternalServerError {
+		role = r.server.control.ConfirmRead(r.readRole) // A refusal describes the cluster that was read.
+	}
 	if role == (controlrpc.RoleStatus{}) {
 		role = r.server.control.GetRole()
 	}

@@ -4,11 +4,11 @@
 - State: fixed
 - Found by: the simulation of procedures, in a full CI run
 - Test: `TestCrashDoesNotGiveAMovedReplicasTableToALaterIncarnation` (internal/multiraft)
-- Cost: a node flushes its index once for each replica that it creates of a restored shard
+- Cost: a node flushes its index before it creates a replica of a restored shard that has just moved away
 
 With seed 34, `shard restore` timed out in about a third of the runs. The shard's replica had moved away from a node, the restore placed it there again, and the node crashed just afterwards.
 
 **Cause.** A replica that moves away drops its table without a flush. After the crash the node had the new incarnation's log and the old table.
 Its high applied index made the other learner, too, wait for the old voters, so neither caught up.
 
-**Fix.** A node flushes its index before it creates a replica of a restored shard, as it already did when it discarded one. This ran only in tests and the simulation, and had no independent test.
+**Fix.** A node flushes its index before it creates a replica of a restored shard, as it already did when it discarded one. An independent test found no hang, but the regression [fix32-03](bug-fix32-03.md).

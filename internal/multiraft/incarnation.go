@@ -89,8 +89,8 @@ func (h *Host) convergeReplica(assignment Assignment) (group *Group, err error) 
 	}
 	if group == nil {
 		// A replica that has moved away was dropped without a flush. A crash must not give its table to one of a later incarnation.
-		if assignment.Incarnation > 0 {
-			if err := h.options.Store.Flush(); err != nil {
+		if assignment.Incarnation > 0 && h.options.Store.HasUnflushedDrop(uint32(assignment.ID)) {
+			if err := h.options.Store.FlushUrgently(); err != nil {
 				return nil, err
 			}
 		}
@@ -121,7 +121,7 @@ func (h *Host) discardGroup(group *Group) error {
 	if err := h.ctx.Err(); err != nil {
 		return err
 	}
-	return h.options.Store.Flush()
+	return h.options.Store.FlushUrgently()
 }
 
 // seedIncarnation returns the first replica of incarnation, which has the state of group.
@@ -163,7 +163,7 @@ func (h *Host) seedIncarnation(group *Group, incarnation uint32) (*Group, error)
 			return err
 		}
 		*stored = *newStoredReplica(stored.state.initialVoters)
-		return h.options.Store.Flush()
+		return h.options.Store.FlushUrgently()
 	})
 }
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -88,6 +89,25 @@ func TestCrashDoesNotGiveAMovedReplicasTableToALaterIncarnation(t *testing.T) {
 		c.start(node1)
 		if length := getListMachine(c.getGroup(node1)).published.Load(); length != 0 {
 			c.t.Errorf("the new incarnation's replica has %d items of the earlier one, expected none", length)
+		}
+	})
+}
+
+// SetGroups runs while the node adopts a configuration, so a paced flush in it would cost the node its lease.
+func TestReplicaOfARestoredShardIsCreatedWithoutAPacedFlush(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		host := c.getHost(node1)
+		incompressible := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+		restored := Assignment{ID: 1, Replicas: threeNodes, InitialReplicas: threeNodes, Incarnation: 1}
+		for _, description := range []string{"a new replica", "a replica that has just moved away"} {
+			host.options.Store.SetMetadata("unflushed", incompressible)
+			start := time.Now()
+			host.SetGroups([]Assignment{c.assignment, restored})
+			if duration := time.Since(start); duration > 0 {
+				c.t.Errorf("creating %s took %v of virtual time, expected none", description, duration)
+			}
+			host.SetGroups([]Assignment{c.assignment})
 		}
 	})
 }

@@ -218,6 +218,14 @@ func (s *Store) SetMetadata(key string, value []byte) { s.trees.SetMetadata(key,
 // Flush makes all earlier commits and log appends durable.
 func (s *Store) Flush() error { return s.trees.Flush() }
 
+// FlushUrgently is Flush at full speed, for a caller that delays requests meanwhile.
+func (s *Store) FlushUrgently() error { return s.trees.FlushUrgently() }
+
+// HasUnflushedDrop reports whether a crash could bring back an earlier table with the given ID.
+func (s *Store) HasUnflushedDrop(id uint32) bool {
+	return s.trees.HasUnflushedDrop(getActiveTreeID(id)) || s.trees.HasUnflushedDrop(getStagingTreeID(id))
+}
+
 // GetDamage returns the ErrDamaged that has stopped the store, or nil. It is set before the read that found the damage returns.
 func (s *Store) GetDamage() error { return s.trees.GetDamage() }
 

@@ -68,6 +68,13 @@ func (s *Store) RequestFlush() {
 // Flush makes all earlier commits, metadata and changes to the set of trees durable.
 func (s *Store) Flush() error { return s.flushAbove(0) }
 
+// FlushUrgently is Flush without pauses, also in a flush that is in progress.
+func (s *Store) FlushUrgently() error {
+	s.urgentFlushCount.Add(1)
+	defer s.urgentFlushCount.Add(-1)
+	return s.Flush()
+}
+
 // flushAbove waits for the flush in progress, and runs another if at least minBytes are then unflushed.
 func (s *Store) flushAbove(minBytes int64) error {
 	s.flushLock <- struct{}{}
@@ -95,7 +102,7 @@ func (s *Store) flushAbove(minBytes int64) error {
 		frozen.tree.dropMemtables(len(frozen.getMemtables()))
 	}
 	s.mutex.Lock()
-	s.dropped = s.dropped[len(f.dropped):]
+	s.dropped, s.droppedIDs = s.dropped[len(f.dropped):], s.droppedIDs[len(f.dropped):]
 	s.mutex.Unlock()
 	s.unflushedBytes.Add(-flushedBytes)
 	s.waitForCompactions()

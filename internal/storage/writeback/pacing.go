@@ -28,6 +28,10 @@ const (
 
 // pauseFlush halves its pause for each eighth of the next flush that has accumulated.
 func (s *Store) pauseFlush() {
+	if s.urgentFlushCount.Load() > 0 {
+		s.pauseWork(0)
+		return
+	}
 	s.pauseWork(maxFlushPause >> max(0, 8*(s.unflushedBytes.Load()-s.flushBytes)/s.flushBytes))
 }
 

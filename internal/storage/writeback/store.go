@@ -73,6 +73,7 @@ type Store struct {
 	unflushedBytes        atomic.Int64
 	isFlushRequested      atomic.Bool
 	manualCompactionCount atomic.Int32
+	urgentFlushCount      atomic.Int32 // Calls of FlushUrgently in progress.
 	sublevelCount         atomic.Int32 // Of level 0, after the latest flush.
 	hasCompactionFailed   atomic.Bool  // For lack of space.
 
@@ -91,6 +92,7 @@ type Store struct {
 	metadata       map[string][]byte
 	lastGeneration generation
 	dropped        []generation // Those whose rows the next flush deletes.
+	droppedIDs     []TreeID     // Those of dropped.
 }
 
 // Open opens or creates a store and starts its background work.
@@ -187,6 +189,13 @@ func (s *Store) OpenTree(id TreeID) *Tree {
 // DropTree deletes a tree, if it exists. Later use of the Tree returns ErrClosed.
 func (s *Store) DropTree(id TreeID) { s.replaceTree(id, func() { delete(s.trees, id) }) }
 
+// HasUnflushedDrop reports whether a crash could bring back an earlier tree with the given ID.
+func (s *Store) HasUnflushedDrop(id TreeID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.droppedIDs, id)
+}
+
 // RenameTree atomically drops the tree with ID to, and gives that ID to the existing tree from.
 func (s *Store) RenameTree(from, to TreeID) {
 	s.replaceTree(to, func() {
@@ -202,7 +211,7 @@ func (s *Store) replaceTree(id TreeID, updateTrees func()) {
 	defer s.mutex.Unlock()
 	if replaced := s.trees[id]; replaced != nil {
 		replaced.close()
-		s.dropped = append(s.dropped, replaced.generation)
+		s.dropped, s.droppedIDs = append(s.dropped, replaced.generation), append(s.droppedIDs, id)
 	}
 	updateTrees()
 }

@@ -79,7 +79,8 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 	}
 	sourceAccess := access{action: policy.GetObject, key: r.key}
 	mayPull := options.condition.IfMatch != "" && r.server.control.GetConfiguration().HasUndrainedEpoch() // selectSelfCopyGrants needs a read to do that.
-	if mayPull || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
+	hasPulled := r.pulls.GetUnpulled() != nil                                                             // By the read in copyVersionOntoItself.
+	if mayPull || hasPulled || r.bucket.Policy != nil || r.bucket.RequiresGrantForOwnership() || r.authorizeAccess(sourceAccess) != nil || source.conditions != (readConditions{}) || options.algorithm != nil {
 		record, err := r.readForEdit(sourceAccess)
 		if err == nil {
 			err = source.conditions.checkRecord(record)
@@ -87,7 +88,7 @@ func (r *request) copyOntoItself(source *copySource, options *copyOptions) (gate
 		if err != nil {
 			return gateway.WriteResult{}, err
 		}
-		if source.hasVersionID && !source.conditions.namesContent() && r.hasPulledOtherContent(record) {
+		if r.hasPulledOtherSource(source, record) {
 			return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 		}
 		if !options.replacesTags {
@@ -131,13 +132,14 @@ func (r *request) copyToOtherKey(source *copySource, options *copyOptions) (gate
 	if err := r.authorizeNewObject(r.Headers, metadata); err != nil {
 		return gateway.WriteResult{}, err
 	}
-	if source.namesReplaced {
+	isSameKey := source.bucketName == r.bucketName && source.key == r.key
+	if source.namesReplaced || isSameKey && r.findUnpulledSource(source) != nil && r.hasPulledOtherSource(source, record) {
 		return gateway.WriteResult{}, gateway.ErrPreconditionFailed
 	}
 	options.algorithm = cmp.Or(options.algorithm, checksum.FindAlgorithm(record.Content.Checksum.Algorithm))
 	var result gateway.WriteResult
 	err = r.copyRange(stored, byteRange{0, record.Content.Size}, options.checksumClaim, func(body gateway.Body) (err error) {
-		if source.bucketName == r.bucketName && source.key == r.key && (!source.hasVersionID || source.namesCurrent) {
+		if isSameKey && (!source.hasVersionID || source.namesCurrent) {
 			metadata.Grants = r.selectSelfCopyGrants(metadata.Grants, source, record)
 			selfCopy := gateway.SelfCopy{Source: record, DrainedThrough: drainedThrough, Edit: r.makeSelfCopyEdit(source, options, record)}
 			result, err = r.reportWrite(r.server.gateway.AddSelfCopy(r.server.ctx, r.bucket, r.key, selfCopy, body, metadata, options.condition))

@@ -55,6 +55,11 @@ func (r *request) hasPulledOtherContent(record *object.Record) bool {
 	return unpulled != nil && unpulled.Content.Version != record.Content.Version
 }
 
+// hasPulledOtherSource is hasPulledOtherContent for a self-copy that identifies record by its version ID alone.
+func (r *request) hasPulledOtherSource(source *copySource, record *object.Record) bool {
+	return source.hasVersionID && !source.conditions.namesContent() && r.hasPulledOtherContent(record)
+}
+
 // selectSelfCopyGrants returns the grants of record if requested only restates those that the request's own pull has replaced.
 func (r *request) selectSelfCopyGrants(requested object.Grants, source *copySource, record *object.Record) object.Grants {
 	if unpulled := r.findUnpulledSource(source); unpulled != nil && requested.Restates(unpulled.ACL.Grants, r.bucket.GetEffectiveOwner(unpulled.Content.Owner)) {
@@ -69,8 +74,8 @@ func (r *request) findUnpulledSource(source *copySource) *object.Record {
 	if unpulled == nil || source.hasVersionID && source.versionID != r.bucket.FormatVersionID(r.key, unpulled.GetVersionID()) {
 		return nil
 	}
-	for _, ifMatch := range [...]string{source.conditions.ifMatch, r.Headers.Get("if-match")} {
-		if (&readConditions{ifMatch: ifMatch}).checkRecord(unpulled) != nil {
+	for _, conditions := range [...]readConditions{source.conditions, {ifMatch: r.Headers.Get("if-match")}} {
+		if conditions.checkRecord(unpulled) != nil {
 			return nil
 		}
 	}

@@ -44,7 +44,7 @@ func (r *request) makeChangeContext(preconditions ...func(current *control.Bucke
 // A change commits only if its bucket is still as in its origin, so the catalog revisions of the origins order the changes of a bucket.
 func (r *request) reportBucketChange() {
 	if origin := r.changeOrigin; origin != nil {
-		r.reportLease(gateway.Lease{Epoch: origin.Epoch, Undrained: origin.HasUndrainedEpoch()})
+		r.reportStepLease(gateway.Lease{Epoch: origin.Epoch, Undrained: origin.HasUndrainedEpoch()})
 		r.addVersionHeader(object.Version{Epoch: origin.Epoch, Sequence: origin.CatalogRevision + 1})
 	}
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,19 +46,18 @@ func deleteObjects(r *request) error {
 	if err != nil {
 		return err
 	}
-	// A refusal of the whole request is a 503, which clients retry. They do not
-	// retry the errors inside a 200.
+	// Clients retry a 5xx of the whole request, but not the errors inside a 200.
 	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
 		return err
 	}
 	results := r.runPermittedDeletions(deletions)
-	if err := r.findCommonRefusal(results); err != nil {
+	if err := r.findServerError(results); err != nil {
 		return err
 	}
 	isQuiet := strings.EqualFold(strings.TrimSpace(document.GetText("Quiet")), "true")
 	xml := r.startXML("DeleteResult")
 	for index, result := range results {
-		r.reportLease(result.Lease)
+		r.reportStepLease(result.Lease)
 		if result.Err != nil {
 			protocolError := r.convertError(result.Err)
 			xml.OpenElement("Error")
@@ -106,14 +106,25 @@ func (r *request) runPermittedDeletions(deletions []gateway.Deletion) []gateway.
 	return results
 }
 
-// findCommonRefusal returns an error if every deletion was refused with a 503.
-func (r *request) findCommonRefusal(results []gateway.DeletionResult) error {
+// findServerError returns the error of the whole request if any deletion failed with a 5xx.
+// It is ErrOutcomeUnknown unless no deletion can have taken effect.
+func (r *request) findServerError(results []gateway.DeletionResult) error {
+	var cause error
+	var description string
+	var mayHaveEffect bool
 	for _, result := range results {
-		if result.Err == nil || r.convertError(result.Err).Code.GetStatus() != http.StatusServiceUnavailable {
-			return nil
+		if result.Err == nil {
+			mayHaveEffect = true
+		} else if protocolError := r.convertError(result.Err); protocolError.Code.GetStatus() >= http.StatusInternalServerError {
+			cause, description = result.Err, protocolError.Message
+			mayHaveEffect = mayHaveEffect || protocolError.Code == s3error.InternalError
 		}
 	}
-	return results[0].Err
+	if cause != nil && mayHaveEffect {
+		// The cause is formatted, not wrapped: it could promise that the request had no effect.
+		return fmt.Errorf("%w: only some keys may be deleted, so repeat the request: %s", gateway.ErrOutcomeUnknown, strings.TrimSuffix(description, "."))
+	}
+	return cause
 }
 
 func (r *request) parseDeletions(elements []s3xml.Element) ([]gateway.Deletion, error) {

@@ -27,7 +27,7 @@ func purgePrefix(r *request) error {
 	xml := r.startXML("PurgeResult")
 	xml.AddInteger("BucketId", int64(r.bucket.ID))
 	for _, result := range results {
-		r.reportLease(result.Lease)
+		r.reportStepLease(result.Lease)
 		xml.AddString("ShardVersion", result.Version.String())
 	}
 	return r.sendXML()

@@ -62,6 +62,16 @@ func (r *request) reportLease(lease gateway.Lease) {
 	}
 }
 
+// reportStepLease is reportLease for a step that may have committed long before the response.
+// The response gives the latest epoch of any step, and says primary only if the node still holds that lease.
+func (r *request) reportStepLease(lease gateway.Lease) {
+	r.sawUndrained = r.sawUndrained || lease.Undrained
+	if lease.Epoch > r.role.Epoch {
+		r.reportLease(lease)
+		r.role = r.server.control.ConfirmRead(r.role)
+	}
+}
+
 func (r *request) recordDrainState() {
 	r.sawUndrained = r.sawUndrained || r.server.control.GetRole().Undrained
 }

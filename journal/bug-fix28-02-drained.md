@@ -5,7 +5,7 @@
 - Found by: an independent test of the fix for client5-01
 - Test: `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload` (internal/tools/simulation)
 - Cost: none
-- Known issue: If the drain delivers an upload or a delete between the read and the copy of `mc cp --attr` in a versioned bucket, the earlier content becomes current again. The upload remains as a noncurrent version. Edit headers with a copy that has no version ID.
+- Known issue: If the drain delivers an upload or a delete between the read and the copy of `mc cp --attr` in a versioned bucket, the earlier content becomes current again. The upload remains as a noncurrent version. Edit headers with one CopyObject request that has no version ID.
 
 Over a link of 4 MB/s, mc did this to 3 of 68 keys. Its HEAD returned the old version while the pull was still running, and the pull ended before the copy.
 

@@ -174,6 +174,22 @@ func (s *Shard) MayHavePending() bool { return s.published.Load().PendingCount >
 // FindPending returns the result that GetRecord will have for key once its pending offers have merged,
 // or nil if they do not change it. The record is not visible if they remove the content.
 func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
+	return s.findPendingRecord(key, false)
+}
+
+// FindEnforcedPending is FindPending for authorization. A standby ignores the pending offers of an object unless
+// it may have enforced some of them as the primary: its reads may lag, but a role change must not undo a denial.
+func (s *Shard) FindEnforcedPending(key object.Key) (*object.Record, error) {
+	return s.findPendingRecord(key, true)
+}
+
+// isEnforcedOnStandby reports whether a pull has brought an offer, or one precedes epoch, which the other cluster owns.
+// The clusters own alternate epochs, so this one may have been the primary since that offer's change.
+func (p *pendingUnit) isEnforcedOnStandby(epoch object.Epoch) bool {
+	return p.PulledVersion != object.Version{} || slices.ContainsFunc(p.Offers, func(offer Offer) bool { return offer.Record.GetLatestVersion().Epoch < epoch })
+}
+
+func (s *Shard) findPendingRecord(key object.Key, mustBeEnforced bool) (*object.Record, error) {
 	if !s.MayHavePending() {
 		return nil, nil
 	}
@@ -188,6 +204,9 @@ func (s *Shard) FindPending(key object.Key) (*object.Record, error) {
 	pending, err := source.loadPending(key)
 	if err != nil {
 		return nil, err
+	}
+	if epoch := source.state.Version.Epoch; mustBeEnforced && !s.ownsEpoch(epoch) && !pending.isEnforcedOnStandby(epoch) {
+		return nil, nil
 	}
 	plan, err := s.evaluatePendingOffers(source, pending.Offers)
 	if plan == nil {

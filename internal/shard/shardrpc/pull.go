@@ -83,13 +83,10 @@ func findDependency(write *shard.Write, method transport.Method) *writeDependenc
 	return nil
 }
 
-// findPending returns the pending record of key, if the request is served by the primary, and then marks the request as
+// findPending returns the pending record of key, if the shard enforces one, and then marks the request as
 // incomplete. A read must precede the lookup of the local record with it, or a merge between the two would hide both.
 func (r *Request) findPending(key object.Key) (*object.Record, error) {
-	if !r.Shard.HoldsEpoch() {
-		return nil, nil
-	}
-	pending, err := r.Shard.FindPending(key)
+	pending, err := r.Shard.FindEnforcedPending(key)
 	if pending != nil {
 		r.pull = PullIncomplete
 	}

@@ -44,11 +44,15 @@ func (b Bucket) recordUnpulled(record *object.Record) {
 }
 
 // HasPulled reports whether any operation waited for a pull.
-func (r *PullRecorder) HasPulled() bool { return r.results.Load() != 0 }
+func (r *PullRecorder) HasPulled() bool {
+	return shardrpc.PullResult(r.results.Load())&^shardrpc.PullSkipped != 0
+}
 
-// IsIncomplete reports whether any operation proceeded without the object that it waited for.
+// IsIncomplete reports whether any operation proceeded without the object that it waited for,
+// or if one waited for a pull and another had to skip its own.
 func (r *PullRecorder) IsIncomplete() bool {
-	return shardrpc.PullResult(r.results.Load())&shardrpc.PullIncomplete != 0
+	results := shardrpc.PullResult(r.results.Load())
+	return results&shardrpc.PullIncomplete != 0 || results == shardrpc.PullMerged|shardrpc.PullSkipped
 }
 
 func (b Bucket) recordPull(result shardrpc.PullResult) {

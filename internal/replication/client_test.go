@@ -38,7 +38,7 @@ func (h *harness) sendWrite(name string, write shard.Write, body []byte) shardrp
 func (h *harness) applyWrite(name string, write shard.Write, body []byte) object.Version {
 	h.t.Helper()
 	reply := h.sendWrite(name, write, body)
-	if reply.Status != shard.StatusApplied || reply.Pull != shardrpc.PullNone {
+	if reply.Status != shard.StatusApplied || reply.Pull&^shardrpc.PullSkipped != shardrpc.PullNone {
 		h.t.Fatalf("the unconditional write of %q has the reply %+v", name, reply)
 	}
 	return reply.Version

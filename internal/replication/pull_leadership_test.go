@@ -81,6 +81,8 @@ type stubPuller func() shardrpc.PullResult
 
 func (stubPuller) ShouldPull(object.Key) bool { return true }
 
+func (stubPuller) IsSkipped(object.Key) bool { return false }
+
 func (p stubPuller) StartPull(object.Key, *object.Record) func() shardrpc.PullResult { return p }
 
 // A paused leader resumes with its pull timed out and its read lease expired, and does not know that it is being replaced.

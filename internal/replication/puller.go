@@ -117,6 +117,9 @@ func (p *puller) ShouldPull(key object.Key) bool {
 	return (p.keys.contains(key) || p.worker.Shard.MayHavePending()) && p.worker.peers.hasReturned(p.worker.ID)
 }
 
+// IsSkipped implements shardrpc.Puller. It does not repeat hasReturned, which may have changed since ShouldPull.
+func (p *puller) IsSkipped(key object.Key) bool { return p.worker.hasUnits() && p.keys.contains(key) }
+
 // StartPull implements shardrpc.Puller.
 func (p *puller) StartPull(key object.Key, local *object.Record) func() shardrpc.PullResult {
 	query := &pullRequest{Epoch: p.epoch, Key: key}

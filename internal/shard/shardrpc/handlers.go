@@ -62,7 +62,7 @@ func (s *Server) handleReadObject(request Request) error {
 	if input.RetainedEpoch != 0 {
 		return replyWithRetained(request, &input, buffer[:])
 	}
-	if isWaiting, err := s.startPullForRead(request, input.Key); isWaiting || err != nil {
+	if isWaiting, err := s.startPullForRead(&request, input.Key); isWaiting || err != nil {
 		return err
 	}
 	pending, err := request.findPending(input.Key)

@@ -17,12 +17,17 @@ const (
 	PullNone       PullResult = 0
 	PullMerged     PullResult = 1 << 0 // The object has every change of the other cluster.
 	PullIncomplete PullResult = 1 << 1 // The record is pending, or the reply is late, or the other cluster is unreachable.
+	// PullSkipped means that the object may lack a change, but its shard in the other cluster has not returned.
+	// It is sent from cluster version 3, because an older gateway would report it as PullMerged.
+	PullSkipped PullResult = 1 << 2
 )
 
 // Puller merges single objects from the other cluster into one shard, ahead of the drain.
 type Puller interface {
 	// ShouldPull reports whether the other cluster has returned and may have a change to key that the shard lacks. It does not block.
 	ShouldPull(key object.Key) bool
+	// IsSkipped reports whether a request for key, for which ShouldPull was false, has the result PullSkipped. It does not block.
+	IsSkipped(key object.Key) bool
 	// StartPull returns a function that waits briefly for the pull of key, or nil if there is
 	// nothing to wait for. local is the shard's record, which may be nil. It does not block.
 	StartPull(key object.Key, local *object.Record) (wait func() PullResult)
@@ -34,20 +39,26 @@ type PullerLookup func(topology.ShardID) Puller
 // SetPullerLookup makes the requests that depend on an object's state use the Puller that lookup returns.
 func (s *Server) SetPullerLookup(lookup PullerLookup) { s.pullerLookup.Store(&lookup) }
 
-// findPuller returns nil unless the record of key may be stale. A request must read the record
-// afterwards: in the other order, the drain could replace it between the two steps.
-func (s *Server) findPuller(id topology.ShardID, key object.Key) Puller {
-	if lookup := s.pullerLookup.Load(); lookup != nil {
-		if puller := (*lookup)(id); puller != nil && puller.ShouldPull(key) {
-			return puller
-		}
+// findPuller returns nil unless the record of key may be stale and can be pulled. If it cannot, request gets PullSkipped.
+// A request must read the record afterwards: in the other order, the drain could replace it between the two steps.
+func (s *Server) findPuller(request *Request, key object.Key) Puller {
+	lookup := s.pullerLookup.Load()
+	if lookup == nil {
+		return nil
+	}
+	puller := (*lookup)(request.ID)
+	if puller == nil || puller.ShouldPull(key) {
+		return puller
+	}
+	if request.pull == PullNone && puller.IsSkipped(key) {
+		request.pull = PullSkipped
 	}
 	return nil
 }
 
 // startPullForRead reports whether the read of key waits for a pull. If so, handleReadObject runs again after it.
-func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bool, err error) {
-	puller := s.findPuller(request.ID, key)
+func (s *Server) startPullForRead(request *Request, key object.Key) (isWaiting bool, err error) {
+	puller := s.findPuller(request, key)
 	if puller == nil || request.pull != PullNone {
 		return false, nil
 	}
@@ -63,7 +74,7 @@ func (s *Server) startPullForRead(request Request, key object.Key) (isWaiting bo
 		request.pull, request.unpulled = wait(), local
 		// A leader that was deposed meanwhile must leave the pull to its successor.
 		submitRead(request, s.readWorkers, s.handleReadObject)
-	}(request)
+	}(*request)
 	return true, nil
 }
 
@@ -103,7 +114,7 @@ func (s *Server) handleDependentWrite(request Request) {
 		request.ReplyError(fmt.Errorf("dependent write with method %d is malformed", dependency.Method))
 		return
 	}
-	puller := s.findPuller(request.ID, dependency.Key)
+	puller := s.findPuller(&request, dependency.Key)
 	if puller == nil && !request.Shard.MayHavePending() {
 		propose(request)
 		return

@@ -31,8 +31,12 @@ func (w *worker) receiveOffers(ctx context.Context, received *header, payload []
 		return nil, err
 	}
 	settle := w.trackOffers(received, merge)
+	deferRemovals := w.trackRemovals(merge)
 	outcomes, err := w.mergeOffers(ctx, received, merge, data)
 	settle(outcomes)
+	if err == nil {
+		err = deferRemovals(outcomes)
+	}
 	if err == nil && len(outcomes) > 0 {
 		err = w.waitForFirstWatermarks(ctx)
 	}

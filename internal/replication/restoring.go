@@ -2,8 +2,11 @@ package replication
 
 import (
 	"context"
+	"slices"
 
+	"github.com/epochstore/epochstore/internal/object"
 	"github.com/epochstore/epochstore/internal/scheduler/wait"
+	"github.com/epochstore/epochstore/internal/shard"
 )
 
 // mayOffer holds back the offers of a restored shard. Its dirty list may name changes that
@@ -22,15 +25,55 @@ func (w *worker) waitUntilReconciled(ctx context.Context) error {
 	return nil
 }
 
-// areUnreadableBodiesWrittenOff reports whether a complete copy to the peer is under way that must not wait for an unreadable body.
+// areUnreadableBodiesWrittenOff reports whether a restore or rebuild of the peer is under way that must not wait for an unreadable body.
 func (w *worker) areUnreadableBodiesWrittenOff() bool {
-	if !w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].HasBodyWriteOff(w.ID) {
-		return false
-	}
-	status, err := w.Shard.GetStatus()
-	return err == nil && status.IsCopying
+	return w.options.GetConfiguration().Clusters[w.cluster.GetPeer()].HasBodyWriteOff(w.ID)
 }
 
 func (w *worker) isReconciled() bool {
 	return w.Shard.IsReconciled(w.Group.GetStatus().GetIncarnation())
+}
+
+// trackRemovals precedes mergeOffers, which overwrites merge. A shard that awaits a complete copy may have served a version that
+// it now lacks. The removal of that version merges at once, but deferRemovals keeps it in the sender's backlog, for which the copy waits.
+func (w *worker) trackRemovals(merge *shard.Merge) (deferRemovals func(outcomes []byte) error) {
+	if cluster := w.options.GetConfiguration().Clusters[w.cluster]; len(merge.Units) == 0 || !cluster.AwaitsCopy(w.ID) && !cluster.Reconciling {
+		return func([]byte) error { return nil }
+	}
+	offers, units := slices.Clone(merge.Offers), slices.Clone(merge.Units)
+	return func(outcomes []byte) error {
+		for _, unit := range units {
+			if err := w.deferUnitRemovals(offers[unit.Start:unit.End], outcomes[unit.Start:unit.End]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// deferUnitRemovals answers shard.OutcomeWaiting to each removal that follows the current version, while a higher one lacks its body.
+// Any version from after the removal ends the wait. A self-copy causes none, because it cannot be pinned and so may never arrive.
+func (w *worker) deferUnitRemovals(offers []shard.Offer, outcomes []byte) error {
+	first := slices.Index(outcomes, byte(shard.OutcomeNeedContentFirst))
+	if first < 0 || offers[first].Record.Content.Source != nil {
+		return nil
+	}
+	current, err := w.Shard.GetRecord(offers[first].Key.GetObjectKey().MakeVersionKey(object.CurrentVersionID))
+	if err != nil {
+		return err
+	}
+	var currentVersion object.Version
+	if current != nil && current.IsVisible() {
+		if object.CompareVersions(&offers[first].Record, current) <= 0 {
+			return nil
+		}
+		currentVersion = current.Content.Version
+	}
+	for index := range offers {
+		content := &offers[index].Record.Content
+		if content.Deleted && offers[index].Key.IsObjectOrVersion() && content.Version.After(currentVersion) && shard.Outcome(outcomes[index]).IsSettled() {
+			outcomes[index] = byte(shard.OutcomeWaiting)
+		}
+	}
+	return nil
 }

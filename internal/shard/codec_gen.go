@@ -1103,8 +1103,8 @@ func (z *CollectTombstones) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Collected) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.IsCopied)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1120,6 +1120,16 @@ func (z *Collected) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Deletes", "Keys", za0001)
 			return
 		}
+	}
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Shipped.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shipped")
+		return
 	}
 	return
 }
@@ -1192,6 +1202,22 @@ func (z *Collected) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shipped.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1210,6 +1236,7 @@ func (z *Collected) Msgsize() (s int) {
 	for za0001 := range z.Deletes.Keys {
 		s += z.Deletes.Keys[za0001].Msgsize()
 	}
+	s += z.Version.Msgsize() + z.Shipped.Msgsize()
 	return
 }
 

@@ -18,6 +18,8 @@ type Collected struct {
 	// IsCopied reports that the incarnation has merged every record of the peer. Until then Deletes is empty.
 	IsCopied bool
 	Deletes  ApplyCollectedDeletes
+	// Version and Shipped are those of the peer's Status. They are zero unless IsCopied is set, and in a reply of release 1.1.0.
+	Version, Shipped object.Version
 }
 
 // FindCollected answers query from the applied state.
@@ -41,7 +43,7 @@ func (s *Shard) FindCollected(query *CollectedQuery) (Collected, error) {
 		// A missing record is a tombstone only at the stable version of the moment at which it was missing.
 		var stored state
 		if _, err := getValue(table, stateKey, &stored); err != nil || stored.Stable == stable {
-			return Collected{IsCopied: true, Deletes: deletes}, err
+			return Collected{IsCopied: true, Deletes: deletes, Version: status.Version, Shipped: status.Shipped}, err
 		}
 		stable = stored.Stable
 	}

@@ -33,7 +33,7 @@ func planBookkeeping(v *view) control.Command {
 				return control.RecordShipped{Cluster: site, Through: through, DrainDates: dates}
 			}
 		}
-		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) || cluster.Reconciling && v.isReconciled(site) {
+		if cluster := c.Clusters[site]; cluster.Rebuilding && v.isCopied(site) && v.rebuildTargets.areShipped(c, site) || cluster.Reconciling && v.isReconciled(site) {
 			return control.FinishRebuild{Cluster: site, Incarnation: cluster.Incarnation}
 		}
 		for _, shard := range c.Clusters[site].ListRestoringShards() {

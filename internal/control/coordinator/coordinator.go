@@ -81,7 +81,12 @@ func Start(options Options) *Coordinator {
 
 	c.goroutines.Go(func() { c.runTransitions(ctx) })
 	c.startPlanner(ctx, new(failureDetector).planRound)
-	c.startPlanner(ctx, planBookkeeping)
+	targets := rebuildTargets{}
+	c.startPlanner(ctx, func(v *view) control.Command {
+		targets.observeReports(v)
+		v.rebuildTargets = targets
+		return planBookkeeping(v)
+	})
 	c.startPlanner(ctx, planMembership)
 	c.startPeriodic(ctx, periodicTaskInterval, func(*view) {
 		if err := c.server.CommitWatermarks(ctx); err != nil {

@@ -39,3 +39,28 @@ func TestRebuildEndsWithTheCopyToARestoredShard(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuildTargetStaysFixedDuringContinuousWrites(t *testing.T) {
+	source, now, targets := topology.NewNodeID(topology.ClusterA, 0), time.Now(), rebuildTargets{}
+	rebuilt := &control.Cluster{Rebuilding: true}
+	configuration := &control.Configuration{
+		ShardCount: 1, Nodes: []topology.Node{{ID: source}},
+		Clusters: map[topology.Site]*control.Cluster{topology.ClusterA: {}, topology.ClusterB: rebuilt},
+	}
+	for _, step := range []struct {
+		incarnation                        uint32
+		copiedIncarnation, issued, shipped uint64
+		expected                           bool
+	}{{2, 1, 5, 5, false}, {2, 2, 10, 5, false}, {2, 2, 20, 9, false}, {2, 2, 30, 10, true}, {2, 2, 40, 0, true}, {3, 3, 50, 40, false}, {3, 3, 60, 50, true}} {
+		rebuilt.Incarnation = step.incarnation
+		report := controlrpc.ShardReport{
+			CopiedIncarnation: step.copiedIncarnation, Version: object.Version{Epoch: 1, Sequence: step.issued}, Shipped: object.Version{Epoch: 1, Sequence: step.shipped},
+		}
+		targets.observeReports(&view{observation: observation{configuration: configuration}, now: now, reports: map[topology.NodeID]controlrpc.ReceivedReport{
+			source: {NodeReport: controlrpc.NodeReport{Shards: []controlrpc.ShardReport{report}}, ReceivedAt: now},
+		}})
+		if targets.areShipped(configuration, topology.ClusterB) != step.expected {
+			t.Errorf("areShipped returned %t for %+v", !step.expected, step)
+		}
+	}
+}

@@ -70,6 +70,7 @@ type view struct {
 	controlTargetVoters []topology.NodeID // See multiraft.Status.
 	reports             map[topology.NodeID]controlrpc.ReceivedReport
 	backlogs            control.Backlogs
+	rebuildTargets      rebuildTargets // Set only for planBookkeeping.
 }
 
 // isAlive reports whether node has renewed recently.

@@ -2,8 +2,8 @@
 //
 // A restored shard starts from a replica that may lack the end of its log. The peer copies every
 // record to it, as it does to a rebuilt cluster. That copy cannot carry the deletes whose tombstones
-// the peer has collected, so the shard then asks the peer about each of its objects and retained copies. Last, it
-// fetches the bodies whose packs are gone. Only then does it serve.
+// the peer has collected, so the shard then asks the peer about each of its objects and retained copies. It
+// fetches the bodies whose packs are gone, and waits for the writes that the peer has made until then. Only then does it serve.
 //
 // The shards of a cluster with a control.Cluster.ForcedIncarnation take the same steps while they serve.
 package restore
@@ -40,7 +40,7 @@ const (
 	methodFindPurged
 )
 
-var errNotReady = errors.New("the peer's copy or a second replica is incomplete")
+var errNotReady = errors.New("the peer's copy, its later writes or a second replica is incomplete")
 
 const (
 	queryLength = 1024
@@ -108,6 +108,7 @@ type reconciler struct {
 	nextRow       shard.BodyKey
 	packGroup     uint64
 	readablePacks map[uint64]bool // By number.
+	targetVersion *object.Version // See awaitPeerWrites.
 }
 
 func (r *reconciler) Run(ctx context.Context) {
@@ -116,7 +117,9 @@ func (r *reconciler) Run(ctx context.Context) {
 	}
 	ctx = scheduler.WithClass(ctx, scheduler.ClassRepair)
 	r.writer, r.readablePacks = r.NewPackWriter(r.options.Packs, r.incarnation), map[uint64]bool{}
-	stages := []func(context.Context) (isDone bool, err error){r.applyCollectedDeletes, r.deletePurgedCopies, r.adoptStableVersion, r.replaceLostBodies, r.finishRestore}
+	stages := []func(context.Context) (isDone bool, err error){
+		r.applyCollectedDeletes, r.deletePurgedCopies, r.adoptStableVersion, r.replaceLostBodies, r.awaitPeerWrites, r.finishRestore,
+	}
 	for len(stages) > 0 && ctx.Err() == nil {
 		switch isDone, err := stages[0](ctx); {
 		case err != nil:
@@ -156,6 +159,31 @@ func (r *reconciler) applyCollectedDeletes(ctx context.Context) (isDone bool, er
 	r.nextKey = query.Keys[len(query.Keys)-1]
 	r.nextKey.Name += "\x00"
 	return false, nil
+}
+
+// awaitPeerWrites waits until the peer has shipped through its version at the first call. A write that follows the scan
+// of the copy can hide a collected delete, or remove a version or a body, which the earlier stages then do not get.
+func (r *reconciler) awaitPeerWrites(ctx context.Context) (isDone bool, err error) {
+	progress, err := r.queryPeerProgress(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A lower version comes from a leader that runs release 1.1.0 and reports none, or from a peer that has lost its writes.
+	if r.targetVersion == nil || r.targetVersion.After(progress.Version) {
+		r.targetVersion = &progress.Version
+	}
+	if r.targetVersion.After(progress.Shipped) {
+		return false, errNotReady
+	}
+	return true, nil
+}
+
+// queryPeerProgress returns the peer's answer to a query without keys, or errNotReady while its copy is incomplete.
+func (r *reconciler) queryPeerProgress(ctx context.Context) (progress shard.Collected, err error) {
+	if err = r.callPeer(ctx, methodFindCollected, &shard.CollectedQuery{Incarnation: r.incarnation}, &progress); err == nil && !progress.IsCopied {
+		err = errNotReady
+	}
+	return progress, err
 }
 
 // finishRestore lets the shard serve, once a write needs as many copies as in any other shard.

@@ -9,12 +9,9 @@ import (
 // adoptStableVersion raises the shard's stable version to the peer's. The shard has applied the
 // deletes that the peer collected, and only that version lets it answer for them in turn.
 func (r *reconciler) adoptStableVersion(ctx context.Context) (isDone bool, err error) {
-	var collected shard.Collected
-	if err := r.callPeer(ctx, methodFindCollected, &shard.CollectedQuery{Incarnation: r.incarnation}, &collected); err != nil {
+	collected, err := r.queryPeerProgress(ctx)
+	if err != nil {
 		return false, err
-	}
-	if !collected.IsCopied {
-		return false, errNotReady
 	}
 	return true, r.Commit(ctx, shard.NewStableVersionUpdate(collected.Deletes.Stable, r.options.Server.ReadClock().Time, r.options.GetConfiguration().ClusterVersion))
 }

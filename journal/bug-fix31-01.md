@@ -1,16 +1,22 @@
 # fix31-01: a replica that returns after the standby's reconciliation diverges silently
 
 - Class: LOSS
-- State: open
+- State: fixed
 - Found by: an independent test of the fix for admin5-03-backup
-- Test: `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge` (internal/multiraft)
-- Cost: none
-- Known issue: If no control voter has kept its current disk, two replicas of a standby's shard start on backups, and the third returns on its current disk only after `control recover`, it can silently lack later writes. After a switchover it answers 404 or old data. `verify` shows it, and the other cluster has the writes. Start that node before the recovery, or on an empty disk.
+- Test: `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestMinTermAppliesWhileAnAssignedReplicaIsAbsent`, `TestMinTermChangesNoTermWhileEveryVoterOrALeaderReplies` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (internal/tools/simulation), `TestOnlyAForcedIncarnationSetsAMinTerm` (internal/control)
+- Cost: no message and no stored field. The returning node needs an empty disk, and its shards have two replicas until then
 
 Nodes b0 and b1 started on backups, the other voters on empty disks, and the intact b2 was down. After `control recover`, a restore of a and further writes, b2 returned, and the primary role moved to b.
 It gave 18 to 47 wrong answers in each of 4 runs, and none in 2 runs in which b2 started before the recovery. `status` reported nothing.
+A cluster that was forced from backups had the same gap: in one run both clusters then gave 104 wrong answers, although `verify` found no difference.
 
-**Cause.** [Reconciliation](bug-admin5-03-backup.md) leaves the Raft terms of the standby as they are. The two old disks elected a leader in a term that b2 already had, so its different entries matched by term and index.
-If the term of b2 is higher, all three report `WritesLost` instead, and the shards stop. By the code, a cluster that is forced from backups has the same gap; that was not run.
+**Cause.** [Reconciliation](bug-admin5-03-backup.md) left the Raft terms as they were. The two old disks elected a leader in a term that b2 already had, so its different entries matched by term and index.
+If the term of b2 was higher, all three reported `WritesLost` instead, and the shards stopped.
 
-**No fix was attempted.** It would have to raise the terms of a serving group above any earlier one, as a restore does, and replace the absent replicas. That changes elections, and no time remained to test such a change independently.
+**Fix.** A `ForcedIncarnation` now gives each shard a minimum term of 1,024 times its value. A replica adopts that term when it is confirmed while no peer leads and one is absent.
+Such a bare quorum needs watermarks, which arrive after the new configuration, so the old disks append nothing in an old term. No running leader is deposed, and a cluster without a `ForcedIncarnation` is unaffected.
+
+The log of b2 then neither matches nor wins an election. The existing check stops it with `WritesLost`, or a snapshot replaces it. It is not discarded automatically, because it may hold the only copy of unshipped writes.
+
+On real processes there was no wrong answer in 3 runs of the first case, in one with a higher term on b2, and in one of the forced cluster. With b0 and b1 intact, b2 rejoined without a report.
+A replica that the backups do not know remains open as [fix31-01-moved](bug-fix31-01-moved.md).

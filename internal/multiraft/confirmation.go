@@ -313,6 +313,14 @@ func (r *replica) confirmIfPossible() {
 
 func (r *replica) completeConfirmation(summary replySummary, isBehind bool) {
 	c := &r.confirmation
+	isAbsent := func(node topology.NodeID) bool {
+		_, hasReplied := c.replies[node]
+		return !hasReplied && node != r.self
+	}
+	if !summary.hasLeader && (!summary.isComplete || slices.ContainsFunc(r.desiredVoters, isAbsent)) {
+		// Old disks would repeat the terms of the absent voter, and Raft would take its different entries for theirs.
+		summary.term = max(summary.term, uint64(r.getIncarnation())<<incarnationShift+uint64(r.minTerm))
+	}
 	c.isConfirmed, c.isGroupBehind, c.confirmedTick = true, false, r.loop.tick
 	c.groupLast, c.voteFloor, c.termFloor = summary.last, summary.last, summary.term
 	if _, isWatermarkKnown := r.getStoredWatermark(); !isWatermarkKnown && r.state.baseline.isZero() {

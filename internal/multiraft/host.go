@@ -179,7 +179,7 @@ func (h *Host) convergeGroups() {
 		desired, slowNodes := slices.Clone(assignment.Replicas), slices.Clone(assignment.SlowNodes)
 		h.loop.inbox.postTask(func() {
 			replica := h.loop.replicasByID[assignment.ID]
-			replica.desiredVoters, replica.slowNodes = desired, slowNodes
+			replica.desiredVoters, replica.slowNodes, replica.minTerm = desired, slowNodes, assignment.MinTerm
 		})
 	}
 	for id, group := range *h.groups.Swap(&groups) {

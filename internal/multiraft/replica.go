@@ -47,6 +47,7 @@ type replica struct {
 
 	desiredVoters   []topology.NodeID
 	slowNodes       []topology.NodeID
+	minTerm         uint32      // Of the Assignment.
 	leader          *leadership // Nil unless this replica is the leader.
 	leaderID        topology.NodeID
 	leaderlessTicks int

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/epochstore/epochstore/internal/tools/knownbug"
-	"github.com/epochstore/epochstore/internal/tools/require"
 	"github.com/epochstore/epochstore/internal/topology"
 )
 
@@ -301,33 +300,74 @@ func TestDamageAfterTheLastEntryOfAnIdleShardStopsNothing(t *testing.T) {
 	})
 }
 
-// Without watermarks the two old disks repeat a term of node2, whose different entries then match theirs.
+// Without watermarks and MinTerm the two old disks repeat a term of node2, whose different entries then match theirs.
+// If node2 has a later term instead, it can replace their leader.
 func TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartCount, lostCount int
+		incarnation             uint32
+	}{
+		"same term":      {restartCount: 1, lostCount: 10},
+		"later term":     {restartCount: 4, lostCount: 10},
+		"longer log":     {restartCount: 1, lostCount: 35},
+		"one lost entry": {restartCount: 1, lostCount: 1},
+		"restored shard": {restartCount: 1, lostCount: 10, incarnation: 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 0, threeNodes, func(c *testCluster) {
+				if test.incarnation > 0 {
+					c.assignment.Incarnation, c.assignment.Seed = test.incarnation, Seed{Node: node0, StartID: c.getHost(node0).startID}
+					c.assign(threeNodes...)
+					c.waitUntil("the incarnation has three voters", func() bool { return len(c.getGroup(node0).GetStatus().Voters) == 3 })
+				}
+				c.verify(threeNodes...)
+				time.Sleep(time.Second)
+				c.crash(threeNodes...)
+				backups := map[topology.NodeID]*vfs.MemFS{node0: c.copyDisk(node0), node1: c.copyDisk(node1)}
+				preserved := maps.Clone(c.acknowledged)
+				for range test.restartCount {
+					c.start(threeNodes...)
+					c.write(test.lostCount - 1)
+					c.verify(threeNodes...)
+					time.Sleep(time.Second)
+					c.crash(threeNodes...)
+				}
+				clear(c.voterMarks)
+				c.acknowledged, c.assignment.MinTerm = preserved, 1000
+				for id, backup := range backups {
+					c.nodes[id].disk = backup
+				}
+				c.start(node0, node1)
+				c.write(30)
+				c.start(node2)
+				time.Sleep(20 * time.Second)
+
+				// node2 either stops or is replaced by a snapshot, depending on how much log the leader retains.
+				if c.getGroup(node2).GetStatus().IsStale {
+					c.verify(node0, node1)
+					c.restartWithDisk(node2, vfs.NewCrashableMem())
+				}
+				c.verify(threeNodes...)
+			})
+		})
+	}
+}
+
+func TestMinTermChangesNoTermWhileEveryVoterOrALeaderReplies(t *testing.T) {
 	runCluster(t, 0, threeNodes, func(c *testCluster) {
 		c.verify(threeNodes...)
-		time.Sleep(time.Second)
 		c.crash(threeNodes...)
-		backups := map[topology.NodeID]*vfs.MemFS{node0: c.copyDisk(node0), node1: c.copyDisk(node1)}
+		c.assignment.MinTerm = 1000
 		c.start(threeNodes...)
-		c.write(10)
 		c.verify(threeNodes...)
+		c.waitForLeader(node0)
 		time.Sleep(time.Second)
-		c.crash(threeNodes...)
-		clear(c.voterMarks)
-		maps.DeleteFunc(c.acknowledged, func(index uint64, _ string) bool { return index > 0 }) // The rollback loses these.
-		for id, backup := range backups {
-			c.nodes[id].disk = backup
+		c.Partition([]topology.NodeID{node1}, []topology.NodeID{node2})
+		c.crash(node1)
+		c.start(node1)
+		c.verify(threeNodes...)
+		if term := c.getGroup(node1).GetStatus().Term; term >= uint64(c.assignment.MinTerm) {
+			c.t.Errorf("the term is %d, expected one below the MinTerm of %d", term, c.assignment.MinTerm)
 		}
-		c.start(node0, node1)
-		c.write(30)
-		c.start(node2)
-		time.Sleep(20 * time.Second)
-
-		var violation error
-		expected, returned := require.Value(getListMachine(c.getGroup(node0)).readItems()), require.Value(getListMachine(c.getGroup(node2)).readItems())
-		if len(returned) == len(expected) && !slices.Equal(returned, expected) {
-			violation = fmt.Errorf("node2 has caught up to %d items, which differ from those of node0", len(expected))
-		}
-		knownbug.ExpectFailure(c.t, "fix31-01", violation)
 	})
 }

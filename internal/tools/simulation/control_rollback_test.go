@@ -57,6 +57,23 @@ func TestControlVotersOnBackupsServeNothingUntilTheyAreRecovered(t *testing.T) {
 	})
 }
 
+// The voters start on the disks that rollBackVoters copies, and hear from the same nodes as in TestControlVotersOnBackupsWaitForStoppedNodes.
+func TestControlVotersServeAfterAPowerLossWithoutTheOtherNodes(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		time.Sleep(pastLease)
+		voterIDs := require.Value(f.operator.Refresh(f.t.Context())).Voters
+		f.stopSites(topology.ClusterA, topology.ClusterB, topology.Witness)
+		for _, m := range f.machines {
+			if slices.Contains(voterIDs, m.id) {
+				m.start()
+			}
+		}
+		time.Sleep(2 * pastLease)
+		f.requireBucketStatus(topology.ClusterA, http.MethodPut, "later", http.StatusOK)
+		f.putResource("later", "", "content")
+	})
+}
+
 func TestControlVotersOnBackupsWaitForStoppedNodes(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
 		voters, others := f.rollBackVoters()

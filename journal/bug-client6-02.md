@@ -15,6 +15,6 @@ After a failover, each of the three clients edited a header of a large object. T
 In a versioned bucket the unshipped upload stayed current, but the completed upload stayed open: its tombstone does not name a version with a source.
 In an unversioned bucket the completion got 503, because a key with one record has no position beneath the unshipped change.
 
-**Why it has no fix.** A part does not record the content and the range that it copied, so a completion cannot tell a header edit from an append or a restoration.
+**Why it is open.** A part does not record the content and the range that it copied, so a completion cannot tell a header edit from an append or a restoration.
 The merge rules also assume that no self-copy is a multipart upload. Turning the completion into an edit would keep the old ETag, and a repeated completion would fail.
 Refusing the copy would block these edits until the old primary returns.

@@ -32,14 +32,14 @@ func (c *testCluster) rollBackMove() {
 	}
 }
 
-// findDivergenceOfNode3 writes, starts node3, and returns an error if it then follows the leader with other items.
-func (c *testCluster) findDivergenceOfNode3() error {
+// findDivergence writes, starts node, and returns an error if it then follows the leader with other items.
+func (c *testCluster) findDivergence(node topology.NodeID) error {
 	c.write(20)
-	c.start(node3)
+	c.start(node)
 	time.Sleep(20 * time.Second)
-	expected, returned := require.Value(getListMachine(c.getGroup(node0)).readItems()), require.Value(getListMachine(c.getGroup(node3)).readItems())
-	if status := c.getGroup(node3).GetStatus(); !status.IsStale && !status.Recovering && !slices.Equal(returned, expected) {
-		return fmt.Errorf("node3 follows with %d items, which differ from the %d of node0", len(returned), len(expected))
+	expected, returned := require.Value(getListMachine(c.getGroup(node0)).readItems()), require.Value(getListMachine(c.getGroup(node)).readItems())
+	if status := c.getGroup(node).GetStatus(); !status.IsStale && !status.Recovering && !slices.Equal(returned, expected) {
+		return fmt.Errorf("%v follows with %d items, which differ from the %d of node0", node, len(returned), len(expected))
 	}
 	return nil
 }
@@ -49,7 +49,7 @@ func TestMinTermAppliesWhileAnAssignedReplicaIsAbsent(t *testing.T) {
 		c.rollBackMove()
 		c.assignment.MinTerm = 1000
 		c.start(threeNodes...)
-		c.check(c.findDivergenceOfNode3())
+		c.check(c.findDivergence(node3))
 	})
 }
 
@@ -62,6 +62,33 @@ func TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge(t *testing.T) {
 		c.write(1)
 		c.assignment.MinTerm = 1000
 		c.assign(node0, node1, node3)
-		knownbug.ExpectFailure(c.t, "fix31-01-moved", c.findDivergenceOfNode3())
+		knownbug.ExpectFailure(c.t, "fix31-01-moved", c.findDivergence(node3))
+	})
+}
+
+// All three backups elect a leader before they learn of MinTerm, in a term that the current disk of node2 has.
+func TestCurrentDiskThatReplacesItsBackupDoesNotDiverge(t *testing.T) {
+	runCluster(t, 0, threeNodes, func(c *testCluster) {
+		c.verify(threeNodes...)
+		time.Sleep(time.Second)
+		c.crash(threeNodes...)
+		backups := map[topology.NodeID]*vfs.MemFS{node0: c.copyDisk(node0), node1: c.copyDisk(node1), node2: c.copyDisk(node2)}
+		c.start(threeNodes...)
+		c.write(5)
+		time.Sleep(time.Second)
+		c.crash(threeNodes...)
+		currentDisk := c.copyDisk(node2)
+		clear(c.voterMarks)
+		clear(c.acknowledged)
+		for id, backup := range backups {
+			c.nodes[id].disk = backup
+		}
+		c.start(threeNodes...)
+		c.write(1)
+		c.assignment.MinTerm = 1000
+		c.assign(threeNodes...)
+		c.crash(node2)
+		c.nodes[node2].disk = currentDisk
+		knownbug.ExpectFailure(c.t, "fix33-01", c.findDivergence(node2))
 	})
 }

@@ -88,6 +88,9 @@ func validateBucketName(name string) error {
 }
 
 func deleteBucket(r *request) error {
+	if err := r.beginDependentRead(); err != nil {
+		return err
+	}
 	if err := r.server.gateway.DeleteBucket(r.makeChangeContext(), r.bucket); err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func completeUpload(r *request) error {
 		_, err := completion.ComputeChecksum(&gateway.Upload{Checksum: object.Checksum{Algorithm: content.Checksum.Algorithm, Composite: content.Checksum.Composite}}, parts)
 		return err
 	}
+	if err := r.beginDependentRead(); err != nil {
+		return err
+	}
 	result, err := r.reportWrite(r.server.gateway.CompleteUpload(r.server.ctx, r.bucket, r.key, id, completion))
 	if err != nil {
 		return err

@@ -108,11 +108,14 @@ func (r *request) serveRequest() (err error) {
 	for attempt := 1; ; attempt++ {
 		err := r.runOperation()
 		isStale := errors.Is(err, gateway.ErrBucketChanged) || errors.Is(err, gateway.ErrRecordChanged)
-		if !isStale || attempt == maxAttemptCount || r.body.isStarted && r.document == nil {
+		if !isStale || attempt == maxAttemptCount || r.hasStartedContent() {
 			return err
 		}
 	}
 }
+
+// hasStartedContent reports whether the request has read from a body that it does not keep, such as that of an object.
+func (r *request) hasStartedContent() bool { return r.body.isStarted && r.document == nil }
 
 // identifyRequest determines the user and the operation.
 func (r *request) identifyRequest() (err error) {

@@ -98,7 +98,7 @@ func (r *request) addVersionsHeader(versions object.Versions) {
 // addCommonHeaders adds the headers that every response has.
 func (r *request) addCommonHeaders() {
 	role := r.role
-	if role == (controlrpc.RoleStatus{}) && r.http.Response.StatusCode() < fasthttp.StatusInternalServerError {
+	if role == (controlrpc.RoleStatus{}) && r.http.Response.StatusCode() < fasthttp.StatusInternalServerError && !r.hasStartedContent() {
 		role = r.server.control.ConfirmRead(r.readRole) // A refusal describes the cluster that was read.
 	}
 	if role == (controlrpc.RoleStatus{}) {

@@ -123,7 +123,7 @@ func (r *request) copyVersionOntoItself(source *copySource, options *copyOptions
 	if !source.hasVersionID && !options.replacesHeaders {
 		return gateway.WriteResult{}, errSelfCopyChangesNothing
 	}
-	if err := r.server.gateway.CheckWritable(r.server.ctx); err != nil {
+	if err := r.beginDependentRead(); err != nil {
 		return gateway.WriteResult{}, err
 	}
 	configuration, isSuspended := r.server.control.GetConfiguration(), r.bucket.Versioning == control.VersioningSuspended

@@ -1,7 +1,11 @@
 package simulation
 
 import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -53,25 +57,62 @@ func TestRepeatedWriteReportsTheEpochOfItsLastAttempt(t *testing.T) {
 	})
 }
 
-// Node a0 forwards the read of the copy to cluster b, which answers only after a failover back to cluster a.
+// startUpload returns the query that names a new upload of key in cluster a.
+func (f bucketFixture) startUpload(key string) string {
+	response := f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPost, Key: key, Query: "uploads="}, http.StatusOK, "the start of an upload")
+	return "uploadId=" + string(response.FindElement("UploadId"))
+}
+
+// Node a0 forwards the read of each write to cluster b, which answers only after a failover back to cluster a.
 func TestRefusedWriteReportsTheClusterThatItRead(t *testing.T) {
 	runBucketTest(t, func(f bucketFixture) {
+		uploadQuery := f.startUpload("key")
 		require.Value(f.operator.Submit(f.t.Context(), control.BeginEpoch{Cluster: topology.ClusterB, Reason: control.ReasonSwitchover}))
 		require.Value(f.operator.WaitUntil(f.t.Context(), func(c *control.Configuration) bool { return c.Forwarding }))
 		f.requireStatus(topology.ClusterA, s3client.Request{Method: http.MethodPut, Key: "other"}, http.StatusOK, "a forwarded upload")
 		heal := f.cutRoutes(isBetweenClusters)
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		defer heal()
+		completion := []byte(`<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>00000000000000000000000000000000</ETag></Part></CompleteMultipartUpload>`)
+		for expectedStatus, request := range map[int]s3client.Request{
+			http.StatusNotFound:   {Method: http.MethodPut, Key: "key", Headers: []s3client.Header{{Name: "x-amz-copy-source", Value: "simulation/absent"}}},
+			http.StatusBadRequest: {Method: http.MethodPost, Key: "key", Query: uploadQuery, Body: completion},
+			http.StatusConflict:   {Method: http.MethodDelete},
+		} {
+			writes.Go(func() {
+				header := &f.requireStatus(topology.ClusterA, request, expectedStatus, "a "+request.Method).Header
+				reported := fmt.Sprintf("%s %s %s", header.Peek("x-epochstore-role"), header.Peek("x-epochstore-cluster"), header.Peek("x-epochstore-epoch"))
+				if expected := "fenced b 2"; reported != expected {
+					f.t.Errorf("the refused %s reports the role, cluster and epoch %q, expected %q", request.Method, reported, expected)
+				}
+			})
+		}
+		time.Sleep(time.Millisecond)
+		require.Value(f.operator.Failover(f.t.Context(), topology.ClusterA))
+	})
+}
+
+// The part's upload is read in epoch 1, and its body ends in epoch 2.
+func TestRefusalOfABodyReportsTheCurrentEpoch(t *testing.T) {
+	runBucketTest(t, func(f bucketFixture) {
+		request := s3client.Request{
+			Method: http.MethodPut, Key: "key", Query: "partNumber=1&" + f.startUpload("key"), Body: make([]byte, 512<<10),
+			Headers: []s3client.Header{{Name: "content-md5", Value: base64.StdEncoding.EncodeToString(make([]byte, md5.Size))}},
+		}
+		f.client.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := f.dialS3(ctx, address)
+			return slowConnection{connection, 250 * time.Millisecond}, err
+		}
 		var background sync.WaitGroup
 		defer background.Wait()
 		background.Go(func() {
-			defer heal()
-			time.Sleep(time.Millisecond)
-			require.Value(f.operator.Failover(f.t.Context(), topology.ClusterA))
+			time.Sleep(time.Second)
+			require.Value(f.operator.Submit(f.t.Context(), control.BeginEpoch{Cluster: topology.ClusterB, Reason: control.ReasonSwitchover}))
 		})
-		request := s3client.Request{Method: http.MethodPut, Key: "key", Headers: []s3client.Header{{Name: "x-amz-copy-source", Value: "simulation/absent"}}}
-		header := &f.requireStatus(topology.ClusterA, request, http.StatusNotFound, "the copy").Header
-		reported := fmt.Sprintf("%s %s %s", header.Peek("x-epochstore-role"), header.Peek("x-epochstore-cluster"), header.Peek("x-epochstore-epoch"))
-		if expected := "fenced b 2"; reported != expected {
-			f.t.Errorf("the refusal reports the role, cluster and epoch %q, expected %q", reported, expected)
+		response := f.requireStatus(topology.ClusterA, request, http.StatusBadRequest, "the part")
+		if epoch := string(response.Header.Peek("x-epochstore-epoch")); epoch != "2" {
+			f.t.Errorf("the refusal reports epoch %s, expected 2", epoch)
 		}
 	})
 }

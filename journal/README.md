@@ -111,9 +111,12 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin5-01-unseen](bug-admin5-01-unseen.md) | LOSS | open | `TestControlVotersOnBackupsWaitForStoppedNodes` (internal/tools/simulation) |
 | [admin5-03-forced](bug-admin5-03-forced.md) | LOSS | open | `TestOldStandbyIsReconciledAfterAForcedFailoverWithOldWatermarks` (internal/tools/simulation) |
 | [client5-03](bug-client5-03.md) | LOSS | open | `TestGarbageCollectionKeepsTheTargetOfAnUnshippedReference` (internal/tools/simulation) |
+| [client6-02](bug-client6-02.md) | LOSS | open | `TestMultipartSelfCopyStaysBeneathAnUnshippedUpload` (internal/tools/simulation) |
+| [client6-03](bug-client6-03.md) | LOSS | open | `TestUnshippedGarbageCollectionKeepsTheTargetOfALaterReference` (internal/tools/simulation) |
 | [fencing-11-unrecorded](bug-fencing-11-unrecorded.md) | LOSS | open | `TestRollbackAfterAnUnrecordedExclusionWaitsForTheAbsentReplica` (internal/multiraft) |
 | [fencing-12-return](bug-fencing-12-return.md) | LOSS | open | `TestControlRollbackAfterAnUnseenReturnLosesNothing` (internal/multiraft) |
-| [fix31-01](bug-fix31-01.md) | LOSS | open | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge` (internal/multiraft) |
+| [fix31-01-moved](bug-fix31-01-moved.md) | LOSS | open | `TestReplicaThatJoinedAfterTheBackupsDoesNotDiverge` (internal/multiraft) |
+| [fix33-01](bug-fix33-01.md) | LOSS | open | `TestCurrentDiskThatReplacesItsBackupDoesNotDiverge` (internal/multiraft) |
 | [fix6-02-old-file](bug-fix6-02-old-file.md) | LOSS | open | `TestBackupDoesNotDrainWithAFileFromBeforeTheReplacementOfTheWitness` (internal/control/coordinator) |
 | [admin2-01-recent-key](bug-admin2-01-recent-key.md) | SECURITY | open | `TestForcedFailoverRecoversTheRevocationOfARecentKeyOfTheFirstRelease` (internal/control) |
 | [client5-02](bug-client5-02.md) | SECURITY | open | `TestHeaderEditOfS3cmdPublishesNoUnshippedUpload` (internal/tools/simulation) |
@@ -121,6 +124,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [core-03-drained](bug-core-03-drained.md) | SECURITY | open | `TestShareOfNullVersionDoesNotPublishDrainedContent` (internal/tools/simulation) |
 | [fix20-grantee-copy-source](bug-fix20-grantee-copy-source.md) | SECURITY | open | `TestGranteeCopyKeepsRestrictionsOfSource` (internal/tools/keysearch) |
 | [fix25-02](bug-fix25-02.md) | SECURITY | open | `TestEditOfGranteeCopyKeepsRestrictionsOfSibling` (internal/tools/keysearch) |
+| [client6-05](bug-client6-05.md) | WRONG | open | `TestListedSizeMatchesALaterDownload` (internal/tools/simulation) |
+| [client6-06](bug-client6-06.md) | WRONG | open | `TestTimeEditOfRcloneKeepsTheChecksumOfAnUnshippedUpload` (internal/tools/simulation) |
 | [fencing-13](bug-fencing-13.md) | WRONG | open | `TestDeleteOnAnUnfencedOldPrimaryIsNotUndone`, `TestDeleteAfterTheSecondOfTwoForcedFailoversIsNotUndone` (internal/tools/simulation) |
 | [fix28-02-drained](bug-fix28-02-drained.md) | WRONG | open | `TestHeaderEditThatNamesItsVersionStaysBeneathADrainedUpload` (internal/tools/simulation) |
 | [forced-retired-old-file](bug-forced-retired-old-file.md) | WRONG | open | `TestRetiredClusterCannotBeForcedWithAFileFromBeforeTheRebuild` (internal/tools/simulation) |
@@ -144,6 +149,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [hist-08](bug-hist-08.md) | PROMISE | open | `TestEditsOfAVersionedKeyShareTheirBacklogEntries` (internal/tools/simulation) |
 | [lead5-03](bug-lead5-03.md) | PROMISE | open | `TestLateProbeStartsNoElection` (internal/multiraft) |
 | [record-16](bug-record-16.md) | PROMISE | open | `TestForwardedReadOutlastsSlowShipping` (internal/tools/simulation) |
+| [record6-01-late](bug-record6-01-late.md) | PROMISE | open | `TestBucketChangeIsAcknowledgedWithinItsEpoch` (internal/tools/simulation) |
 | [sdk-01-large-upload](bug-sdk-01-large-upload.md) | PROMISE | open | `TestRefusedLargeUploadIsRepeated` (internal/deploy) |
 | [lead5-01](bug-lead5-01.md) | LOSS | not reproduced | none |
 | [record5-03](bug-record5-03.md) | SECURITY | not reproduced | none |
@@ -193,6 +199,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix17-01](bug-fix17-01.md) | LOSS | fixed | `TestRestoreRefusesALostBodyAfterARestartOfItsSource` (internal/tools/simulation), `TestRescanIsPendingUntilAWholePassEnds` (internal/storage/scrub) |
 | [fix19-01](bug-fix19-01.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
 | [fix19-02](bug-fix19-02.md) | LOSS | fixed | `TestRecentDrainCountsAsRetainedCopiesBeforeTheyAreCounted` (internal/control) |
+| [fix31-01](bug-fix31-01.md) | LOSS | fixed | `TestReplicaThatReturnsToARolledBackGroupDoesNotDiverge`, `TestMinTermAppliesWhileAnAssignedReplicaIsAbsent`, `TestMinTermChangesNoTermWhileEveryVoterOrALeaderReplies` (internal/multiraft), `TestStandbyReplicaThatMissedTheReconciliationLosesNoLaterWrite` (internal/tools/simulation), `TestOnlyAForcedIncarnationSetsAMinTerm` (internal/control) |
 | [fix4-01](bug-fix4-01.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
 | [fix5-01](bug-fix5-01.md) | LOSS | fixed | `TestStableVersionWaitsForTheReconciliationOfAForcedShard` (internal/replication), `TestCopyCarriesAStableKeyEditThatIsCollectedLater` (internal/shard) |
 | [fix5-03](bug-fix5-03.md) | LOSS | fixed | `TestMergeAwaitsTheSuccessorOfTheWitness` (internal/control) |
@@ -234,6 +241,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [23.4](bug-23.4.md) | SECURITY | fixed | `TestProtocol/TagConditionsIgnoreCase` (test/protocol) |
 | [23.5](bug-23.5.md) | SECURITY | fixed | `TestProtocol/ConditionsNeedReadAccess` (test/protocol) |
 | [23.6](bug-23.6.md) | SECURITY | fixed | `TestProtocol/OperatorPurge` (test/protocol) |
+| [admin6-01](bug-admin6-01.md) | SECURITY | fixed | `TestCopyWaitsForUploadsAfterItsScan`, `TestWriteOffCoversUploadsAfterTheScanOfACopy` (internal/tools/simulation) |
 | [core-03](bug-core-03.md) | SECURITY | fixed | `TestShareOfNullVersionDoesNotPublishPulledContent`, `TestSelfCopyDoesNotUndoThePulledRevocation` (internal/tools/simulation) |
 | [fencing-03](bug-fencing-03.md) | SECURITY | fixed | `TestLostDeletionsAreRecoveredInAnyOrderOfNodes` (internal/control) |
 | [fencing-04](bug-fencing-04.md) | SECURITY | fixed | `TestPermissionChangeFencesNodesThatLackIt` (internal/control/coordinator) |
@@ -254,6 +262,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix28-01](bug-fix28-01.md) | SECURITY | fixed | `TestSelfCopyThatNamesThePulledVersionHasItsOwnACL` (internal/tools/simulation) |
 | [fix29-01](bug-fix29-01.md) | SECURITY | fixed | `TestDeletesAndRevocationsOvertakeUrgentBodies` (internal/replication) |
 | [fix3-01](bug-fix3-01.md) | SECURITY | fixed | `TestEditRefusesASharedDate` (internal/tools/simulation) |
+| [fix32-01](bug-fix32-01.md) | SECURITY | fixed | `TestSuspendedSelfCopyDoesNotPublishWhatItPulls`, `TestVersionedSelfCopyFailsIfItsPullReplacesTheNullVersion` (internal/tools/simulation) |
+| [fix32-02](bug-fix32-02.md) | SECURITY | fixed | `TestSelfCopyThatRejectsTheUnpulledVersionHasItsOwnACL` (internal/tools/simulation) |
 | [fix8-01](bug-fix8-01.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-edits` (internal/tools/keysearch) |
 | [fix8-01-sibling-edit](bug-fix8-01-sibling-edit.md) | SECURITY | fixed | `TestBoundRevocationReachesUnshippedSelfCopy` (internal/shard), `TestReplay` (internal/tools/keysearch) |
 | [fix9-02](bug-fix9-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/sibling-grants` (internal/tools/keysearch) |
@@ -280,6 +290,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record2-02](bug-record2-02.md) | SECURITY | fixed | `TestReplay` and `TestSearch/siblings` (internal/tools/keysearch) |
 | [record2-03](bug-record2-03.md) | SECURITY | fixed | `TestRecreatedBucketUndoesNoDeleteUnderItsName` (internal/tools/simulation) |
 | [record2-05](bug-record2-05.md) | SECURITY | fixed | `TestReplay` and `TestSearch/null-removals` (internal/tools/keysearch) |
+| [record6-03](bug-record6-03.md) | SECURITY | fixed | `TestPulledPendingRecordIsEnforcedAfterFailback` (internal/replication), `TestStandbyEnforcesUnpulledPendingRecordOnlyAfterBeingPrimary` (internal/shard) |
 | [retention-02](bug-retention-02.md) | SECURITY | fixed | `TestSelfCopyOfAGranteeDoesNotPublishAnUnshippedUpload` (internal/tools/simulation) |
 | [s3-01](bug-s3-01.md) | SECURITY | fixed | `TestConcurrentChangeDoesNotUndoARevocation`, `TestConcurrentChangesDoNotCombineGrantsWithDisabledACLs`, `TestSwitchoverDropsAbandonedBucketChange` (internal/tools/simulation), `TestDeletionDoesNotOutlastTheRevocationOfItsPermission` (internal/control) |
 | [s3-02](bug-s3-02.md) | SECURITY | fixed | `TestProtocol/OwnershipControlsTransferNoObject` (test/protocol) |
@@ -305,9 +316,13 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [admin2-02](bug-admin2-02.md) | WRONG | fixed | `TestClusterThatHasLostEveryLogCannotBeForced` (internal/tools/simulation) |
 | [admin5-02](bug-admin5-02.md) | WRONG | fixed | `TestDrainReportDefaultsToTheOtherClusterAfterAForcedFailover` (internal/tools/simulation) |
 | [admin5-05](bug-admin5-05.md) | WRONG | fixed | `TestPrimaryWithADeadShardFailsOverAndIsRestored` (test/operation) |
+| [admin6-02](bug-admin6-02.md) | WRONG | fixed | `TestRemovalHoldsACopyUntilALaterVersionHasShipped` (internal/replication), `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation), `TestRebuildTargetStaysFixedDuringContinuousWrites` (internal/control/coordinator) |
+| [admin6-03](bug-admin6-03.md) | WRONG | fixed | `TestCopyWaitsForUploadsAfterItsScan` (internal/tools/simulation) |
 | [apps-05](bug-apps-05.md) | WRONG | fixed | `TestPartCopyAcceptsADateThatHolds`, `TestCompletionRefusesPartsOfTwoContentsUnderOneDate` (internal/tools/simulation) |
 | [apps-06](bug-apps-06.md) | WRONG | fixed | `TestOneClockOfABareQuorumDatesNoWrite` (internal/tools/simulation) |
 | [client5-01](bug-client5-01.md) | WRONG | fixed | `TestHeaderEditThatNamesTheCurrentVersionStaysBeneathUnshippedChanges` (internal/tools/simulation) |
+| [client6-01](bug-client6-01.md) | WRONG | fixed | `TestSelfCopyThatRestatesTheMetadataRestoresItsVersion` (internal/tools/simulation) |
+| [client6-04](bug-client6-04.md) | WRONG | fixed | `TestBatchDeletionThatAFailoverInterruptsAnswers500`, `TestBatchDeletionContinuesAfterASwitchover` (internal/tools/simulation) |
 | [clients-01](bug-clients-01.md) | WRONG | fixed | `TestNewProxySendsNothingToTheStandby` (internal/deploy) |
 | [clients-08](bug-clients-08.md) | WRONG | fixed | `TestCompletionComparesAReplacedPartByItsETag` (internal/gateway) |
 | [clients-09](bug-clients-09.md) | WRONG | fixed | `TestPartCopyRefusesTheDateOfAnUnshippedUpload`, `TestEditRefusesTheDateOfAnUnshippedUpload` (internal/tools/simulation) |
@@ -354,6 +369,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [record-20](bug-record-20.md) | WRONG | fixed | `TestOldDisksWithoutWatermarksServeNoRead` (internal/multiraft) |
 | [record-22](bug-record-22.md) | WRONG | fixed | `TestLeaderClockDoesNotDateMarkers` (internal/maintenance) |
 | [record-9](bug-record-9.md) | WRONG | fixed | `TestOverwriteWithinOneSecondNeverValidatesOtherContent`, `TestDateOfOtherContentNeverValidates` (internal/shard) |
+| [record6-02](bug-record6-02.md) | WRONG | fixed | `TestPullIsSkippedUntilThePeerShardReturns` (internal/replication), `TestSkippedPullMakesAnotherPullIncomplete` (internal/gateway) |
 | [recovery-01](bug-recovery-01.md) | WRONG | fixed | `TestForcedFailoverKeepsTheWatermarks` (internal/control/coordinator) |
 | [recovery-01-survivor](bug-recovery-01-survivor.md) | WRONG | fixed | `TestClusterForcedFromABackupGetsTheShippedObjectsAgain` (internal/tools/simulation) |
 | [recovery-08](bug-recovery-08.md) | WRONG | fixed | `TestRestoreFromBackupReportsNoAppliedUploadAsSuperseded` (internal/tools/simulation) |
@@ -426,6 +442,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix22-01](bug-fix22-01.md) | HANG | fixed | `TestVoterThatIsMarkedSlowIsExcludedOnlyWhileItLags` (internal/multiraft) |
 | [fix3-02](bug-fix3-02.md) | HANG | fixed | `TestInlineVersionReplacedWithinRoundTripShips` (internal/replication) |
 | [fix3-03](bug-fix3-03.md) | HANG | fixed | `TestReplacedVersionShipsWhileEpochIsUndrained` (internal/replication) |
+| [fix32-03](bug-fix32-03.md) | HANG | fixed | `TestReplicaOfARestoredShardIsCreatedWithoutAPacedFlush` (internal/multiraft) |
 | [fix7-01](bug-fix7-01.md) | HANG | fixed | `TestMergeKeepsANodeWhoseSuccessorWasRemoved` (internal/control) |
 | [fix8-02](bug-fix8-02.md) | HANG | fixed | `TestRemovedSiblingsAddNoRowsForCopiesOfThePeer` (internal/shard) |
 | [fix9-01](bug-fix9-01.md) | HANG | fixed | `TestMergeOfTwoRemovalsKeepsThreeFailureDomains` (internal/control) |
@@ -463,6 +480,8 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [ci-12](bug-ci-12.md) | PROMISE | fixed | `TestOutageWithSecondFailoverDuringTheDrain` (test/interop), `TestOldAndEmptyDisksFailNoRequestToOtherNodes` (test/scenario) |
 | [ci-13](bug-ci-13.md) | PROMISE | fixed | `TestAbsentControlVoterReturnsAfterTwoStoppedGracefully` (internal/multiraft) |
 | [ci-14](bug-ci-14.md) | PROMISE | fixed | `TestSimulatedDisastersCatchDefects` (test/defects) |
+| [ci-16](bug-ci-16.md) | PROMISE | fixed | `TestRepeatedWriteReportsTheEpochOfItsLastAttempt`, `TestRefusedWriteReportsTheClusterThatItRead` (internal/tools/simulation) |
+| [ci-17](bug-ci-17.md) | PROMISE | fixed | `TestSeededFaults` (internal/tools/simulation) |
 | [ci-2](bug-ci-2.md) | PROMISE | fixed | `TestConcurrentCallersGetNoExpiredSpaceSample` (internal/storage/segmentlog) |
 | [ci-3](bug-ci-3.md) | PROMISE | fixed | none; `.ci/run` prints the summary |
 | [ci-4](bug-ci-4.md) | PROMISE | fixed | `TestCheckScriptedHistories` (internal/tools/history) |
@@ -496,6 +515,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [fix24-02](bug-fix24-02.md) | PROMISE | fixed | `TestShutdownKeepsIdleConnectionsForADistantLoadBalancer` (internal/tools/simulation) |
 | [fix25-01](bug-fix25-01.md) | PROMISE | fixed | `TestTagEditKeepsTheDateIfAFinalConflictMergesAfterASecondFailover` (internal/shard) |
 | [fix26-01](bug-fix26-01.md) | PROMISE | fixed | `TestStaggeredShutdownFinishesTheUploadsOfTheLastNode` (internal/tools/simulation) |
+| [fix33-02](bug-fix33-02.md) | PROMISE | fixed | `TestRefusedWriteReportsTheClusterThatItRead`, `TestRefusalOfABodyReportsTheCurrentEpoch` (internal/tools/simulation) |
 | [fix4-03](bug-fix4-03.md) | PROMISE | fixed | `TestStatusTellsTheFirstHistoryFromTheSecond` (internal/tools/simulation) |
 | [fix5-02](bug-fix5-02.md) | PROMISE | fixed | `TestPendingOffersDecideConditionsOnlyAfterAPull` (internal/shard) |
 | [fix6-04](bug-fix6-04.md) | PROMISE | fixed | `TestTagEditKeepsTheDateAfterAFastClockWasCorrected`, `TestCollectionDoesNotWaitForTheDateOfACorrectedClock`, `TestCollectionDoesNotWaitForAnUploadThatFollowsACollectedDate` (internal/shard) |
@@ -516,6 +536,7 @@ Each ID links to its entry. The entry of a suspected bug that was not reproduced
 | [presigned-whitespace](bug-presigned-whitespace.md) | PROMISE | fixed | `TestPresignedMetadataMayHaveSurroundingWhitespace` (internal/s3/auth) |
 | [record-28](bug-record-28.md) | PROMISE | fixed | `TestDataOfFirstReleaseOpensInPlace` (test/upgrade) |
 | [record5-02](bug-record5-02.md) | PROMISE | fixed | `TestInterruptedSwitchoverSaysThatThePrimaryMayHaveChanged` (internal/control/coordinator) |
+| [record6-01](bug-record6-01.md) | PROMISE | fixed | `TestLateBucketChangeDoesNotClaimAnEndedLease` (internal/tools/simulation) |
 | [recovery-10](bug-recovery-10.md) | PROMISE | fixed | `TestLostBodiesDoNotStallThePackingOfOthers` (internal/tools/simulation) |
 | [recovery-backlog](bug-recovery-backlog.md) | PROMISE | fixed | `TestControlRecoveryKeepsTheBacklogThatBlocksAFailover` (internal/tools/simulation) |
 | [repair-headroom](bug-repair-headroom.md) | PROMISE | fixed | `TestHeadroomIsASmallerShareOfALargeDisk` (internal/storage/disk) |
